@@ -7,7 +7,7 @@ One damaged `manifest.json` stopped every restore from its folder and every back
 
 ## Who found it
 
-A model that read the code.
+A model that read the code. An independent tester, another model, then showed on real processes that an old point's manifest also stopped the second run of a restore.
 
 ## How it showed
 

@@ -19,4 +19,9 @@ public interface Views {
   default @Nullable CompletableFuture<Void> opening(int shard, long index, long sequence) {
     return null;
   }
+
+  /** Whether a gateway with this version of the configuration may have missed a restore's start. */
+  default boolean isClosedUnknownTo(long configuration) {
+    return false;
+  }
 }

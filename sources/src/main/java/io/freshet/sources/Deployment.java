@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Restoring;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.sources.audit.Check;
@@ -98,7 +99,12 @@ final class Deployment implements Running {
         requireNonNull(workByShard.remove(shard)).forEach(Running::close);
       }
     }
-    assignment.shards().forEach(shard -> workByShard.computeIfAbsent(shard, this::startResolvers));
+    // While a backup is loaded, shards take nothing else.
+    if (context.configuration().restoring() != Restoring.LOADING) {
+      assignment
+          .shards()
+          .forEach(shard -> workByShard.computeIfAbsent(shard, this::startResolvers));
+    }
     for (String name : assignment.connectors()) {
       if (blocks.sources.containsKey(name)) {
         connectors.computeIfAbsent(name, this::startConnector);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Staging's part in a backup and a restore, from any node and any thread. */
 public final class ShardBackups {
+  /** The bulk job that loads a backup. */
+  public static final String RESTORE_JOB = "restore";
+
   /**
    * Some of the seqs that a shard has applied for a writer.
    *
@@ -92,7 +95,7 @@ public final class ShardBackups {
       request.setBuildsOn(parse(buildsOn));
     }
     return client
-        .ask(StagingMethods.EXPORT, request)
+        .askUnlessClosed(StagingMethods.EXPORT, request)
         .thenApply(reply -> reply.getTooOld() ? Optional.empty() : Optional.of(toPage(reply)));
   }
 
@@ -110,7 +113,7 @@ public final class ShardBackups {
       Optional.ofNullable(window.range()).ifPresent(piece::setRange);
     }
     return client
-        .submit(shard, "restore", batch)
+        .submit(shard, RESTORE_JOB, batch)
         .thenAccept(answer -> {
           if (answer.isEmpty()) {
             throw new UnavailableException("shard " + shard + " is busy or has no leader");

@@ -2,6 +2,7 @@ package io.freshet.staging;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -10,11 +11,14 @@ import io.freshet.consensus.StateMachine;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.ShardReplicas;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Restoring;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.StoreException;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.leader.Crowding;
@@ -276,13 +280,29 @@ public final class StagingService {
       return completedFuture(
           WriteReply.newBuilder().setRedirect(redirect(request.getShard())).build());
     }
+    if (wouldKeepBackupOut(leader.configuration(), request)) {
+      return completedFuture(
+          WriteReply.newBuilder().setThrottled("a backup is being loaded into it").build());
+    }
     return leader.afterReading(request, () -> room.write(leader, request));
+  }
+
+  /** The first cell to arrive stays, and the sender may not have heard of the restore. */
+  private static boolean wouldKeepBackupOut(@Nullable Configuration present, WriteRequest request) {
+    return present != null
+        && present.restoring() == Restoring.LOADING
+        && !request.getBatch().getChanges().isEmpty()
+        && !(request.getBatch().getBulk() && request.getSource().equals(ShardBackups.RESTORE_JOB));
   }
 
   private CompletableFuture<ReadReply> read(
       ReadRequest request,
       BiFunction<ShardLeader, ReadRequest, CompletableFuture<ReadReply>> answer) {
     ShardLeader leader = leader(request.getShard());
+    Configuration present = leader == null ? null : leader.configuration();
+    if (present != null && present.isClosedUnknownTo(request.getConfiguration())) {
+      return failedFuture(new UnavailableException("the cluster is closed for a restore"));
+    }
     return leader == null
         ? completedFuture(ReadReply.newBuilder().setRedirect(redirect(request.getShard())).build())
         : answer

@@ -297,7 +297,7 @@ public final class RestoreCommand extends RemoteCommand {
     } else if (!savedKeys.isEmpty()) {
       err()
           .println(
-              "No API key was restored, since a backup cannot know which were revoked after it. Only the first admin key works here; make others with `freshet keys create`, or run this again with --keys.");
+              "No API key was restored by this run, since a backup cannot know which were revoked after it. Make new ones with `freshet keys create`, or run this again with --keys.");
     }
   }
 

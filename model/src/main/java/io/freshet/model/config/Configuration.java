@@ -158,6 +158,16 @@ public record Configuration(
   }
 
   /**
+   * Whether a reader may not have heard that a restore has closed the cluster. Only one that has
+   * keeps what it reads from its clients.
+   *
+   * @param readersVersion that of the reader's configuration; 0 if it serves no client
+   */
+  public boolean isClosedUnknownTo(long readersVersion) {
+    return restoring != Restoring.NO && readersVersion != 0 && readersVersion < version;
+  }
+
+  /**
    * The next configuration, at another step of a restore. No rollback leads back to an earlier one.
    *
    * @throws InvalidInputException while an index is being built or retired

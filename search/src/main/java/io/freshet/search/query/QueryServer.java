@@ -28,6 +28,7 @@ public final class QueryServer {
   private static final int MAX_OPEN_CALLS = 1024;
 
   private final StepTimes times;
+  private final Views replicas;
   private final HeldViews views;
   private final ServedCall.Workshop workshop;
   private final AtomicInteger open = new AtomicInteger();
@@ -37,6 +38,7 @@ public final class QueryServer {
   /** Starts to serve. */
   public QueryServer(Environment environment, Views views, Ranker ranker) {
     this.times = new StepTimes(environment);
+    this.replicas = views;
     this.views = new HeldViews(environment.loop(), views, times);
     LongSupplier clock = environment.loop()::nanoTime;
     CallQueue queue =
@@ -81,8 +83,10 @@ public final class QueryServer {
     }
     QueryReply.Builder reply = QueryReply.newBuilder();
     SortedMap<Integer, IndexView> held = new TreeMap<>();
+    boolean closed = replicas.isClosedUnknownTo(request.getConfiguration());
     for (ShardCut cut : request.getShardsList()) {
-      IndexView view = views.acquire(cut.getShard(), request.getIndex(), cut.getSequence());
+      IndexView view =
+          closed ? null : views.acquire(cut.getShard(), request.getIndex(), cut.getSequence());
       if (view == null) {
         reply.addMissingShards(cut.getShard());
       } else {

@@ -98,6 +98,14 @@ public final class SearchReplicas implements Views {
     return replica == null ? null : replica.opening(sequence);
   }
 
+  /** A replica takes no restored row before its node has heard of the restore. */
+  @Override
+  public boolean isClosedUnknownTo(long configuration) {
+    ClusterMap map = cluster.map();
+    Configuration present = map == null ? null : map.configuration();
+    return present != null && present.isClosedUnknownTo(configuration);
+  }
+
   /** As {@link #acquire}, for the newest view, if it is at or past the fence. */
   public @Nullable IndexView acquireNewest(int shard, long index, long fence) {
     SearchReplica replica = replicas.get(new Key(shard, index));

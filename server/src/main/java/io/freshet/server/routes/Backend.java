@@ -73,6 +73,15 @@ public record Backend(
     }
   }
 
+  /**
+   * Passes on what was read. Replicas give restored rows only to a node that knows of the restore,
+   * but it may have learnt of it since the request began.
+   */
+  public <T> T ifStillOpen(T read) {
+    requireOpen();
+    return read;
+  }
+
   public Audits audits() {
     return new Audits(environment.rpc(), map());
   }

@@ -62,6 +62,14 @@ public final class Keys {
    */
   private static final String LAST_REVOKED_ADMIN = Metadata.API_KEYS + "last-revoked-admin";
 
+  /**
+   * By digest, each key that a restore has brought: empty until the key is revoked here. So a later
+   * run of the restore does not bring it again.
+   */
+  private static final String RESTORED = Metadata.API_KEYS + "restored/";
+
+  private static final ByteString REVOKED_HERE = ByteString.copyFromUtf8("revoked");
+
   private static final String LAST_ADMIN = "this is the last admin key; create another one first";
 
   private record Stored(Grant grant, String digest, boolean revoked) {}
@@ -246,8 +254,16 @@ public final class Keys {
         name.equals(FIRST_ADMIN)
             ? metadata.put(
                 PREFIX + name, encode(new Stored(firstAdmin.grant(), firstAdmin.digest(), true)))
-            : metadata.delete(PREFIX + name);
+            : barFromRestore(key).thenCompose(_ -> metadata.delete(PREFIX + name));
     return revoked.thenCompose(_ -> revocations.announce(key.digest())).thenApply(Optional::of);
+  }
+
+  private CompletableFuture<Void> barFromRestore(Stored key) {
+    String mark = RESTORED + key.digest();
+    return metadata
+        .get(mark)
+        .thenCompose(found ->
+            found.isEmpty() ? CompletableFuture.allOf() : metadata.put(mark, REVOKED_HERE));
   }
 
   /** For a backup: each stored key's roles and digest, by name. */
@@ -262,7 +278,7 @@ public final class Keys {
                         entry -> Json.MAPPER.readTree(entry.value().toByteArray()))));
   }
 
-  /** Stores an exported key, unless this cluster has one of that name. */
+  /** Stores an exported key, unless this cluster has one of that name or has revoked it. */
   public static CompletableFuture<Boolean> restore(Metadata metadata, JsonNode exported) {
     Stored key = Json.MAPPER.treeToValue(exported, Stored.class);
     if (key.grant() == null || key.digest() == null) {
@@ -277,8 +293,15 @@ public final class Keys {
                   .noneMatch(other -> !other.revoked() && other.grant().isAdmin())) {
             throw new InvalidInputException(LAST_ADMIN);
           }
-          return metadata.compareAndSet(PREFIX + key.grant().name(), 0, encode(key));
-        });
+          String mark = RESTORED + key.digest();
+          return metadata
+              .compareAndSet(mark, 0, ByteString.EMPTY)
+              .thenCompose(_ -> metadata.get(mark));
+        })
+        .thenCompose(mark ->
+            mark.filter(entry -> entry.value().equals(REVOKED_HERE)).isPresent()
+                ? completedFuture(false)
+                : metadata.compareAndSet(PREFIX + key.grant().name(), 0, encode(key)));
   }
 
   private static Optional<Grant> find(Copy copy, String digest) {

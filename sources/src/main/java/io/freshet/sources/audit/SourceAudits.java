@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Restoring;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
@@ -53,7 +54,7 @@ public final class SourceAudits implements Running {
   public List<Running> startFor(int shard) {
     List<Running> started = new ArrayList<>();
     checks.forEach((id, check) -> {
-      if (check.perSecond() > 0 && id % context.shards() == shard) {
+      if (!isRestoring() && check.perSecond() > 0 && id % context.shards() == shard) {
         Activity activity = new Activity(group(id).name(), "audit", meters);
         started.add(new BackgroundAudit(group(id), check, context.metadata(), activity));
       }
@@ -95,6 +96,10 @@ public final class SourceAudits implements Running {
       throw new InvalidInputException(
           "no group has a lookup or a PostgreSQL table, so no source can be read back");
     }
+    if (isRestoring()) {
+      throw new InvalidInputException(
+          "the cluster is closed for a restore; audit its sources once that has ended");
+    }
     String[] parts =
         (cursor == null || cursor.isEmpty() ? startOf(checks.firstKey()) : cursor).split("_", 2);
     Integer id = Ints.tryParse(parts[0]);
@@ -118,6 +123,11 @@ public final class SourceAudits implements Running {
         page.next() != null
             ? id + "_" + page.next().encode()
             : nextGroup == null ? null : startOf(nextGroup));
+  }
+
+  /** A row may still lack the takedown that a repair would have to keep. */
+  private boolean isRestoring() {
+    return context.configuration().restoring() != Restoring.NO;
   }
 
   private static String startOf(int group) {

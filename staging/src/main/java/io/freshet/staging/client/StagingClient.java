@@ -189,7 +189,8 @@ public final class StagingClient implements Staging {
   @Override
   public CompletableFuture<Page> scan(
       int shard, long changedAfter, @Nullable ItemId from, int limit) {
-    return ask(StagingMethods.SCAN, about(shard, from).setAfter(changedAfter).setLimit(limit))
+    return askUnlessClosed(
+            StagingMethods.SCAN, about(shard, from).setAfter(changedAfter).setLimit(limit))
         .thenApply(ReadReplies::toPage);
   }
 
@@ -212,7 +213,8 @@ public final class StagingClient implements Staging {
 
   @Override
   public CompletableFuture<Optional<List<Notice>>> notices(int shard, long after, int limit) {
-    return ask(StagingMethods.NOTICES, about(shard, null).setAfter(after).setLimit(limit))
+    return askUnlessClosed(
+            StagingMethods.NOTICES, about(shard, null).setAfter(after).setLimit(limit))
         .thenApply(ReadReplies::toNotices);
   }
 
@@ -345,6 +347,14 @@ public final class StagingClient implements Staging {
             reply.getMoved()
                 ? switches.after(request.getShard(), splits).thenCompose(_ -> ask(method, request))
                 : completedFuture(reply));
+  }
+
+  /** As {@link #ask}, but it fails if a restore has closed the cluster behind this node's back. */
+  public CompletableFuture<ReadReply> askUnlessClosed(
+      Rpc.Method<ReadRequest, ReadReply> method, ReadRequest.Builder request) {
+    ClusterMap map = cluster.map();
+    Configuration known = map == null ? null : map.configuration();
+    return ask(method, request.setConfiguration(known == null ? 0 : known.version()));
   }
 
   private int splitsOf(int shard) {

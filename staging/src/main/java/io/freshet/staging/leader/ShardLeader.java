@@ -139,6 +139,12 @@ public final class ShardLeader {
     return newer != null ? newer.version() : shard.configurationVersion();
   }
 
+  /** That configuration itself; null before the first. */
+  public @Nullable Configuration configuration() {
+    Configuration newer = newerConfiguration();
+    return newer != null ? newer : shard.configuration();
+  }
+
   /** The cut, as far as this leader has heard. */
   public long released() {
     return released;

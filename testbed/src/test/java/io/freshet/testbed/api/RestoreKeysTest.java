@@ -58,6 +58,24 @@ class RestoreKeysTest {
     }
   }
 
+  @Test
+  void laterRunDoesNotBringBackAKeyThatWasRevokedInTheRestoredCluster() throws IOException {
+    Path backup = dir.resolve("backup");
+    try (Secured old = start("old", "first")) {
+      old.run(old.firstKey(), "keys", "create", "leaked", "--role", "admin");
+      old.run(old.firstKey(), "keys", "create", "sound", "--role", "search");
+      assertThat(old.run(old.firstKey(), "backup", backup).err()).isEmpty();
+    }
+    try (Secured fresh = start("new", "first")) {
+      Path admin = fresh.firstKey();
+      assertThat(fresh.run(admin, "restore", backup, "--keys", "--keep-closed").exitCode())
+          .isZero();
+      assertThat(fresh.run(admin, "keys", "revoke", "leaked").exitCode()).isZero();
+      assertThat(fresh.run(admin, "restore", backup, "--keys").exitCode()).isZero();
+      assertThat(fresh.run(admin, "keys", "list").out()).contains("sound").doesNotContain("leaked");
+    }
+  }
+
   private record Secured(Server server, String url, Path secrets) implements AutoCloseable {
     Path firstKey() {
       return secrets.resolve("admin.key");

@@ -255,6 +255,60 @@ class RestoreTest {
     assertThat(told.toString()).contains(words);
   }
 
+  @Test
+  void noAuditRunsAgainstRowsThatAreStillBeingLoaded() throws Exception {
+    try (JsonServer moderation = new JsonServer(_ -> new JsonServer.Reply(503, Map.of()))) {
+      String yaml =
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {title: text}}
+            verdict:
+              lookup: {url: "%s", batch_size: 10}
+              fields: {state: keyword}
+              hide_when: {state: [down]}
+          """
+              .formatted(moderation.url());
+      try (LocalCluster fresh = start("new", yaml)) {
+        Caller node = new Caller(fresh.url(0));
+        node.send("PUT", "/v1/backup/epoch", "{'epoch':'','point':'a point'}");
+        await()
+            .atMost(Duration.ofSeconds(60))
+            .untilAsserted(() ->
+                assertThat(node.command("audit", "--sources").err())
+                    .contains("closed for a restore"));
+      }
+    }
+  }
+
+  @Test
+  void restoreWaitsForTheLookupOfALinkThatCanHideButNotForOthers() throws Exception {
+    try (JsonServer service = new JsonServer(_ -> new JsonServer.Reply(503, Map.of()))) {
+      String yaml =
+          """
+          owner: catalog
+          groups:
+            catalog: {lookup: {url: "%1$s", batch_size: 10}, fields: {by: keyword}, serve_stale: true}
+            stats: {lookup: {url: "%1$s", batch_size: 10}, fields: {n: long}, serve_stale: true}
+            creator: {link: catalog.by, fields: {state: keyword}, hide_when: {state: [banned]}}
+          """
+              .formatted(service.url());
+      try (LocalCluster cluster = start("new", yaml)) {
+        Caller node = new Caller(cluster.url(0));
+        node.write(
+            put("a", "catalog", 1, "{}"),
+            "{'id':'a','group':'catalog','announce':2}",
+            "{'id':'a','group':'stats','announce':2}");
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .untilAsserted(() ->
+                assertThat(
+                        node.get("/v1/backup/restore/catch-up").json().get("waits").propertyNames())
+                    .containsExactly("group catalog"));
+      }
+    }
+  }
+
   private static void assertClosed(Caller node) {
     assertThat(
             List.of(

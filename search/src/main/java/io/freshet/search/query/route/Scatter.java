@@ -8,6 +8,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
@@ -168,6 +169,10 @@ public final class Scatter {
               .apply(shards)
               .setIndex(attempt.index())
               .setTimeoutMillis((int) Math.max(1, remaining().toMillis()));
+      Configuration known = attempt.map().configuration();
+      if (request.getConfiguration() == 0 && known != null) {
+        request.setConfiguration(known.version());
+      }
       shards.stream().forEach(shard -> request.addShards(attempt.cutOf(shard)));
       watch =
           loop.schedule(

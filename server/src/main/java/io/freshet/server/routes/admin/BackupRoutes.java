@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupRoutes {
   /** The bulk job that loads a backup. */
-  public static final String RESTORE_JOB = "restore";
+  public static final String RESTORE_JOB = ShardBackups.RESTORE_JOB;
 
   private static final Map<String, String> NO_STORE = Map.of("Cache-Control", "no-store");
 
@@ -149,6 +149,7 @@ public final class BackupRoutes {
         .export(shard, after, call.parameter("builds_on"), call.parameter("from"))
         .thenApplyAsync(
             found -> {
+              requireWhole();
               ShardBackups.Page page =
                   found.orElseThrow(() ->
                       new Refusal(

@@ -163,9 +163,15 @@ public final class RestoreRoutes {
     long items = shards.stream().mapToLong(Staging.ShardStatus::items).sum();
     Map<String, Long> hidden = new TreeMap<>();
     for (GroupSpec group : configuration.groups()) {
+      // An item is judged by its stored link or inputs while newer ones are owed.
+      boolean holdsInputs =
+          group.lookup() != null
+              && (group.serveStale() || !group.canHide())
+              && configuration.groups().stream()
+                  .anyMatch(other -> other.canHide() && other.dependsOn(group.id()));
       boolean servesUnjudged =
-          group.serveStale() && (group.derive() != null || group.lookup() != null);
-      if (group.canHide()
+          holdsInputs || (group.serveStale() && (group.derive() != null || group.lookup() != null));
+      if ((holdsInputs || group.canHide())
           && (servesUnjudged || !group.inputs().isEmpty())
           && isOwedFromBefore(age, group, shards)) {
         long owed =

@@ -113,6 +113,7 @@ public final class FeedRoutes {
   private CompletableFuture<Feed.Page> poll(
       FeedCursor cursor, int limit, @Nullable NoticedRows rows, long deadline) {
     return feed.read(cursor, limit, rows)
+        .thenApply(backend::ifStillOpen)
         .thenCompose(page ->
             page.isIdle(cursor) && backend.environment().loop().nanoTime() - deadline < 0
                 ? backend.pause(POLL).thenCompose(_ -> poll(page.next(), limit, rows, deadline))

@@ -53,6 +53,7 @@ public final class QueryRoutes {
   private CompletableFuture<Reply> search(Call call, JsonNode query) {
     return new MapProof(backend.view(), backend.admin())
         .guard(() -> call.whileClientWaits(backend.queries().search(query, call.memory())))
+        .thenApply(backend::ifStillOpen)
         .handle((result, failure) ->
             failure == null
                 ? Reply.list("hits", result.hits(), result::writeHit, result::writeRest)
@@ -62,6 +63,7 @@ public final class QueryRoutes {
   private CompletableFuture<Reply> item(Call call) {
     String id = call.path("id");
     return call.whileClientWaits(backend.queries().get(ItemId.of(id), awaited(call), call.memory()))
+        .thenApply(backend::ifStillOpen)
         .thenApply(found -> {
           ItemRecord record = found.record();
           if (record == null) {
