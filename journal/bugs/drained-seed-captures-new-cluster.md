@@ -32,4 +32,5 @@ One field in the call.
 
 ## What remains
 
+The same by other ways: [stopped-node-address-captures-new-cluster](stopped-node-address-captures-new-cluster.md).
 An empty node at a founder's address whose seeds name no new founder still joins, since it looks exactly like that founder after a wipe.

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +54,7 @@ public final class Consensus {
   private final Map<String, Long> inherited = new TreeMap<>();
 
   private final Loop.Timer ticker;
+  private Predicate<NodeId> mayAdmit = _ -> true;
   private long ticks;
   private @Nullable CompletableFuture<Void> closing;
   private boolean stopped;
@@ -89,11 +91,12 @@ public final class Consensus {
     env.rpc()
         .serve(
             Enrolment.STANDING,
-            (_, request) -> {
+            (from, request) -> {
               GroupReplica<?, ?> replica = replicas.get(request.getGroup());
               return replica == null
                   ? completedFuture(Standing.getDefaultInstance())
-                  : replica.standing(request);
+                  : replica.standing(
+                      mayAdmit.test(from) ? request : request.toBuilder().clearDismissal().build());
             });
     env.rpc()
         .serve(
@@ -312,6 +315,14 @@ public final class Consensus {
       }
       services.check().vouch();
     }
+  }
+
+  /**
+   * Limits whose groups a replica here may be added to. A group is known only by its name, which is
+   * the same in every cluster.
+   */
+  public void beAdmittedOnlyBy(Predicate<NodeId> leaders) {
+    mayAdmit = leaders;
   }
 
   /** Hints that a peer's process has ended, so that the groups it led elect at once. */

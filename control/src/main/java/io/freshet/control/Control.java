@@ -59,7 +59,7 @@ public final class Control {
     this.env = env;
     this.consensus = consensus;
     local = new LocalLayout(env);
-    LeaderLink link = new LeaderLink(env, local, node.seeds());
+    LeaderLink link = new LeaderLink(env, local, node);
     ControlSeat seat = new ControlSeat(env, consensus, local, link, node, cluster);
     Deputy deputy = new Deputy(env, local, link);
     Reception reception = new Reception(env, local, link, seat, deputy);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +137,75 @@ class JoiningTest {
 
     assertThat(fresh.map().clusterId()).isNotEqualTo(old.control("n1").view().map().clusterId());
     assertThat(fresh.map().nodes()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n0 n9", "n3 n9", "n0 n3"})
+  void soMayThoseOfMembersThatWereOnlyStopped(String addresses) {
+    TestCluster old = TestCluster.of(1, 5);
+    String[] seeds = addresses.split(" ");
+    Stream.of(seeds).filter(old.running()::contains).forEach(name -> vacate(old, name));
+
+    TestCluster fresh = new TestCluster(old.world, ClusterSettings.of(2), seeds);
+    fresh.add(seeds[0], "", ALL);
+    old.world.runFor(Duration.ofSeconds(3));
+    fresh.add(seeds[1], "", ALL);
+    fresh.settle();
+
+    assertThat(fresh.map().nodes()).hasSize(2);
+    assertThat(fresh.map().clusterId()).isNotEqualTo(old.control("n1").view().map().clusterId());
+  }
+
+  @Test
+  void membersThatLookForTheirLeaderDrawInNoNewCluster() {
+    TestCluster old = TestCluster.of(1, 4);
+    vacate(old, "n0");
+    List.of("n1", "n2").forEach(name -> old.world.node(name).crash());
+
+    TestCluster fresh = new TestCluster(old.world, ClusterSettings.of(2), "n0", "n9");
+    fresh.add(0);
+    old.world.runFor(Duration.ofSeconds(3));
+    fresh.add(9);
+    fresh.settle();
+
+    assertThat(fresh.map().nodes()).hasSize(2);
+  }
+
+  @Test
+  void aFounderThatWaitsForTheOthersIsNotTakenIntoAnotherControlGroup() {
+    TestCluster old = TestCluster.of(1, 3);
+    vacate(old, "n0");
+
+    TestCluster fresh = new TestCluster(old.world, ClusterSettings.of(2), "n0", "n8");
+    fresh.add(0);
+    fresh.add(9);
+    old.world.runFor(Duration.ofSeconds(5));
+    fresh.add(8);
+    fresh.settle();
+
+    assertThat(fresh.map().clusterId()).isNotEqualTo(old.control("n1").view().map().clusterId());
+  }
+
+  @Test
+  void aLoneNodeAtTheAddressOfAMemberThatWasNoFounderWaitsUntilThatIsForgotten() {
+    TestCluster old = TestCluster.of(1, 4);
+    vacate(old, "n3");
+
+    TestCluster fresh = new TestCluster(old.world, ClusterSettings.of(1));
+    fresh.add(3);
+    old.world.runFor(Duration.ofSeconds(8));
+    assertThat(fresh.map()).isNull();
+    assertThat(fresh.any().admin().status().problem())
+        .contains("a cluster that calls this address");
+
+    fresh.settle();
+    assertThat(fresh.map().clusterId()).isNotEqualTo(old.map().clusterId());
+  }
+
+  private static void vacate(TestCluster cluster, String name) {
+    cluster.world.node(name).crash();
+    cluster.world.node(name).disk().wipe();
+    cluster.world.node(name).restart();
   }
 
   @Test

@@ -36,11 +36,13 @@ public final class ControlServer {
 
     List<NodeId> seeds();
 
+    List<String> founders();
+
     /** For how long this node has seen another as not alive. */
     Duration absenceOf(String node);
 
     /** Notes that a peer spoke for a cluster, and gives the reason if it is not this node's. */
-    @Nullable String refusal(NodeId peer, String cluster);
+    @Nullable String refusal(NodeId peer, String cluster, List<String> itsFounders);
   }
 
   /** Takes the requests that this node does not answer as the leader. */
@@ -122,7 +124,7 @@ public final class ControlServer {
   }
 
   private CompletableFuture<Reply> serve(NodeId from, Request request) {
-    String refusal = seat.refusal(from, request.getCluster());
+    String refusal = seat.refusal(from, request.getCluster(), request.getFoundersList());
     if (refusal != null) {
       return completedFuture(Reply.newBuilder().setRefusal(refusal).build());
     }

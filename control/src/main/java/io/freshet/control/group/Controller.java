@@ -47,6 +47,7 @@ final class Controller {
   private final ControlMachine machine;
   private final Executor planner;
   private final List<String> seeds;
+  private final List<String> founders;
   private final Roster roster;
   private final EpochEnder epochEnder;
   private final Loop.Timer ticker;
@@ -73,6 +74,7 @@ final class Controller {
     this.replica = replica;
     this.machine = machine;
     this.seeds = seat.seeds().stream().map(NodeId::address).toList();
+    founders = seat.founders();
     planner = env.workers().serial("planner");
     roster = new Roster(machine.layout());
     roster.resumeWaits(machine.layout(), seat::absenceOf);
@@ -163,7 +165,11 @@ final class Controller {
 
   private void tell(List<String> nodes, List<Delta> deltas) {
     Bulletin bulletin =
-        Bulletin.newBuilder().setCluster(machine.layout().cluster()).addAllDeltas(deltas).build();
+        Bulletin.newBuilder()
+            .setCluster(machine.layout().cluster())
+            .addAllDeltas(deltas)
+            .addAllFounders(founders)
+            .build();
     nodes.forEach(node -> env.rpc().send(new NodeId(node), Protocol.BULLETIN, bulletin));
   }
 

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A founder with an empty disk may be new, or wiped. It founds only with all the other founders,
  * only once as many nodes as the cluster is to have say that they belong to no cluster, and not
  * while it hears from one that does.
+ *
+ * <p>An empty node may also have the address of a member of a cluster that it was never meant for.
+ * So it follows a caller only if their seeds agree.
  */
 public final class ControlSeat implements ControlServer.Seat {
   private static final String GROUP = "control";
@@ -58,6 +61,7 @@ public final class ControlSeat implements ControlServer.Seat {
 
   private final List<Runnable> listeners = new ArrayList<>();
   private int roundsToListen;
+  private @Nullable NodeId doubtfulCaller;
   private volatile @Nullable String foundingWaitsFor;
   private volatile @Nullable Stranger stranger;
 
@@ -81,7 +85,7 @@ public final class ControlSeat implements ControlServer.Seat {
               + " control role");
     }
     // Several founders vouch for each other; one alone has only silence to go by.
-    if (founders.equals(List.of(env.self()))) {
+    if (isSoleFounder()) {
       roundsToListen =
           node.networked() ? ROUNDS_OF_LISTENING_TO_A_NETWORK : ROUNDS_OF_LISTENING_ALONE;
       env.rpc().watchStrangers(peer -> stranger = new Stranger(peer, env.loop().nanoTime()));
@@ -94,6 +98,7 @@ public final class ControlSeat implements ControlServer.Seat {
             GROUP,
             store -> new ControlMachine(env.loop(), local.worker(), store),
             this::replicaChanged);
+    consensus.beAdmittedOnlyBy(leader -> local.latest().exists() || seeds.contains(leader));
     env.rpc().listen(Protocol.BULLETIN, this::read);
     env.rpc().listen(Protocol.HELLO, this::greeted);
     local.onSave(this::followLayout);
@@ -117,6 +122,11 @@ public final class ControlSeat implements ControlServer.Seat {
   }
 
   @Override
+  public List<String> founders() {
+    return link.founders();
+  }
+
+  @Override
   public Duration absenceOf(String node) {
     return local.absenceOf(node);
   }
@@ -128,7 +138,7 @@ public final class ControlSeat implements ControlServer.Seat {
   }
 
   @Override
-  public @Nullable String refusal(NodeId peer, String cluster) {
+  public @Nullable String refusal(NodeId peer, String cluster, List<String> itsFounders) {
     String own = local.latest().cluster();
     if (cluster.isEmpty() && own.isEmpty()) {
       untold.add(peer.address());
@@ -136,14 +146,27 @@ public final class ControlSeat implements ControlServer.Seat {
     if (cluster.isEmpty() || cluster.equals(own)) {
       return null;
     }
-    if (own.isEmpty()) {
+    return own.isEmpty()
+        ? calledWhileEmpty(peer, itsFounders)
+        : Transport.clash(env.self(), own, peer, cluster);
+  }
+
+  private @Nullable String calledWhileEmpty(NodeId peer, List<String> itsFounders) {
+    boolean meant =
+        seeds.contains(peer)
+            || (itsFounders.isEmpty() ? isSoleFounder() : itsFounders.containsAll(founders()));
+    // A sole founder has nobody else to ask, so in doubt it neither joins nor founds.
+    if (meant || isSoleFounder()) {
       roundsToListen = Math.max(roundsToListen, ROUNDS_OF_DOUBT);
-      if (link.leader() == null) {
-        link.follow(peer);
-      }
-      return null;
     }
-    return Transport.clash(env.self(), own, peer, cluster);
+    if (!meant) {
+      doubtfulCaller = isSoleFounder() ? peer : null;
+      return env.self() + " is empty, and its seeds name other founders";
+    }
+    if (link.leader() == null) {
+      link.follow(peer);
+    }
+    return null;
   }
 
   /** What this node waits for before it founds the cluster, if it is to. For any thread. */
@@ -213,7 +236,7 @@ public final class ControlSeat implements ControlServer.Seat {
                 Bulletin.newBuilder()
                     .setCluster(layout.cluster())
                     .setPassedOn(true)
-                    .addAllFounders(founders.stream().map(NodeId::address).toList())
+                    .addAllFounders(founders())
                     .build());
       }
     }
@@ -226,8 +249,15 @@ public final class ControlSeat implements ControlServer.Seat {
     newNodes.add(from);
     newNodes.addAll(Layout.nodeIds(hello.getOthersList()));
     boolean enough = newNodes.size() >= nodesToFound;
-    foundingWaitsFor =
-        enough ? null : nodesToFound + " new nodes; " + newNodes.size() + " are here";
+    if (doubtfulCaller != null && roundsToListen > 0) {
+      foundingWaitsFor =
+          ("silence from a cluster that calls this address as a member's. To join it, start this"
+                  + " node with --seeds %s. To found another, use a different --address")
+              .formatted(doubtfulCaller);
+    } else {
+      foundingWaitsFor =
+          enough ? null : nodesToFound + " new nodes; " + newNodes.size() + " are here";
+    }
     if (enough && roundsToListen <= 0) {
       group.open(founders);
     }
@@ -237,15 +267,12 @@ public final class ControlSeat implements ControlServer.Seat {
     return founders.contains(env.self());
   }
 
-  /** Whether it calls a founder whose address has gone to a node with other seeds. */
-  private boolean isForAFormerNode(NodeId from, Bulletin bulletin) {
-    return bulletin.getFoundersCount() > 0
-        && !seeds.contains(from)
-        && !Layout.nodeIds(bulletin.getFoundersList()).containsAll(founders);
+  private boolean isSoleFounder() {
+    return founders.equals(List.of(env.self()));
   }
 
   private void read(NodeId from, Bulletin bulletin) {
-    if (!isForAFormerNode(from, bulletin) && refusal(from, bulletin.getCluster()) == null) {
+    if (refusal(from, bulletin.getCluster(), bulletin.getFoundersList()) == null) {
       if (!bulletin.getPassedOn() && bulletin.getDeltasCount() == 0) {
         link.answerCall(from);
       } else if (!bulletin.getPassedOn()) {

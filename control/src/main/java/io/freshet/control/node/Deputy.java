@@ -76,7 +76,7 @@ public final class Deputy {
           case HEARTBEAT ->
               completedFuture(carry(from, request.getHeartbeat(), request.getCarriedList()));
           case COMMAND -> link.call(request.toBuilder(), FORWARD_LIMIT);
-          default -> read(request);
+          default -> read(request.toBuilder().clearFounders().build());
         };
     return reply.thenApply(answer -> {
       NodeId leader = link.recentLeader();
@@ -135,6 +135,7 @@ public final class Deputy {
             .setCluster(local.latest().cluster())
             .addAllDeltas(local.deltasAfter(before))
             .setPassedOn(true)
+            .addAllFounders(link.founders())
             .build();
     heardAtNanos.keySet().forEach(node -> env.rpc().send(node, Protocol.BULLETIN, bulletin));
   }

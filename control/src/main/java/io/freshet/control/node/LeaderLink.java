@@ -1,5 +1,6 @@
 package io.freshet.control.node;
 
+import io.freshet.control.NodeSettings;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.group.Protocol;
 import io.freshet.control.layout.Layout;
@@ -35,6 +36,7 @@ public final class LeaderLink {
   private final Environment env;
   private final LocalLayout local;
   private final List<NodeId> seeds;
+  private final List<String> founders;
   private final DeputyChoice deputies;
   private final Detour detour;
   private final Set<Call> calls = new LinkedHashSet<>();
@@ -47,10 +49,11 @@ public final class LeaderLink {
   private volatile @Nullable Contact contact;
   private volatile String lastProblem = "no node has answered yet";
 
-  public LeaderLink(Environment env, LocalLayout local, List<NodeId> seeds) {
+  public LeaderLink(Environment env, LocalLayout local, NodeSettings node) {
     this.env = env;
     this.local = local;
-    this.seeds = seeds;
+    seeds = node.seeds();
+    founders = node.founders(env.self()).stream().map(NodeId::address).toList();
     deputies = new DeputyChoice(env, local);
     detour = new Detour(env, local, seeds);
     // So that a fleet's new nodes do not all ask the same seed.
@@ -58,6 +61,11 @@ public final class LeaderLink {
     pausedUntilNanos = env.loop().nanoTime();
     hopefulAtNanos = env.loop().nanoTime();
     redirectedAtNanos = env.loop().nanoTime() - RETRY_PAUSE.toNanos();
+  }
+
+  /** The founders by this node's seeds, which it names wherever it speaks for its cluster. */
+  List<String> founders() {
+    return founders;
   }
 
   /** Only a guess. */
@@ -193,6 +201,8 @@ public final class LeaderLink {
     Request sent =
         request
             .setCluster(local.latest().cluster())
+            .clearFounders()
+            .addAllFounders(founders)
             .setDirect(deputies.wantsLeader())
             .setDetour(byDetour)
             .build();
