@@ -70,6 +70,8 @@ public final class StagingMethods {
   public static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
   public static final Rpc.Method<ReadRequest, ReadReply> SPREAD = read("staging.spread", false);
   public static final Rpc.Method<ReadRequest, ReadReply> LINKED = read("staging.linked", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> LATE_COPIES =
+      read("staging.late-copies", false);
   public static final Rpc.Method<ReadRequest, ReadReply> LINKS_BUILT =
       read("staging.links-built", false);
   public static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);

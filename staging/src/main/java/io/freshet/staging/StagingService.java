@@ -118,6 +118,12 @@ public final class StagingService {
     serveRead(
         StagingMethods.LINKS_BUILT,
         (leader, request) -> completedFuture(LeaderReads.linksBuilt(leader, request)));
+    serveRead(
+        StagingMethods.LATE_COPIES,
+        (leader, request) -> {
+          leader.tookLateCopies(request.getGroup(), request.getAgeNanos());
+          return completedFuture(ReadReply.getDefaultInstance());
+        });
     serveRead(StagingMethods.HEAD, (leader, _) -> LeaderReads.head(leader));
     serveRead(
         StagingMethods.SCAN,

@@ -90,6 +90,33 @@ class CopyRoomTest {
   }
 
   @Test
+  void lateCopiesAreUnservedSinceTheirParentChanged() {
+    cluster.world.runFor(Duration.ofSeconds(30));
+    grant(0, false);
+    cluster.write(List.of(parent("ada", 1, OK)));
+    cluster.world.runFor(Duration.ofSeconds(3));
+    cluster.releases = false;
+    grant(ITEMS, false);
+    assertThat(copiesOf(OK)).isEqualTo(ITEMS);
+    assertThat(hasSpread()).isTrue();
+    assertThat(unservedByShard()).allMatch(age -> age.compareTo(Duration.ofSeconds(5)) >= 0);
+
+    cluster.releases = true;
+    cluster.eventually(() -> unservedByShard().stream().allMatch(Duration::isZero));
+    cluster.releases = false;
+    cluster.write(List.of(parent("ada", 2, Fields.of("ok", 2L))));
+    assertThat(copiesOf(Fields.of("ok", 2L))).isEqualTo(ITEMS);
+    assertThat(unservedByShard()).allMatch(age -> age.compareTo(Duration.ofSeconds(3)) < 0);
+  }
+
+  private List<Duration> unservedByShard() {
+    return IntStream.range(0, SHARDS)
+        .mapToObj(shard -> cluster.world.await(cluster.staging().status(shard)))
+        .map(status -> status.unservedFor().getOrDefault(CREATOR, Duration.ZERO))
+        .toList();
+  }
+
+  @Test
   void importedParentWaitsWhileANodeIsShort() {
     Change row = parent("ada", 2, OK);
     cluster.settle(cluster.write(List.of(parent("ada", 1, Fields.EMPTY))));

@@ -294,6 +294,12 @@ public final class StagingClient implements Staging {
         Batch.newBuilder().setBulk(pacedRows > 0).setCount(Math.max(1, pacedRows)).setLinks(links));
   }
 
+  /** Tells a shard how old a parent's change is that it has taken. Only its status needs that. */
+  public void dateCopies(int shard, int group, long ageNanos) {
+    var _ =
+        call(StagingMethods.LATE_COPIES, about(shard, null).setGroup(group).setAgeNanos(ageNanos));
+  }
+
   /** Applies a batch that may be applied twice. The answer is absent if it must be sent again. */
   public CompletableFuture<Optional<ByteString>> submit(
       int shard, String source, Batch.Builder batch) {

@@ -60,6 +60,7 @@ public final class ShardLeader {
   private final AssemblerChoice assemblerChoice;
   private final BulkRate bulkRate;
   private final LargeBacklog largeBacklog = new LargeBacklog();
+  private final LateCopies lateCopies = new LateCopies();
   private final CommitTick commitTick;
   private final LinkWork links;
   private final Crowding crowding;
@@ -153,6 +154,7 @@ public final class ShardLeader {
   public void released(long cut) {
     assemblerChoice.heard(cut > released);
     released = Math.max(released, cut);
+    lateCopies.released(released);
     indexed(cut);
   }
 
@@ -194,6 +196,13 @@ public final class ShardLeader {
     admission.answerAll(redirect());
   }
 
+  /** A change of a parent, of this age, has reached all its items here. */
+  public void tookLateCopies(int group, long ageNanos) {
+    if (shard.sequence() > released) {
+      lateCopies.add(group, shard.sequence(), env.loop().nanoTime() - ageNanos);
+    }
+  }
+
   Standing standing() {
     long now = env.loop().nanoTime();
     Lineage lineage = shard.splits().lineage();
@@ -216,6 +225,7 @@ public final class ShardLeader {
           shard.changes().entry(sequence).group(),
           released == 0 ? Math.min(age, now - electedAtNanos) : age);
     }
+    lateCopies.age(unserved, now);
     for (LinkIndex.Unspread oldest :
         shard.linkedGroups().isEmpty()
             ? List.<LinkIndex.Unspread>of()

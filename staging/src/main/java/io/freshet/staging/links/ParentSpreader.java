@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -62,6 +63,9 @@ public final class ParentSpreader {
 
   /** Nodes say once a second how much room they have. */
   private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(500);
+
+  /** Shards date a copy by its arrival, unless they are told that it took longer than this. */
+  private static final Duration LATE = Duration.ofMillis(250);
 
   private static final long NONE = Long.MAX_VALUE;
   private static final int MOST_CHANGES = 16_384;
@@ -188,6 +192,7 @@ public final class ParentSpreader {
   private final IntSupplier shardsInMap;
   private final StagingClient staging;
   private final Runnable wake;
+  private final long startedAtNanos;
   private final Map<ItemId, Open> open = new LinkedHashMap<>();
   private final Set<Lane> busy = new HashSet<>();
   private int shardCount;
@@ -221,7 +226,8 @@ public final class ParentSpreader {
     this.shardsInMap = shardsInMap;
     this.staging = staging;
     this.wake = wake;
-    this.retryAtNanos = loop.nanoTime();
+    this.startedAtNanos = loop.nanoTime();
+    this.retryAtNanos = startedAtNanos;
   }
 
   /** Whether so many changes are waiting that bulk rows must not add to them. */
@@ -376,6 +382,7 @@ public final class ParentSpreader {
       return;
     }
     List<Open> owners = new ArrayList<>();
+    Map<Integer, Long> oldestByGroup = new TreeMap<>();
     LinkBatch.Builder batch = LinkBatch.newBuilder();
     for (Open spreading : open.values()) {
       long covered = spreading.covered();
@@ -386,6 +393,7 @@ public final class ParentSpreader {
               .toList();
       for (LinkIndex.Unspread change : spread) {
         owners.add(spreading);
+        oldestByGroup.merge(Parents.groupOf(change.parent()), change.sequence(), Math::min);
         batch.addFinished(ByteString.copyFrom(change.key()));
       }
       if (!spread.isEmpty() && !shard.rows().get(spreading.parent).row.owedCells().isEmpty()) {
@@ -394,6 +402,7 @@ public final class ParentSpreader {
     }
     if (!owners.isEmpty()) {
       finishing = true;
+      oldestByGroup.forEach(this::dateIfLate);
       send(
           home,
           batch,
@@ -402,6 +411,18 @@ public final class ParentSpreader {
             finishing = false;
             answer.ifPresent(_ -> owners.forEach(this::forgetOldestChange));
           });
+    }
+  }
+
+  /** Once it is finished here, only the items' shards can say that a change is not served yet. */
+  private void dateIfLate(int group, long sequence) {
+    long age =
+        loop.nanoTime()
+            - (sequence > shard.changes().tail()
+                ? shard.changes().appliedAtNanos(sequence)
+                : startedAtNanos);
+    for (int target = 0; target < shardCount && age > LATE.toNanos(); target++) {
+      staging.dateCopies(target, group, age);
     }
   }
 
