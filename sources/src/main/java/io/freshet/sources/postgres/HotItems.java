@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.stream.Sink;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The items with a row that had changed again by the time it was read. Such an item's changes wait
  * here, in their order, until the log has reached the change that left the row as it was read. That
- * one is then whole, so a row that never rests is still served.
+ * one is then whole, so a row that never rests is still served. What the same transaction did to
+ * the item before waits with it, or the item would show half of that transaction meanwhile.
  *
  * <p>No value rests on the wait. If it grows too long or too large, or the row is deleted, the
  * changes go on as they are, and the group is owed.
@@ -41,11 +43,20 @@ final class HotItems {
 
     long weight;
 
-    Wait(LoggedRow first, Sighting sighting) {
+    Wait(List<LoggedRow> before, LoggedRow sighted, Sighting sighting) {
       this.sighting = sighting;
-      firstCommit = first.commit();
-      changes.add(first);
-      weight = first.row().weight() + sighting.row().weight();
+      firstCommit = sighted.commit();
+      changes.addAll(before);
+      changes.add(sighted);
+      last = before.size();
+      weight = sighting.row().weight();
+      changes.forEach(change -> weight += change.row().weight());
+    }
+
+    /** Whether the sighted row's last change is the newest, and its transaction's only one. */
+    boolean endsWithItsRowAlone() {
+      return last == changes.size() - 1
+          && (last == 0 || changes.get(last - 1).commit() != changes.get(last).commit());
     }
 
     boolean isOfItsRow(LoggedRow logged) {
@@ -57,6 +68,9 @@ final class HotItems {
 
   /** Oldest first. */
   private final SequencedMap<Key, Wait> waits = new LinkedHashMap<>();
+
+  /** One transaction's changes of one item, which go on unless its next change must wait. */
+  private final List<LoggedRow> leaving = new ArrayList<>();
 
   private long weight;
 
@@ -98,7 +112,7 @@ final class HotItems {
       release(key);
       return unread.mustBeRead() ? unread.completedBy(wait.sighting.row()) : unread;
     }
-    if (wait.last == wait.changes.size() - 1
+    if (wait.endsWithItsRowAlone()
         && !unread.row().isCreation()
         && !wait.changes.getLast().row().isCreation()) {
       // Both would only be announced.
@@ -110,7 +124,7 @@ final class HotItems {
   }
 
   /**
-   * Hands a change to the sink, unless it must wait.
+   * Hands a change to the sink by the next {@link #flush}, unless it must wait.
    *
    * @param later its row as a later change may have left it; null if there is none to wait for
    */
@@ -119,13 +133,15 @@ final class HotItems {
     if ((wait != null || later != null) && isTakedown(logged)) {
       // A takedown waits for nothing, and hides its item whether it is whole or owed.
       release(Key.of(logged));
-      logged.stage(sink);
+      handOn(logged);
     } else if (wait != null) {
       append(wait, logged);
     } else if (later == null) {
-      logged.stage(sink);
+      handOn(logged);
     } else {
-      wait = new Wait(logged, later);
+      flushUnlessWith(logged);
+      wait = new Wait(leaving, logged, later);
+      leaving.clear();
       waits.put(Key.of(logged), wait);
       weight += wait.weight;
       shed();
@@ -142,14 +158,48 @@ final class HotItems {
       } else if (System.nanoTime() - wait.since > LONGEST_WAIT_NANOS) {
         release(key);
       } else {
-        return;
+        break;
       }
     }
+    flush();
   }
 
   void releaseAll() throws InterruptedException {
     while (!waits.isEmpty()) {
       release(waits.firstEntry().getKey());
+    }
+    flush();
+  }
+
+  /** Call it once a transaction has no further change of the last item. */
+  void flush() throws InterruptedException {
+    for (LoggedRow change : leaving) {
+      change.stage(sink);
+    }
+    leaving.clear();
+  }
+
+  private void flushUnlessWith(LoggedRow next) throws InterruptedException {
+    if (!leaving.isEmpty()
+        && (leaving.getLast().commit() != next.commit()
+            || !Key.of(leaving.getLast()).equals(Key.of(next)))) {
+      flush();
+    }
+  }
+
+  /** What hides the item goes first, even if only its reading has shown that. */
+  private void handOn(LoggedRow logged) throws InterruptedException {
+    flushUnlessWith(logged);
+    GroupSpec group = logged.row().table().group();
+    boolean hides =
+        logged.removal() != null
+            ? logged.removal().deletes() || (group.required() && group.link() == null)
+            : ItemOrder.hides(logged.row())
+                || (logged.mustBeRead() && group.canHide() && !group.serveStale());
+    if (hides && !logged.row().isCreation()) {
+      logged.stage(sink);
+    } else {
+      leaving.add(logged);
     }
   }
 
@@ -184,7 +234,7 @@ final class HotItems {
     if (wait != null) {
       weight -= wait.weight;
       for (LoggedRow change : wait.changes) {
-        change.stage(sink);
+        handOn(change);
       }
     }
   }

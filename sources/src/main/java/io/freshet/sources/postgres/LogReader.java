@@ -281,13 +281,15 @@ final class LogReader implements AutoCloseable {
       Configuration configuration = session.context.configuration();
       new ItemOrder(configuration, truncations.containsKey(configuration.owner())).sort(changes);
     }
+    List<LoggedRow> all = new ArrayList<>();
     for (LoggedRow change : changes) {
       LoggedRow verdict = verdicts.before(change);
       if (verdict != null) {
-        rows.add(verdict);
+        all.add(verdict);
       }
-      rows.add(change);
+      all.add(change);
     }
+    rows.add(all);
   }
 
   /** A verdict is staged all the same, since the sweep goes by it. */

@@ -46,12 +46,15 @@ final class Lookahead {
     this.next = next;
   }
 
-  void add(LoggedRow row) throws InterruptedException {
-    waiting.add(row);
-    weight += row.row().weight();
-    if (!waiting.element().mustBeRead()
-        || waiting.size() >= MAX_ROWS
-        || weight > TableReader.RESULT_BYTES) {
+  /** Takes one transaction's changes of one item. */
+  void add(List<LoggedRow> rows) throws InterruptedException {
+    boolean needsNoLook = waiting.isEmpty();
+    for (LoggedRow row : rows) {
+      waiting.add(row);
+      weight += row.row().weight();
+      needsNoLook &= !row.mustBeRead();
+    }
+    if (needsNoLook || waiting.size() >= MAX_ROWS || weight > TableReader.RESULT_BYTES) {
       drain();
     }
   }
@@ -64,6 +67,7 @@ final class Lookahead {
         handOn(logged);
       }
     }
+    next.flush();
     looks.clear();
     weight = 0;
   }

@@ -160,6 +160,10 @@ final class Scout {
       return;
     }
     try {
+      if (before != null && table.mapping().owns()) {
+        // A change of key deletes the old id. If the id stays, it is taken out again below.
+        hidden.add(new Target(before.id(), table.group().id()));
+      }
       Target target = new Target(row.id(), table.group().id());
       hidden.remove(target);
       if (after == null

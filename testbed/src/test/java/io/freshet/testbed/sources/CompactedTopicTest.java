@@ -216,9 +216,9 @@ class CompactedTopicTest extends KafkaFixture {
   }
 
   private ProducerRecord<String, String> update(int lsn, String id, String columns) {
-    String event = "{'op':'u','after':{'id':'%s',%s},'source':{'lsn':%d}}";
-    return new ProducerRecord<>(
-        topic, 0, "{\"id\":\"" + id + "\"}", event.formatted(id, columns, lsn).replace('\'', '"'));
+    String event =
+        "{'op':'u','after':{'id':'%s',%s},'source':{'lsn':%d}}".formatted(id, columns, lsn);
+    return new ProducerRecord<>(topic, 0, "{\"id\":\"" + id + "\"}", event.replace('\'', '"'));
   }
 
   @Test

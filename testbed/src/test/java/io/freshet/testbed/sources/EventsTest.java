@@ -439,8 +439,13 @@ class EventsTest extends KafkaFixture {
   @Test
   void truncationAsksAboutEachTableThatMayBeItsOwnUnderAnEarlierName() {
     start(BY_REVISION);
-    String insert = "{'op':'c','after':{'id':'%s','rev':1,'title':null},'source':{'table':'%1$s'}}";
-    List.of("idle", "videos", "films", "other").forEach(id -> send(0, null, insert.formatted(id)));
+    for (String id : List.of("idle", "videos", "films", "other")) {
+      send(
+          0,
+          null,
+          "{'op':'c','after':{'id':'%s','rev':1,'title':null},'source':{'table':'%1$s'}}"
+              .formatted(id));
+    }
     send(0, null, "{'op':'t','source':{'table':'films'}}");
     settle();
 

@@ -78,6 +78,56 @@ class PostgresHotRowTest extends PostgresFixture {
     assertThat(rig.letters("db")).isEmpty();
   }
 
+  @Test
+  void editDoesNotGoAheadOfItsTransactionsTakedownThatWaits() {
+    String yaml = yamlWithVerdicts();
+    sql(
+        """
+        alter table verdicts drop state, add ruling text;
+        alter table verdicts add state text generated always as (lower(ruling)) stored;
+        insert into videos values ('a', 'old'), ('b', 'old'); insert into verdicts values ('a', 'Fine')
+        """);
+    startWithoutAudit(yaml);
+    rig.stop();
+    rig.applied.clear();
+    sql("update verdicts set ruling = 'Banned'; update videos set name = 'secret' where id = 'a'");
+    sql("update videos set name = 'new' where id = 'b'");
+    sql("update verdicts set ruling = 'BANNED'");
+    rig.start();
+    catchUp();
+
+    expectTitle("a", "secret");
+    rig.expect("a", "verdict", "{'state':'banned'}");
+    assertThat(rig.appliedTo("a").getFirst().group()).isEqualTo(rig.group("verdict"));
+  }
+
+  @Test
+  void releaseWaitsWithTheRowThatItsTransactionMended() {
+    String yaml = yamlWithVerdicts();
+    sql("alter table videos add slug text generated always as (lower(name)) stored");
+    sql("insert into videos values ('a', 'Secret')");
+    sql("insert into verdicts values ('a', 'banned'), ('b', 'fine')");
+    // Either row may release the item, so they keep the order of their statements.
+    rig.close();
+    yaml =
+        yaml.replace(
+            "body: text}", "body: keyword, slug: keyword}\n    hide_when: {body: [draft]}");
+    rig = new Rig(yaml, folder);
+    startWithoutAudit(yaml);
+    rig.stop();
+    rig.applied.clear();
+    sql("delete from verdicts where id = 'a'; update videos set name = 'Mended'");
+    sql("update verdicts set state = 'good'");
+    sql("update videos set name = 'Last'");
+    rig.start();
+    awaitSlot();
+
+    rig.expect("a", "catalog", "{'title':'Last','slug':'last'}");
+    List<String> ids = List.copyOf(rig.applied).stream().map(each -> each.id().toString()).toList();
+    assertThat(ids).contains("b");
+    assertThat(ids.get(ids.indexOf("a") + 1)).isEqualTo("a");
+  }
+
   /** It shows twenty values, and is pending at no look between them. */
   private void expectServedThroughout() {
     Set<String> seen = new HashSet<>();

@@ -12,6 +12,7 @@ class PostgresLargeTransactionTest extends PostgresFixture {
     String yaml = yamlWithVerdicts();
     sql(
         "insert into videos values ('bad', 'old'), ('gone', 'old'), ('again', 'old'), ('fine', 'old')");
+    sql("insert into videos values ('moved', 'old')");
     sql("insert into verdicts values ('bad', 'fine'), ('fine', 'fine')");
     startWithoutAudit(yaml);
     CompletableFuture<Void> gate = rig.holdBack(change -> change.id().toString().startsWith("big"));
@@ -26,11 +27,13 @@ class PostgresLargeTransactionTest extends PostgresFixture {
     sql(
         "begin; delete from videos where id = 'again'; insert into videos values ('again', 'new'); commit");
     sql("update verdicts set state = 'good' where id = 'fine'");
+    sql("update videos set id = 'elsewhere' where id = 'moved'");
     sql("update verdicts set state = 'banned' where id = 'bad'");
     sql("delete from videos where id = 'gone'");
 
     rig.expect("bad", "verdict", "pending");
     rig.expect("gone", "catalog", "pending");
+    assertThat(rig.shown("moved", "catalog")).isEqualTo("pending");
     assertThat(rig.shown("again", "catalog")).isEqualTo("{'title':'old'}");
     assertThat(rig.shown("fine", "verdict")).isEqualTo("{'state':'fine'}");
 
@@ -38,6 +41,8 @@ class PostgresLargeTransactionTest extends PostgresFixture {
     rig.expect("bad", "verdict", "{'state':'banned'}");
     rig.expect("gone", "catalog", "deleted");
     rig.expect("fine", "verdict", "{'state':'good'}");
+    rig.expect("moved", "catalog", "deleted");
+    expectTitle("elsewhere", "old");
     expectTitle("bad", "new");
     expectTitle("again", "new");
     Rig.eventually(() ->
