@@ -214,8 +214,14 @@ final class HotItems {
     weight += more;
   }
 
+  /** A large update in a savepoint must not leave all its items pending. */
   private void shed() throws InterruptedException {
     while (weight > MAX_WEIGHT) {
+      Wait wait = waits.firstEntry().getValue();
+      LoggedRow last = wait.changes.get(wait.last);
+      if (wait.sighting.mayStandFor(last)) {
+        wait.changes.set(wait.last, last.completedBy(wait.sighting.row()));
+      }
       release(waits.firstEntry().getKey());
     }
   }

@@ -78,8 +78,7 @@ class PostgresHotRowTest extends PostgresFixture {
     assertThat(rig.letters("db")).isEmpty();
   }
 
-  @Test
-  void editDoesNotGoAheadOfItsTransactionsTakedownThatWaits() {
+  private void stopWithAGeneratedVerdict() {
     String yaml = yamlWithVerdicts();
     sql(
         """
@@ -90,6 +89,25 @@ class PostgresHotRowTest extends PostgresFixture {
     startWithoutAudit(yaml);
     rig.stop();
     rig.applied.clear();
+  }
+
+  @Test
+  void takedownDoesNotTakeItsGeneratedVerdictFromALaterRelease() {
+    stopWithAGeneratedVerdict();
+    sql("update verdicts set ruling = 'Banned'");
+    sql("update videos set name = 'secret' where id = 'a'");
+    sql("update videos set name = 'mended' where id = 'a'");
+    sql("begin; savepoint s; update verdicts set ruling = 'Good'; commit");
+    rig.start();
+    catchUp();
+
+    rig.expect("a", "verdict", "{'state':'good'}");
+    assertThat(rig.appliedTo("a").getFirst()).isInstanceOf(Change.Announce.class);
+  }
+
+  @Test
+  void editDoesNotGoAheadOfItsTransactionsTakedownThatWaits() {
+    stopWithAGeneratedVerdict();
     sql("update verdicts set ruling = 'Banned'; update videos set name = 'secret' where id = 'a'");
     sql("update videos set name = 'new' where id = 'b'");
     sql("update verdicts set ruling = 'BANNED'");
