@@ -7,21 +7,15 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happened |
 |---|---|---|
-| 1 | [wide-bans-spend-takedown-reserve](wide-bans-spend-takedown-reserve.md) | On a node that is short of heap, bans of parents with many values use up the reserve for takedowns, so their items stay served and other takedowns are `throttled`. |
-| 2 | [compacted-reinsert-keeps-old-groups](compacted-reinsert-keeps-old-groups.md) | If compaction takes an item's unread delete and insert, and leaves an update with a higher version, the new item keeps the old one's other groups. |
-| 2 | [compaction-keeps-stale-large-value](compaction-keeps-stale-large-value.md) | If Debezium writes with Kafka transactions and compaction takes just one unread update, the placeholder in the row's next update keeps an outdated large value. |
+| 2 | [compacted-reinsert-keeps-old-groups](compacted-reinsert-keeps-old-groups.md) | If compaction takes an item's unread delete, and leaves the next insert or an update with a higher version, the new item keeps the old one's other groups. |
 | 2 | [cut-off-node-acts-on-revoked-key](cut-off-node-acts-on-revoked-key.md) | A gateway that is cut off from the control group, and from every staging node that has heard of a revocation, goes on taking the revoked key. |
 | 2 | [dropped-events-leave-takedown-served](dropped-events-leave-takedown-served.md) | When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again. |
-| 2 | [early-insert-of-reused-id-dropped](early-insert-of-reused-id-dropped.md) | If an id is used again, and Kafka delivers its row of a group that cannot hide before the item's creation, that row is dropped with no dead letter. |
+| 2 | [joined-csv-header-among-word-ids](joined-csv-header-among-word-ids.md) | In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread. |
 | 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
-| 2 | [late-delete-fails-the-simulator](late-delete-fails-the-simulator.md) | If a bulk row overtakes its item's delete, the late delete drops the other groups' earlier values while the item stays served, which the simulator counts as a loss of acknowledged writes. |
 | 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
-| 2 | [truncation-spares-renamed-table](truncation-spares-renamed-table.md) | If a table is renamed but keeps its Debezium topic, a later truncation leaves the rows that were last sent under the old name served, with no dead letter. |
-| 3 | [csv-row-taken-for-header](csv-row-taken-for-header.md) | A CSV row such as `v4000,ID,country` under `id,country,genre` is taken for a changed header, and stops the import with exit 2. |
 | 3 | [large-transaction-delays-takedowns](large-transaction-delays-takedowns.md) | A takedown that is committed just after a transaction of millions of rows takes longer than 5 s. |
-| 3 | [outage-backlog-starves-behind-edits](outage-backlog-starves-behind-edits.md) | After a deriver has answered 500 to everything for a while, the debts of that time are paid slowly as long as ordinary edits go on. |
+| 3 | [parquet-null-struct-in-map-drops-next-value](parquet-null-struct-in-map-drops-next-value.md) | In a Parquet map of structs that begin with a list of lists, a null value makes its own row and some sound ones bad rows, with exit 1. |
 | 3 | [slow-connector-takeover](slow-connector-takeover.md) | Once, with 0.3.0, no Kafka event arrived for 10.1 s while the connector's node was frozen; it has not shown again, and its cause is not known. |
-| 3 | [unanswered-ids-hold-up-lookups](unanswered-ids-hold-up-lookups.md) | Hundreds of ids that a lookup service answers with 503, a closed connection or a timeout delay the lookups of healthy items, which stay hidden meanwhile. |
 
 ## Fixed
 
@@ -82,6 +76,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [moved-slot-after-crash](moved-slot-after-crash.md) | A slot that was advanced while Freshet was down, after a crash or a full stop, was not noticed, and the skipped changes were lost. |
 | 1 | [new-cluster-skips-events-of-named-group](new-cluster-skips-events-of-named-group.md) | A new cluster with a named `group.id` started at the old cluster's offsets, and missed every earlier takedown. |
 | 1 | [old-delete-wipes-imported-item](old-delete-wipes-imported-item.md) | After an import and a lookup that ran ahead, the stream's old delete wiped the living item's other groups. |
+| 1 | [old-rows-update-swallows-takedown](old-rows-update-swallows-takedown.md) | If a row was inserted again under another key, and so in another partition, the old row's last update could swallow the new row's takedown in a backlog. |
 | 1 | [old-stamp-erases-only-copy](old-stamp-erases-only-copy.md) | A node that was told that its disk is old erased the only copy of a shard. |
 | 1 | [older-release-wipes-cluster](older-release-wipes-cluster.md) | Starting 0.2.0 once on 0.3.0's folders made the nodes discard all their replicas when 0.3.0 was started again. |
 | 1 | [one-letter-prefix-kills-node](one-letter-prefix-kills-node.md) | A prefix with millions of completions, such as the first letter typed, ran a node out of heap. |
@@ -93,6 +88,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [pooled-lookups-swap-answers](pooled-lookups-swap-answers.md) | Behind PgBouncer in transaction mode one SQL lookup got another's rows, so blocked items were served. |
 | 1 | [rederive-resume-skips-items](rederive-resume-skips-items.md) | A restart during a new derivation skipped a random part of the shard, for good and in silence. |
 | 1 | [reinsert-loses-groups](reinsert-loses-groups.md) | A row that was inserted under a deleted id lost every group that is listed before the owner. |
+| 1 | [reload-after-compaction-wipes-groups](reload-after-compaction-wipes-groups.md) | If a table was reloaded with `TRUNCATE` and `INSERT` in a backlog that compaction had touched, each item lost the acknowledged values of its other groups. Release 0.3.0 did not have this. |
 | 1 | [repair-asks-one-donor](repair-asks-one-donor.md) | A replica with a damaged store asked only the peer that it had heard last for a copy, so a cluster with every node up could stay down for good. |
 | 1 | [repeatable-read-skips-rows](repeatable-read-skips-rows.md) | Under a default isolation of repeatable read, a migration during a snapshot ended it early, and the rest of the table was never served. |
 | 1 | [replace-serves-taken-down-content](replace-serves-taken-down-content.md) | Replacing a taken-down item by `DELETE` and `INSERT` in one transaction, with its takedown removed, served the old content for a moment. |
@@ -126,6 +122,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [two-sources-one-consumer-group](two-sources-one-consumer-group.md) | Two Kafka sources with one topic and one `group.id` each got half the events. |
 | 1 | [unmapped-blob-kills-nodes](unmapped-blob-kills-nodes.md) | One row with a large value in a column that was not even mapped took the cluster down, again after each restart. |
 | 1 | [upgrade-reinserted-takedown-lost](upgrade-reinserted-takedown-lost.md) | A row that was deleted under 0.3.0, and inserted again as a takedown after the upgrade, was dropped in silence. |
+| 1 | [wide-bans-spend-takedown-reserve](wide-bans-spend-takedown-reserve.md) | On a node that was short of heap, bans of parents with many values used up the reserve for takedowns, so their items stayed served and other takedowns were `throttled`. |
 | 1 | [write-key-fills-metadata](write-key-fills-metadata.md) | A write key could fill the control group's metadata, after which no admin could make a key or revoke the first one. |
 | 1 | [writer-close-drops-accepted-changes](writer-close-drops-accepted-changes.md) | `ChangeWriter.close()` returned normally after dropping changes that other threads had written while it flushed. |
 | 1 | [writer-windows-exhaust-heap](writer-windows-exhaust-heap.md) | Some hundred busy writers of `add`s ran every replica of a shard out of heap, again at each restart. |
@@ -138,6 +135,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [as-new-drops-update-with-placeholder](as-new-drops-update-with-placeholder.md) | `replay --as-new` threw away an update with a placeholder, and left the item pending for good. |
 | 2 | [as-new-revives-rows-deleted-later](as-new-revives-rows-deleted-later.md) | `replay --as-new` brought back rows that the source had deleted after their insert became a letter. |
 | 2 | [as-new-serves-old-row](as-new-serves-old-row.md) | `replay --as-new` served a row as it was before a takedown that the stream had already delivered. |
+| 2 | [audit-during-restore-lifts-takedown](audit-during-restore-lifts-takedown.md) | The background audit of a lookup ran while `restore` loaded, and its writes kept the backup's takedowns out for good. |
 | 2 | [backup-of-half-restored-cluster](backup-of-half-restored-cluster.md) | `backup` succeeded on a cluster that a restore was still loading, and that point restored items without their takedowns. |
 | 2 | [block-in-same-transaction](block-in-same-transaction.md) | Items and their region blocks committed in one transaction, yet the items were served without the blocks for a while. |
 | 2 | [bracketed-keyword-changes-unannounced](bracketed-keyword-changes-unannounced.md) | CSV keywords such as `[2024]`, which 0.3.0 stored as written, became lists or bad rows even with `--list-separator ''`, and no upgrade step said so. |
@@ -146,15 +144,19 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [cli-without-locale-garbles-words](cli-without-locale-garbles-words.md) | With no LANG, the command garbled non-ASCII arguments and answered for other words. |
 | 2 | [compaction-during-first-read-loses-delete](compaction-during-first-read-loses-delete.md) | A Debezium delete that was compacted away during the first read of a topic was missed. |
 | 2 | [compaction-hides-reinsert-or-new-id](compaction-hides-reinsert-or-new-id.md) | If compaction took unread events of Debezium's, a takedown in a row that was inserted again was dropped, and an item whose id had changed stayed served under the old one. |
+| 2 | [compaction-keeps-stale-large-value](compaction-keeps-stale-large-value.md) | If Debezium writes with Kafka transactions and compaction takes just one unread update, the placeholder in the row's next update keeps an outdated large value. |
 | 2 | [conflict-values-exhaust-heap](conflict-values-exhaust-heap.md) | One request of conflicting `expect` lines ran its gateway out of heap. |
 | 2 | [console-healthy-while-hung](console-healthy-while-hung.md) | While its node hung, the console showed "Healthy" for 30 s, and "No hits." under a word that has hits. |
 | 2 | [console-zeros-for-unknown](console-zeros-for-unknown.md) | With no shard answering, the console showed "0 items", "0 ms", "0 owed" and "0 dead letters" for figures that it did not know. |
 | 2 | [copy-outrun-by-writes](copy-outrun-by-writes.md) | A copy of a store started again and again if the writes made meanwhile outgrew the entries that its leader kept. |
 | 2 | [corrupt-kafka-record-stops-source](corrupt-kafka-record-stops-source.md) | A record that failed its checksum stopped its source, and made no letter. |
+| 2 | [creation-reuses-served-version](creation-reuses-served-version.md) | After a corrected import, a new item could be served at the very version at which the deleted one had shown other content. |
+| 2 | [csv-array-of-one-stored-literally](csv-array-of-one-stored-literally.md) | In CSV, PostgreSQL's array `{taken_down}` and Spark's `[taken_down]` were stored as those very keywords with exit 0, so `hide_when` missed them. |
 | 2 | [csv-joined-files-misread](csv-joined-files-misread.md) | In joined CSV files, a repeated header that differed at all became an item, and the rows after it were misread. |
 | 2 | [csv-one-cell-multiplies-by-1000](csv-one-cell-multiplies-by-1000.md) | One cell with a decimal comma made a comma-separated file's `4.125` mean 4125. |
 | 2 | [csv-utf16-without-mark-imported-as-garbage](csv-utf16-without-mark-imported-as-garbage.md) | A UTF-16 CSV without a byte-order mark was imported under garbled ids, with exit 0. |
 | 2 | [cursor-after-long-to-timestamp](cursor-after-long-to-timestamp.md) | A cursor skipped all further items, or repeated them, after its sort field changed from `long` to `timestamp`. |
+| 2 | [cut-link-to-only-assembler](cut-link-to-only-assembler.md) | With one assembler node, a cut link between it and a shard's leader, or its only search replica, kept acknowledged changes from becoming searchable. |
 | 2 | [dead-letters-counted-as-none](dead-letters-counted-as-none.md) | While one shard had no leader, a source's dead letters were counted as 0, and the console said "None. Every event could be used." |
 | 2 | [debezium-hstore-placeholder-stored](debezium-hstore-placeholder-stored.md) | Debezium's placeholder for an unchanged `hstore` replaced the stored value. |
 | 2 | [debezium-incremental-snapshot-hides-all](debezium-incremental-snapshot-hides-all.md) | With `source.lsn` as the version, a Debezium incremental snapshot took every item out of search. |
@@ -172,6 +174,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [drain-counts-dead-nodes-status-healthy](drain-counts-dead-nodes-status-healthy.md) | `drain` counted dead nodes as room, and `status` then said Healthy while every shard had a dead copy. |
 | 2 | [drain-of-last-assembler](drain-of-last-assembler.md) | The last assembler could be drained, and once it was stopped no change became searchable. |
 | 2 | [drained-seed-captures-new-cluster](drained-seed-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if a former founder's emptied machine was a seed of the new one. |
+| 2 | [early-insert-of-reused-id-dropped](early-insert-of-reused-id-dropped.md) | If an id is used again, and Kafka delivers its row of a group that cannot hide before the item's creation, that row is dropped with no dead letter. |
 | 2 | [expect-duplicate-names-anothers-version](expect-duplicate-names-anothers-version.md) | A resent `expect` was answered with another writer's version, so the next `expect` overwrote that writer unseen. |
 | 2 | [expect-takedown-after-delete-is-lost](expect-takedown-after-delete-is-lost.md) | A takedown that was sent with `expect` after the delete was acknowledged and dropped, so the reused id was served. |
 | 2 | [feed-misses-new-hide-rule](feed-misses-new-hide-rule.md) | The feed of records said nothing when a change of configuration hid items, so a sink served them for good. |
@@ -193,15 +196,18 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [icu-citext-snapshot-never-ends](icu-citext-snapshot-never-ends.md) | In an ICU database, the snapshot of a table with `citext` ids could go round for ever. |
 | 2 | [id-collation-skips-rows](id-collation-skips-rows.md) | Changing the id's collation during a snapshot made it skip rows in silence. |
 | 2 | [ids-page-never-answers](ids-page-never-answers.md) | On several search nodes, a slow search for ids alone started over until its timeout, while writes went on. |
+| 2 | [import-named-column-skips-misspelling](import-named-column-skips-misspelling.md) | With `--column state=state`, a file whose column was called `states` erased the field and lifted takedowns, with exit 0. |
 | 2 | [import-one-sentinel-date-flips-column](import-one-sentinel-date-flips-column.md) | One "no end" date such as `999912312359` made `import` read a column of compact dates as 1976. |
 | 2 | [import-overtakes-delete](import-overtakes-delete.md) | An import brought a reused id's new row before the stream's delete, so the new item kept all the old item's values. |
 | 2 | [import-resumes-into-a-new-group](import-resumes-into-a-new-group.md) | An import that was run again after its group was made anew skipped the earlier run's rows, and said that all were applied. |
 | 2 | [incremental-backup-after-folder-put-back](incremental-backup-after-folder-put-back.md) | After a data folder was put back from an older copy, `backup` built on points that held the lost writes, and left out the new ones. |
 | 2 | [inheriting-table-missed-while-running](inheriting-table-missed-while-running.md) | A table that got an inheritance child while the source ran missed the child's rows, and the source stayed `running`. |
 | 2 | [item-without-inputs-never-derived](item-without-inputs-never-derived.md) | An item that was created without a derivation's inputs was never derived; with `required` it was hidden for good. Also found as `restore-skips-derivation-without-input`. |
+| 2 | [joined-csv-header-in-other-case](joined-csv-header-in-other-case.md) | In joined CSV files, a later header that shared only the id's name, and spelt it `ID` or moved it, was stored as a row, and its rows lifted takedowns. |
 | 2 | [joined-csv-other-header-lifts-takedown](joined-csv-other-header-lifts-takedown.md) | In joined CSV files, a later header that shared only `id` with the first was stored as a row, and its rows were read under the first header's columns. |
 | 2 | [jsonl-null-takes-other-keys-value](jsonl-null-takes-other-keys-value.md) | In JSON Lines, a `null` field was imported with the value of another key that differs only in punctuation. |
 | 2 | [kafka-json-numbers-changed](kafka-json-numbers-changed.md) | Numbers from Kafka passed through a double, so digits were lost, and `1e999` made replies that were not JSON. |
+| 2 | [kafka-sweep-skips-tombstones](kafka-sweep-skips-tombstones.md) | If compaction took the delete of a deleted item's approval, the sweep left it on the tombstone, and the id's next item was served as approved. |
 | 2 | [keeper-restart-stops-all-queries](keeper-restart-stops-all-queries.md) | After two keepers had restarted together, one shard without a leader stopped every query. |
 | 2 | [known-bad-replica-answers](known-bad-replica-answers.md) | A search replica that the audit had found wrong went on answering until its turn, and an only copy was never repaired. |
 | 2 | [known-deleted-write-lands-on-new-item](known-deleted-write-lands-on-new-item.md) | A line that was answered `deleted` landed on the new item when a second copy of its request arrived. |
@@ -211,6 +217,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [large-transaction-empties-reused-id](large-transaction-empties-reused-id.md) | A transaction that inserted an item under a deleted id, and reloaded a second table of over 20,000 rows, left the item without its row there. |
 | 2 | [late-after-first-load](late-after-first-load.md) | On a new cluster under heavy traffic, a get of an acknowledged item took over 5 s, while hardly any request was refused. |
 | 2 | [late-delete-spares-twice-announced-value](late-delete-spares-twice-announced-value.md) | When an import overtook a delete, a group that was owed then, and was announced again before the delete, kept the deleted item's value. |
+| 2 | [later-transaction-overtakes-in-batch](later-transaction-overtakes-in-batch.md) | When two transactions on one item reached the connector together, the later one's release or text could land first, so text that was only ever committed under a takedown was served for a moment. |
 | 2 | [linked-version-grows-for-ever](linked-version-grows-for-ever.md) | After a field was filled or corrected, a linked group's version gained a part with every change of the parent. |
 | 2 | [lock-stops-other-tables](lock-stops-other-tables.md) | A lock on one table stopped the changes of all the source's tables, for as long as it was held. |
 | 2 | [lookup-ahead-loses-new-value](lookup-ahead-loses-new-value.md) | A lookup that ran ahead of a delete made the new item under that id lose its value for good. |
@@ -223,9 +230,12 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [many-parents-in-one-entry](many-parents-in-one-entry.md) | A round with many large parents, or a split's last fill with large dead letters, could pass the 8 MiB of a log entry and stop its leader. |
 | 2 | [many-shards-direct-memory](many-shards-direct-memory.md) | A node with over about 170 search replicas stopped for want of direct memory after a few small edits. |
 | 2 | [mapped-read-error-stops-node](mapped-read-error-stops-node.md) | A read error under a mapped index file stopped the whole node. |
+| 2 | [mass-update-then-delete-bans-items](mass-update-then-delete-bans-items.md) | If over 20,000 parents with a generated column were updated and then deleted, or the connector restarted in between, their items stayed hidden, though none was banned. |
+| 2 | [missing-topic-stalls-truncation](missing-topic-stalls-truncation.md) | While one of a source's topics was missing, a truncation in another was not carried out, and its rows stayed served. |
 | 2 | [monitor-key-sees-hidden-values](monitor-key-sees-hidden-values.md) | `GET /v1/config/change` showed a `monitor` key the ids and values of items that did not convert, hidden ones included. |
 | 2 | [new-hide-rule-misses-reused-id](new-hide-rule-misses-reused-id.md) | If a table's group got its `hide_when` after an item was deleted, the id's next item never got its row in that table. |
 | 2 | [new-link-token-misses-items](new-link-token-misses-items.md) | After a linked group was added, a ban's token was satisfied while nearly all the creator's items were still served. |
+| 2 | [new-snapshot-loses-lower-takedown](new-snapshot-loses-lower-takedown.md) | If a row was deleted and inserted again while Debezium had no slot, the new snapshot's row had a lower version and was dropped in silence, even a takedown. |
 | 2 | [notices-miss-takedown-of-reused-id](notices-miss-takedown-of-reused-id.md) | `/v1/feed/notices` never named a takedown that arrived between an id's delete and its new creation, although it hid the new item. |
 | 2 | [old-backup-revives-lifted-takedown](old-backup-revives-lifted-takedown.md) | Restoring an incremental backup of 0.2.0 put a long-lifted takedown on a tombstone, where it hid the id's next item. |
 | 2 | [old-export-fills-new-item](old-export-fills-new-item.md) | An old export put a deleted item's value on the new item, below a version that had been served. |
@@ -236,8 +246,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [owed-parents-never-looked-up](owed-parents-never-looked-up.md) | Past 10,000 unpaid parents, a newly announced parent was never looked up, and its items stayed hidden. |
 | 2 | [pardon-overtakes-takedowns](pardon-overtakes-takedowns.md) | A large transaction that took a banned creator's videos down, and then lifted his ban, served hundreds of them for a moment. |
 | 2 | [parent-token-returns-early](parent-token-returns-early.md) | `wait_for` with a parent's token succeeded while many of its items lacked the write. |
+| 2 | [parents-outgrow-item-limit](parents-outgrow-item-limit.md) | The copies of large parents took an item past its limit of size, which ran its search node out of heap, again at each restart. |
 | 2 | [parquet-null-in-nested-map-gets-other-value](parquet-null-in-nested-map-gets-other-value.md) | In a Parquet map of nested lists, a null value was imported as a number from another row. |
-| 2 | [parquet-null-struct-in-map-drops-next-value](parquet-null-struct-in-map-drops-next-value.md) | In a Parquet map of structs that begin with a list of lists, one null value made another entry's value be stored as null, with exit 0. |
 | 2 | [partial-empties-slow-search](partial-empties-slow-search.md) | With `"partial": true`, a search that needed over a quarter of its timeout returned no hits from a healthy cluster. |
 | 2 | [partition-came-and-went](partition-came-and-went.md) | Rows of a partition that was added and dropped between two looks were served, though the table had none of them. |
 | 2 | [passing-name-deletes-live-items](passing-name-deletes-live-items.md) | If a table was renamed and renamed back, the statements under its passing name were dropped, so a reload in between deleted every item. |
@@ -252,8 +262,10 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [reinsert-overtakes-nameless-delete](reinsert-overtakes-nameless-delete.md) | If a new row took an id before the old row's delete had been staged, the new item kept the old one's other groups, such as its approval. |
 | 2 | [reinserted-row-of-reused-id-dropped](reinserted-row-of-reused-id-dropped.md) | When an item and its row in another table were both deleted and inserted again, and the row's revision started again, its events were dropped in silence. |
 | 2 | [release-overtakes-mended-title](release-overtakes-mended-title.md) | A transaction that mended a title, lifted its takedown, and touched the row again could serve the old title without the takedown. |
+| 2 | [renamed-source-respells-ids](renamed-source-respells-ids.md) | If a PostgreSQL source got a new name together with a second `citext` table, its items were renamed with no question asked, which lifts their takedowns. |
 | 2 | [replaced-table-misses-events](replaced-table-misses-events.md) | When a table was replaced, the DELETEs and INSERTs that the slot still held for the old one were thrown away. |
 | 2 | [replay-drops-updates-of-reused-id](replay-drops-updates-of-reused-id.md) | A plain replay threw away the updates of a reused id, so `--as-new` served the row as it was inserted. |
+| 2 | [replay-revives-swept-row](replay-revives-swept-row.md) | A dead letter's replay served a row again whose delete compaction had taken, or, in a group that can hide, one that was truncated while the letter named no item. |
 | 2 | [replay-revives-truncated-row](replay-revives-truncated-row.md) | Replaying the dead letter of an insert, after its table was truncated, served the row for good. |
 | 2 | [reread-after-as-new-serves-deleted-item](reread-after-as-new-serves-deleted-item.md) | After `--as-new`, reading the topic again put the deleted item's values on the new item. |
 | 2 | [reread-hides-item-by-discarded-letter](reread-hides-item-by-discarded-letter.md) | When a topic was read again, a garbled event that was long overtaken and discarded hid its item anew. |
@@ -266,6 +278,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [restore-keys-says-admin-revoked-but-it-works](restore-keys-says-admin-revoked-but-it-works.md) | `restore --keys` said that the key admin "is revoked here too", and it went on working. |
 | 2 | [restore-loses-sweep-question](restore-loses-sweep-question.md) | A Kafka source that waited for `sources resume` refused it after a restore, so truncated or deleted rows stayed served. |
 | 2 | [restore-opens-before-paused-sweep](restore-opens-before-paused-sweep.md) | If a Kafka source was `paused` for a gap, `restore` opened the cluster during that source's sweep, and items that had been deleted since the backup were served until it ended. |
+| 2 | [restore-opens-before-renamed-source](restore-opens-before-renamed-source.md) | A source that was renamed or added while `restore` waited was not waited for, so the cluster opened and served items that had been taken down since the backup. |
+| 2 | [restore-rerun-revives-revoked-key](restore-rerun-revives-revoked-key.md) | A second `restore --keys`, as to open the cluster, brought back a key that the operator had just revoked in the restored cluster. |
 | 2 | [restore-serves-items-hidden-by-derived-group](restore-serves-items-hidden-by-derived-group.md) | After a restore, items that a derived group had hidden were served, while `restore` and `status --check` both exited 0. |
 | 2 | [restore-serves-takedowns-while-loading](restore-serves-takedowns-while-loading.md) | While `restore` loaded, and until its sources had caught up, the cluster was ready and served items that were taken down. Also found as `restore-serves-before-sources-catch-up`. |
 | 2 | [restore-skips-sources-after-a-change](restore-skips-sources-after-a-change.md) | If the configuration was changed between two runs of `restore`, the second could open the cluster without the backup's sources, and serve what they had taken down since. |
@@ -277,11 +291,15 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [reused-id-served-before-its-ban](reused-id-served-before-its-ban.md) | An item under a deleted id was served for a moment without the rows that its transaction gave it, and so before its creator's ban was checked. |
 | 2 | [revoked-key-acts-in-open-request](revoked-key-acts-in-open-request.md) | A revoked key still read new records, and still wrote, through a request that it had opened earlier. |
 | 2 | [rewind-misses-delete](rewind-misses-delete.md) | After the server was put back in time, a DELETE lost to an edit that the server had lost. |
+| 2 | [rollback-lowers-derived-version](rollback-lowers-derived-version.md) | A derived group that a rollback brought back could be served at a lower version than before its removal. |
 | 2 | [rollback-of-field-hides-kafka-items](rollback-of-field-hides-kafka-items.md) | `config rollback` of a removed field turned good Kafka events into dead letters. Also found as `restore-breaks-filling-a-field`. |
 | 2 | [rollback-of-field-loses-kafka-values](rollback-of-field-loses-kafka-values.md) | After a rollback that restored a field, a Kafka source did not catch up, and a takedown stayed lost. |
 | 2 | [rollback-of-hide-rule-loses-takedown](rollback-of-hide-rule-loses-takedown.md) | A takedown was erased if its item was deleted while the group's `hide_when` was missing, though the change was rolled back. |
 | 2 | [rollback-serves-former-parent](rollback-serves-former-parent.md) | After `config rollback` of a linked group, items were served with their former parent's value, also items of a banned creator. |
+| 2 | [rotated-table-deletes-live-items](rotated-table-deletes-live-items.md) | If two tables took turns under three names while Freshet was stopped, reloading the idle one deleted the live items, with what other writers had given them. |
 | 2 | [row-security-withdraws-items](row-security-withdraws-items.md) | After row security was switched on, each edited item vanished from search, while the source said `running`. |
+| 2 | [scan-loses-delete-of-reused-id](scan-loses-delete-of-reused-id.md) | If a deleted id was used again during a scan of the feed, its reader heard neither of the delete nor of the values that ended with it. |
+| 2 | [scan-skips-ban-of-announced-item](scan-skips-ban-of-announced-item.md) | A scan of the feed skipped the last change of a linked or derived group, such as a ban, if its input was announced during the scan. |
 | 2 | [second-type-change-converts-the-first-value](second-type-change-converts-the-first-value.md) | A second change of type converted the value as it was first written, so equal values parted and a ban missed items. |
 | 2 | [silent-server-leaves-next-no-time](silent-server-leaves-next-no-time.md) | If the first server of a PostgreSQL URL was silent, the next had a millisecond to accept the connection, so a failover was not followed over a real network. |
 | 2 | [slow-read-brings-revoked-key-back](slow-read-brings-revoked-key-back.md) | A node that had confirmed a revocation accepted the key again when an older read of the keys ended after it. |
@@ -293,7 +311,9 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [staging-read-keeps-old-type](staging-read-keeps-old-type.md) | After a change of type, `GET /v1/staging` gave values of the old type, and read-modify-write was refused for good. |
 | 2 | [staging-reads-exhaust-heap](staging-reads-exhaust-heap.md) | A burst of `GET /v1/staging`, or of the feed, for large items killed the shard's leader, and then the next. |
 | 2 | [stale-link-shows-former-parent](stale-link-shows-former-parent.md) | With `serve_stale`, an item showed its former parent's value, and a banned creator's new items were served. |
+| 2 | [stopped-node-address-captures-new-cluster](stopped-node-address-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if the emptied machine of a node that was stopped without a drain was a seed of the new one. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
+| 2 | [takedown-after-lone-tombstone-dropped](takedown-after-lone-tombstone-dropped.md) | If compaction had left only the tombstone of a row's delete, and later only an update of the row that was inserted again, that update was dropped in silence, even a takedown. |
 | 2 | [text-to-double-loses-digits](text-to-double-loses-digits.md) | A change of type from `keyword` or `text` to `double` changed numbers in silence. |
 | 2 | [throttled-but-applied](throttled-but-applied.md) | A write that was answered `throttled` ("not applied") had been applied. |
 | 2 | [tie-changes-value-at-same-version](tie-changes-value-at-same-version.md) | A stream write that won a tie with a bulk row was served at the very same version, with other content. |
@@ -302,12 +322,14 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [torn-last-frame](torn-last-frame.md) | Damage to the last frames of an only copy's log, together with a reboot, passed for a torn write, so the acknowledged writes in them were lost. |
 | 2 | [tried-old-copy-condemns-true-disk](tried-old-copy-condemns-true-disk.md) | An old copy that only waited for its witnesses made them condemn the true disk, whose log was then deleted. |
 | 2 | [truncated-rows-are-served](truncated-rows-are-served.md) | Rows that a transaction inserted and then truncated away were served until the sweep. |
+| 2 | [truncation-spares-renamed-table](truncation-spares-renamed-table.md) | If a table is renamed but keeps its Debezium topic, a later truncation leaves the rows that were last sent under the old name served, with no dead letter. |
 | 2 | [truncation-withdraws-other-tables-rows](truncation-withdraws-other-tables-rows.md) | If several tables shared a topic, truncating one withdrew the rows of all, in silence. Release 0.3.0 did not have this. |
 | 2 | [two-copies-stuck-in-move](two-copies-stuck-in-move.md) | With two staging copies, a disk that was lost while a replica moved stopped the shard for good, though the other copy was whole. |
 | 2 | [two-revocations-remove-last-admin](two-revocations-remove-last-admin.md) | Two revocations at once removed the last admin key. |
 | 2 | [two-swaps-delete-live-items](two-swaps-delete-live-items.md) | If two tables took turns under the mapped name while Freshet was stopped, reloading the idle one deleted the live items, with what other writers had given them. |
 | 2 | [uncommitted-state-flashes](uncommitted-state-flashes.md) | A row that a transaction inserted and then hid was served for a moment in its first state, which the database never committed. |
 | 2 | [unfit-takedown-at-stored-version-served](unfit-takedown-at-stored-version-served.md) | A garbled takedown at the stored version did not hide its item. |
+| 2 | [unreadable-version-delays-delete](unreadable-version-delays-delete.md) | Debezium's delete of an item became a dead letter if the made-up version in its old row could not be read. The id's next item then had the old one's other groups. |
 | 2 | [update-after-unfit-event-leaves-no-letter](update-after-unfit-event-leaves-no-letter.md) | A Debezium update with a placeholder that followed an unfit event in one poll was dropped with no letter. |
 | 2 | [update-changes-untouched-json](update-changes-untouched-json.md) | The Java client's `update` rounded long numbers in a `json` field that its function never touched. |
 | 2 | [updated-then-deleted-parent-bans-items](updated-then-deleted-parent-bans-items.md) | A parent with a generated column, whose row was updated and then deleted before it was read, hid all its items for good, though it was never banned. |
@@ -317,13 +339,16 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [version-overflow-poisons-log](version-overflow-poisons-log.md) | A staging version of 2^63-1 made the next patch a log entry that stopped every replica, at every start. |
 | 2 | [waiting-parents-hold-up-edits](waiting-parents-hold-up-edits.md) | While 512 parents' copies waited for room, no other parent's edit reached its items, though it added nothing. |
 | 2 | [waiting-parents-stop-imported-takedowns](waiting-parents-stop-imported-takedowns.md) | While 256 parents' copies waited for room, every bulk row of their shard was throttled, imported takedowns and bans too. |
+| 2 | [waiting-row-splits-its-transaction](waiting-row-splits-its-transaction.md) | While a changed row with a generated column waited for the log, the changes that its transaction had made to the item before went on, so hidden text could be served for up to 2 s. |
 | 2 | [waits-for-drained-peer](waits-for-drained-peer.md) | A node that rebooted after a peer had been drained in its absence waited for that peer for ever. |
 | 2 | [withdrawal-from-removed-group-stops-replicas](withdrawal-from-removed-group-stops-replicas.md) | A withdrawal with a place, for a group that had just been removed, was a log entry that every replica would throw on. |
 | 2 | [withdrawn-link-served-after-pardon](withdrawn-link-served-after-pardon.md) | A link that a withdrawal had kept for a ban's sake was served after the ban had ended. |
 | 2 | [without-cjk-drops-others](without-cjk-drops-others.md) | `without` with a Japanese, Korean or Chinese word also dropped items that lack the word. |
+| 2 | [without-misreads-words-beside-cjk](without-misreads-words-beside-cjk.md) | `without` lost the symbol or the hyphen of a word that Japanese, Chinese or Korean follows with no space, so it left out the wrong items. |
 | 2 | [without-mixed-cjk-drops-others](without-mixed-cjk-drops-others.md) | `without` with a Japanese or Korean word that holds a digit or a Latin letter, or with a Thai word, dropped items that have only a piece of it. |
 | 2 | [without-symbol-drops-bare-word](without-symbol-drops-bare-word.md) | In a field with a language, or in quotes, `without: "C++"` also dropped `C language` and `C# basics`. |
 | 2 | [woken-gateway-calls-new-field-invalid](woken-gateway-calls-new-field-invalid.md) | A gateway that had missed a change of configuration answered a good takedown `invalid`, which is final. |
+| 2 | [woken-gateway-serves-closed-cluster](woken-gateway-serves-closed-cluster.md) | A node that was frozen when `restore` closed the cluster served items whose takedowns were not loaded yet, and took a write that kept the backup's value out. |
 | 2 | [writer-close-outlasts-retry-for](writer-close-outlasts-retry-for.md) | While the cluster was away, `flush` and `close` of a full writer blocked for some 16 times `retryFor`. |
 | 2 | [writes-stop-without-control](writes-stop-without-control.md) | Without a majority of the control nodes, writes stopped after 10,000 changes a shard, though they are promised to go on. |
 | 3 | [audit-passes-with-unfit-rows](audit-passes-with-unfit-rows.md) | `audit --sources` exited 0 with "0 could not be checked" while most rows had no value. |
@@ -334,32 +359,50 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [chunked-upload-counts-as-head](chunked-upload-counts-as-head.md) | The body of a chunked upload could be weighed as headers, so a small node closed most of the connections that had sent one. |
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
 | 3 | [correction-across-split](correction-across-split.md) | A live correction of an owed or withdrawn group was refused under a fence from before a split. |
+| 3 | [csv-row-taken-for-header](csv-row-taken-for-header.md) | A CSV row such as `v4000,ID,country` under `id,country,genre` is taken for a changed header, and stops the import with exit 2. |
 | 3 | [curl-example-fails-after-restore](curl-example-fails-after-restore.md) | `examples/curl.sh` failed with 400 on any restored cluster. |
+| 3 | [damaged-manifest-stops-every-point](damaged-manifest-stops-every-point.md) | One damaged `manifest.json` stopped every restore from its folder and every backup into it, though `points/` had a copy. |
 | 3 | [dead-letter-test-looked-too-early](dead-letter-test-looked-too-early.md) | On a busy machine `DeadLetterTest.eventWithoutAVersionWithholdsOnlyWhatCameBeforeIt` could find item `a` pending after its version 2 had been sent. |
+| 3 | [debt-falls-between-sweep-and-notices](debt-falls-between-sweep-and-notices.md) | A debt made just as hanging retries took a resolver's last place waited until one of them ended. |
+| 3 | [deleted-item-counts-as-lost-takedown](deleted-item-counts-as-lost-takedown.md) | After an id was deleted, inserted and soon deleted again, the next sweep paused a PostgreSQL source over a takedown that had never existed. |
 | 3 | [delta-protocol-not-read](delta-protocol-not-read.md) | `import` ignored a Delta table's reader features, and read a catalog-managed table at an old version. |
 | 3 | [empty-gzip-part-stops-import](empty-gzip-part-stops-import.md) | One empty gzipped part stopped the import of a folder. |
 | 3 | [failing-ids-hold-up-lookups](failing-ids-hold-up-lookups.md) | A few hundred ids that the service answered with 403 held up every other lookup. |
 | 3 | [false-statements-in-docs](false-statements-in-docs.md) | Thirteen statements or examples of the manual were false, and twelve more contradicted others. |
+| 3 | [feed-raises-linked-version-after-split](feed-raises-linked-version-after-split.md) | After a split, the feed's records gave a linked group a higher version than search ever served. |
 | 3 | [feed-refuses-own-cursor](feed-refuses-own-cursor.md) | The feed refused its own cursor when a scan stopped at a parent with a name of 510 to 512 bytes. |
 | 3 | [frozen-test-node-is-gone](frozen-test-node-is-gone.md) | A node that a test had frozen died if the shell that had started the test ended meanwhile. |
 | 3 | [generated-insert-slow](generated-insert-slow.md) | An INSERT into a table with a generated column took up to 10 s to be searchable, on an idle cluster. |
+| 3 | [gzip-padding-refused](gzip-padding-refused.md) | A gzip file with zeros at its end, which 0.3.0 read, stopped the import with exit 2. |
 | 3 | [hot-toast-row-stays-pending](hot-toast-row-stays-pending.md) | A row whose changes lack a value, and that changed faster than it could be read again, stayed pending until it rested. |
 | 3 | [import-starves-wait-for](import-starves-wait-for.md) | While items that link to parents of 3 KB were imported, every `wait_for` failed after 10 s. |
 | 3 | [insert-without-key-is-skipped](insert-without-key-is-skipped.md) | An `INSERT` under a deleted id, made between two steps of a key's migration, became a dead letter. |
+| 3 | [kafka-tests-raced-their-connector](kafka-tests-raced-their-connector.md) | On a busy machine, several tests of Kafka and dead letters could act or assert before their connector was ready. |
+| 3 | [key-change-waits-behind-large-transaction](key-change-waits-behind-large-transaction.md) | Behind a transaction of 50,000 rows or more, the old id of a changed primary key stayed current until that transaction was staged, where a deleted one is pending at once. |
 | 3 | [known-status-false-alarm-after-election](known-status-false-alarm-after-election.md) | After an election, `status` called a group far behind although everything was served. |
+| 3 | [late-delete-fails-the-simulator](late-delete-fails-the-simulator.md) | The simulator did not know that a delete which loses to a bulk row still ends the earlier item, and reported the ended values as lost. |
+| 3 | [late-value-below-first-announcement-stored](late-value-below-first-announcement-stored.md) | Where an import had overtaken a delete, and a group was announced both before and after it, the deleted item's late value was stored for the new item. |
+| 3 | [late-verdict-condemns-new-replica](late-verdict-condemns-new-replica.md) | With two staging copies, a folder from before its node held a shard could be put back unnoticed, and a later restart then gave up the whole replica that had joined on it. |
 | 3 | [local-node-seems-stopped-at-start](local-node-seems-stopped-at-start.md) | A local cluster could fail to start with "node 0 has stopped" and an empty log, though the node ran. |
+| 3 | [losing-write-noticed-at-lower-version](losing-write-noticed-at-lower-version.md) | After a correction in bulk, a stream's write that lost to it gave a notice below the version that the feed had already named. |
+| 3 | [next-index-table-scores-old-index](next-index-table-scores-old-index.md) | While queries switched to a rebuilt index, two nodes could score an item differently at one cut, with no `provisional_scores`. |
+| 3 | [old-backup-takedown-lifted-at-same-version](old-backup-takedown-lifted-at-same-version.md) | After a restore of a backup of 0.2.0 or earlier, a put with other content at a takedown's own version lifted it, where the first cluster had answered `conflict`. |
+| 3 | [outage-backlog-starves-behind-edits](outage-backlog-starves-behind-edits.md) | After a deriver has answered 500 to everything for a while, the debts of that time are paid slowly as long as ordinary edits go on. |
 | 3 | [owed-parent-holds-up-others](owed-parent-holds-up-others.md) | One large creator that stayed owed kept other creators' new items hidden for up to 15 s. |
 | 3 | [parallel-writes-pass-item-limit](parallel-writes-pass-item-limit.md) | Requests in flight together took one item past its limit of size. |
 | 3 | [pardon-cannot-be-replayed](pardon-cannot-be-replayed.md) | After `delete_pardons` was set as a dead letter advised, replaying that letter did not lift the ban. |
 | 3 | [partial-fails-with-short-timeout](partial-fails-with-short-timeout.md) | While a node with only copies was frozen, every search with `partial` and a timeout under about 80 ms failed with 503. |
+| 3 | [postgres-test-marker-passed-batches](postgres-test-marker-passed-batches.md) | On a busy machine `PostgresWithdrawalTest.veryLargeReloadOfTakedownsLiftsNone` could count a transaction's changes while some of its batches were still on their way. |
 | 3 | [recreated-topic-forgotten](recreated-topic-forgotten.md) | A Kafka topic that was made again after a restart left no dead letter, if its source had a second topic. |
 | 3 | [refused-inputs-delay-new-edits](refused-inputs-delay-new-edits.md) | Past 50,000 refused inputs in a shard, every new edit waited for a round of 30 s to be derived. |
 | 3 | [removed-group-lists-debts-without-inputs](removed-group-lists-debts-without-inputs.md) | A deriver that had not yet heard of its group's removal was given that group's debts with no inputs. |
 | 3 | [removed-source-keeps-slot](removed-source-keeps-slot.md) | A source that was removed while its database was away kept its slot for good, and nothing said so. |
 | 3 | [replacement-wait-starts-anew](replacement-wait-starts-anew.md) | Each new control leader began the wait for a dead machine again, so frequent elections put off its replacement. |
 | 3 | [replay-drops-takedown-of-deleted-item](replay-drops-takedown-of-deleted-item.md) | `replay` threw away a deleted item's unusable letter by comparing its version with another group's. |
+| 3 | [restart-waits-too-briefly-for-ports](restart-waits-too-briefly-for-ports.md) | On a crowded machine, restarting a local node that had just been killed failed with "port is in use by another program". |
 | 3 | [restore-fails-on-cut-configuration](restore-fails-on-cut-configuration.md) | An emoji on the 1,025th character of a configuration, or a rare form of YAML, made the text without `sources` unreadable, so that no point could be restored. |
 | 3 | [restore-fails-on-long-configuration](restore-fails-on-long-configuration.md) | A cluster with a long but legal configuration could not be restored. |
+| 3 | [restore-opens-before-owed-link](restore-opens-before-owed-link.md) | `restore` opened the cluster while the lookup of an item's link was owed, so an item that had moved to a banned parent since the backup was served. |
 | 3 | [restore-opens-before-stale-lookups](restore-opens-before-stale-lookups.md) | With a lookup, `hide_when` and `serve_stale`, `restore` opened the cluster before the lookups were paid, and served what had been taken down since the backup. |
 | 3 | [restore-rerun-refused-after-last-step](restore-rerun-refused-after-last-step.md) | A restore that was interrupted in its last step could not be run again. |
 | 3 | [restore-trips-over-its-own-index-build](restore-trips-over-its-own-index-build.md) | `restore` failed with "another change is under way", and that change was its own. |
@@ -370,8 +413,11 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [sql-lookup-timeout-no-longer-rounded](sql-lookup-timeout-no-longer-rounded.md) | A SQL lookup's `timeout_ms` was no longer rounded up to whole seconds, so a lookup that worked under 0.3.0 could fail for good. |
 | 3 | [stuck-debts-delay-new-lookups](stuck-debts-delay-new-lookups.md) | With a `primary_url`, 40,000 unpayable debts made each new debt wait 20 s for its first try. |
 | 3 | [takedown-past-first-slice-throttled](takedown-past-first-slice-throttled.md) | A takedown or delete that lay past the first 2 MiB of a throttled request was throttled too. |
+| 3 | [unanswered-ids-hold-up-lookups](unanswered-ids-hold-up-lookups.md) | Hundreds of ids that a lookup service answers with 503, a closed connection or a timeout delay the lookups of healthy items, which stay hidden meanwhile. |
 | 3 | [unserved-age-resets-on-restart](unserved-age-resets-on-restart.md) | After the restart of a shard's leader, `unserved_ms` called an old unserved takedown new. |
+| 3 | [unserved-age-restarts-at-fan-out](unserved-age-restarts-at-fan-out.md) | If a parent's copies reached a shard late, and search was then late too, `status` understated how long the change had not been served. |
 | 3 | [upgrade-forgets-slot-of-stopped-source](upgrade-forgets-slot-of-stopped-source.md) | A source that was stopped at the upgrade from 0.3.0, and then removed, kept its slot for good. |
 | 3 | [upgrade-refuses-changes-over-rounded-values](upgrade-refuses-changes-over-rounded-values.md) | After 0.3.0 had let a change of type round a value, every later change that builds a second index was refused. |
 | 3 | [virtual-column-error-stops-snapshot](virtual-column-error-stops-snapshot.md) | One row whose mapped virtual column could not be computed stopped the snapshot. |
 | 3 | [way-back-closed-by-next-backup](way-back-closed-by-next-backup.md) | The first backup after the upgrade, into the usual folder, made 0.3.0 refuse that folder, and with it the backup that was taken as the way back. |
+| 3 | [witness-awaited-but-never-asked](witness-awaited-but-never-asked.md) | A node that rebooted in the middle of a move waited for a running learner that it never asked, so `status` told the operator to start a node that was up. |

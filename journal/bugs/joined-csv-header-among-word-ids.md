@@ -1,0 +1,27 @@
+# joined-csv-header-among-word-ids
+
+Status: open
+Rank: 2
+
+In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread.
+
+## Who found it, and how it showed
+
+The fixer of [joined-csv-header-in-other-case](joined-csv-header-in-other-case.md), a model, as what that fix leaves. The import exits with 0.
+
+## The cause
+
+`verdict,id` after `ann,fine` has the form of the row `bob,id`, and `ID,Source` after ids in capitals that of `ID,Indonesia`. After numeric ids, `2024,ID,State` passes too.
+
+## The attempt
+
+`LaterHeaders` catches every header that differs in form from the rows before it. Stopping at the rest would refuse every file with Indonesia's code in it.
+Files that are given to the import one by one are not affected.
+
+## The test
+
+`testbed/open-bugs/joined-csv-header-among-word-ids`
+
+## The cost
+
+None.
