@@ -19,11 +19,12 @@ Such a write is noted in the row, and its notice took the version of its answer,
 
 ## The fix
 
-A notice is never below the version that a scan would give its cell (`Rows.noticed`).
+A notice is never below `Cell.highestShown`, live or in a scan. The first fix took the owed version where there was one and left deletes out, so an
+announcement or a delete after a correction still went back: 4, `[4, 1]`, 3, 4.
 
 ## The test
 
-`NoticesTest.aWriteThatLosesToACorrectionIsNoticedAtTheServedVersion`
+`NoticesTest.aWriteThatLosesToACorrectionIsNoticedAtTheServedVersion` and `soAreAnAnnouncementAndADeleteThatFollowACorrection`.
 
 ## The cost
 

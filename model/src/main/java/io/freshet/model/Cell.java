@@ -73,12 +73,6 @@ public record Cell(
     return Version.max(Version.max(version, owed), marks.shown());
   }
 
-  /** The version that a notice gives it. A value that has ended keeps its last. */
-  public @Nullable Version noticed() {
-    Version newest = owed != null ? owed : version;
-    return newest != null ? newest : marks.shown();
-  }
-
   /** Whether the source was found to lack the row. In the owner's cell, this hides the item. */
   public boolean isWithdrawn() {
     return marks.withdrawnAt() != 0;

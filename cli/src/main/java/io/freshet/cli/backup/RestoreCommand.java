@@ -113,7 +113,7 @@ public final class RestoreCommand extends RemoteCommand {
           loader.savedKeys().stream()
               .collect(
                   Collectors.partitioningBy(
-                      key -> key.get("name").asString().equals(Keys.FIRST_ADMIN)));
+                      key -> key.at("/value/grant/name").asString().equals(Keys.FIRST_ADMIN)));
       if (keys || !hadEnded) {
         restoreKeys(loader, requireNonNull(keysByFirstAdmin.get(false)));
       }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A node's process, which may have been started by another program. */
 public record NodeProcess(long pid, Path data) {
@@ -33,16 +34,27 @@ public record NodeProcess(long pid, Path data) {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log(data).toFile()))
             .start();
-    NodeProcess node = new NodeProcess(process.pid(), data);
     // A process has no command line for a moment at each exec, and would pass for one that ended.
-    while (process.isAlive() && !(isJvm(process) && node.isRunning())) {
+    while (process.isAlive()) {
+      Optional<NodeProcess> node =
+          Stream.concat(Stream.of(process.toHandle()), process.descendants())
+              .filter(NodeProcess::isJvm)
+              .map(jvm -> new NodeProcess(jvm.pid(), data))
+              .filter(NodeProcess::isRunning)
+              .findFirst();
+      if (node.isPresent()) {
+        return node.get();
+      }
       LocalCluster.sleep(POLL);
     }
-    return node;
+    return new NodeProcess(process.pid(), data);
   }
 
-  private static boolean isJvm(Process process) {
-    return process.info().command().orElse("").endsWith("/java");
+  /** {@code java} may be a link to, or a script around, the program that runs this JVM too. */
+  private static boolean isJvm(ProcessHandle process) {
+    Optional<String> program = process.info().command();
+    return program.orElse("").endsWith("/java")
+        || program.equals(ProcessHandle.current().info().command());
   }
 
   public static Path log(Path data) {

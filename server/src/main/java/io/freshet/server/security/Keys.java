@@ -250,12 +250,17 @@ public final class Keys {
   private CompletableFuture<Optional<List<NodeId>>> remove(Stored key) {
     String name = key.grant().name();
     // The first key lives in each node's files, so its revocation has to be remembered.
+    Stored remembered = new Stored(firstAdmin.grant(), firstAdmin.digest(), true);
     CompletableFuture<Void> revoked =
         name.equals(FIRST_ADMIN)
-            ? metadata.put(
-                PREFIX + name, encode(new Stored(firstAdmin.grant(), firstAdmin.digest(), true)))
+            ? metadata.put(placeOf(remembered), encode(remembered))
             : barFromRestore(key).thenCompose(_ -> metadata.delete(PREFIX + name));
     return revoked.thenCompose(_ -> revocations.announce(key.digest())).thenApply(Optional::of);
+  }
+
+  /** Each set of credentials has a first key of the same name, and each may have been revoked. */
+  private static String placeOf(Stored key) {
+    return PREFIX + key.grant().name() + (key.revoked() ? "/" + key.digest() : "");
   }
 
   private CompletableFuture<Void> barFromRestore(Stored key) {
@@ -301,7 +306,7 @@ public final class Keys {
         .thenCompose(mark ->
             mark.filter(entry -> entry.value().equals(REVOKED_HERE)).isPresent()
                 ? completedFuture(false)
-                : metadata.compareAndSet(PREFIX + key.grant().name(), 0, encode(key)));
+                : metadata.compareAndSet(placeOf(key), 0, encode(key)));
   }
 
   private static Optional<Grant> find(Copy copy, String digest) {

@@ -16,6 +16,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 class KeysTest {
   private static final String ADMIN = Secrets.newKey();
@@ -96,6 +98,25 @@ class KeysTest {
     here.create(OPERATOR).join();
     here.revoke("admin").join();
     assertThat(elsewhere.check(ADMIN).join()).isEmpty();
+  }
+
+  @Test
+  void aFirstAdminKeyStaysRevokedWhenThatOfNewCredentialsIsRevokedToo() {
+    here.create(OPERATOR).join();
+    here.revoke("admin").join();
+    String renewed = Secrets.newKey();
+    start("renewed", renewed).revoke("admin").join();
+
+    FakeMetadata restored = new FakeMetadata();
+    Map<String, JsonNode> exported = Keys.export(metadata).join();
+    Keys.restore(restored, exported.get("ops")).join();
+    exported.values().forEach(key -> Keys.restore(restored, key).join());
+    for (Metadata cluster : List.of(metadata, restored)) {
+      for (String key : List.of(ADMIN, renewed)) {
+        Keys keys = new Keys(world.node("later").restart(), view, cluster, Secrets.digest(key));
+        assertThat(keys.check(key).join()).isEmpty();
+      }
+    }
   }
 
   @Test

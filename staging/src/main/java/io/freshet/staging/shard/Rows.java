@@ -187,7 +187,8 @@ public final class Rows {
     long previous = before.row.sequence();
     List<Cell> alsoNoticed =
         after.isDeleted() || cells.size() < 2 ? List.of() : alsoNoticed(before.row, cells, group);
-    Version noticed = after.isDeleted() ? version : noticed(cells, group, version);
+    // A sender is answered in its source's versions, but notices must never go back.
+    Version noticed = requireNonNull(Version.max(version, row.cell(group).highestShown()));
     log.append(before.id.utf8(), previous, group, noticed, alsoNoticed, large, nowNanos);
     cache.put(before.place, before.id, row);
     if (previous <= takenThrough) {
@@ -201,17 +202,6 @@ public final class Rows {
     }
   }
 
-  /** A sender is answered in its source's versions, but notices must never go back. */
-  private static Version noticed(List<Cell> touched, int group, Version answered) {
-    for (Cell cell : touched) {
-      Version shown = cell.group() == group ? cell.noticed() : null;
-      if (shown != null && shown.isAfter(answered)) {
-        return shown;
-      }
-    }
-    return answered;
-  }
-
   /**
    * The other groups whose cells a change dates. A scan leaves out what was dated after it began,
    * so each needs a notice. Only a new debt of a living item gets its own, when it is paid.
@@ -223,7 +213,7 @@ public final class Rows {
           !before.isDeleted()
               && cell.owed() != null
               && !cell.owed().equals(before.cell(cell.group()).owed());
-      if (cell.group() != group && !isNewDebt && cell.noticed() != null) {
+      if (cell.group() != group && !isNewDebt && cell.highestShown() != null) {
         cells.add(cell);
       }
     }

@@ -16,6 +16,7 @@ import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.ReadRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +96,22 @@ class NoticesTest {
     apply(put(CATALOG, 2, "late"));
 
     assertThat(noticesAfter(before, 10)).containsExactly("catalog 9", "catalog 9", "catalog 9");
+  }
+
+  @Test
+  void soAreAnAnnouncementAndADeleteThatFollowACorrection() {
+    apply(put(CATALOG, 4, "wrong"));
+    long before = lone.shard.sequence();
+    apply(
+        new Change.Correct(A, CATALOG, Version.of(2), Fields.of("right"), before, null),
+        new Change.Announce(A, CATALOG, Version.of(3)),
+        new Change.Delete(A, CATALOG, Version.of(4)));
+
+    List<Version> versions =
+        LongStream.rangeClosed(before, lone.shard.sequence())
+            .mapToObj(sequence -> lone.shard.changes().entry(sequence).version())
+            .toList();
+    assertThat(versions).hasSize(4).isSorted();
   }
 
   private void apply(Change... changes) {

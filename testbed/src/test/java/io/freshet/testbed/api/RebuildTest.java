@@ -188,6 +188,27 @@ class RebuildTest {
   }
 
   @Test
+  void noticesThatWereLeftOutWithTheirGroupComeOnceItIsBack() throws IOException {
+    node.write(put("a", "catalog", 1, "{}"), put("a", "catalog", 2, "{}"));
+    node.write(put("a", "extra", 1, "{'note':'old'}"), put("a", "extra", 2, "{'note':'new'}"));
+    assertThat(apply(YAML.replace("  extra:\n    fields: {note: text}\n", "")).exitCode()).isZero();
+    JsonNode without = node.get("/v1/feed/notices").json();
+    assertThat(without.findValuesAsString("group")).contains("catalog").doesNotContain("extra");
+
+    assertThat(node.command("config", "rollback", "--yes").exitCode()).isZero();
+    JsonNode with = noticesAfter(without);
+
+    assertThat(with.get("entries").toString())
+        .contains("\"extra\",\"version\":2")
+        .doesNotContain("\"version\":1");
+    assertThat(noticesAfter(with).get("entries")).isEmpty();
+  }
+
+  private JsonNode noticesAfter(JsonNode page) {
+    return node.get("/v1/feed/notices?cursor=" + page.get("cursor").asString()).json();
+  }
+
+  @Test
   @Timeout(60)
   void aLinkedGroupComesBackWithTheLinksThatChangedMeanwhile() throws Exception {
     node.write(

@@ -1,5 +1,6 @@
 package io.freshet.server.routes.read;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
@@ -57,11 +58,22 @@ final class Feed {
   private final Scans scans;
 
   private final Supplier<ClusterMap> maps;
+  private final boolean beginsByScan;
 
   Feed(Staging staging, Scans scans, Supplier<ClusterMap> maps) {
+    this(staging, scans, maps, false);
+  }
+
+  private Feed(Staging staging, Scans scans, Supplier<ClusterMap> maps, boolean beginsByScan) {
+    this.beginsByScan = beginsByScan;
     this.staging = staging;
     this.scans = scans;
     this.maps = maps;
+  }
+
+  /** For a reader that starts again, whom a shard's earliest notices would take back in time. */
+  Feed beginningByScan() {
+    return new Feed(staging, scans, maps, true);
   }
 
   /**
@@ -102,7 +114,7 @@ final class Feed {
     int share = Math.max(1, limit / (behind.size() + 1));
     return Futures.all(
             behind.stream()
-                .map(shard -> staging.notices(shard, cursor.read().sequence(shard), share))
+                .map(shard -> recentNotices(shard, cursor.read().sequence(shard), share))
                 .toList())
         .thenCompose(replies -> {
           SortedMap<Integer, List<Notice>> recent = new TreeMap<>();
@@ -122,11 +134,18 @@ final class Feed {
         .thenCompose(page -> continueScan(page, heads, limit, rows));
   }
 
+  private CompletableFuture<Optional<List<Notice>>> recentNotices(
+      int shard, long after, int limit) {
+    return beginsByScan && after == 0
+        ? completedFuture(Optional.empty())
+        : staging.notices(shard, after, limit);
+  }
+
   /**
    * The notices of a page, those that its scanned rows stand for included. What changed after the
    * scan began is left out: it follows in its turn, after the changes that came before it.
    */
-  static List<Notice> noticesOf(Page page, Configuration configuration) {
+  List<Notice> noticesOf(Page page, Configuration configuration) {
     List<Notice> notices = new ArrayList<>(page.notices());
     for (Staging.Item item : page.scanned()) {
       noticesOf(item, page.scannedAfter(), configuration.owner()).stream()
@@ -137,20 +156,23 @@ final class Feed {
     return notices;
   }
 
-  private static List<Notice> noticesOf(Staging.Item item, long after, int owner) {
+  private List<Notice> noticesOf(Staging.Item item, long after, int owner) {
     Version deletedAt = item.row().deletedAt();
     if (deletedAt != null) {
       // A takedown may change a tombstone, and then no notice of the delete follows.
       long deletedIn = item.row().cell(owner).changedAt();
       return List.of(
           new Notice(
-              deletedIn > 0 ? deletedIn : item.row().sequence(), item.id(), owner, deletedAt));
+              deletedIn > 0 ? deletedIn : item.row().sequence(),
+              item.id(),
+              owner,
+              requireNonNull(Version.max(deletedAt, item.row().cell(owner).highestShown()))));
     }
     List<Notice> notices = new ArrayList<>();
     for (Cell cell : item.row().cellsChangedAfter(after)) {
-      Version newest = cell.noticed();
+      Version newest = cell.highestShown();
       // A reader that has missed a delete may hold values that ended with it. A new one has none.
-      if (newest != null && (after > 0 || cell.latest() != null)) {
+      if (newest != null && (after > 0 || beginsByScan || cell.latest() != null)) {
         notices.add(new Notice(cell.changedAt(), item.id(), cell.group(), newest));
       }
     }

@@ -62,17 +62,26 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<Reply> notices(Call call) {
-    return page(call, cursorOf(call).place(), MAX_NOTICES, null)
+    boolean hasPassedOver = RecordsCursor.namesIndex(call.parameter("cursor"));
+    RecordsCursor cursor = cursorOf(call).under(backend.configuration());
+    Feed source = hasPassedOver ? feed.beginningByScan() : feed;
+    return page(source, call, cursor.place(), MAX_NOTICES, null)
         .thenApply(page -> {
           Configuration configuration = backend.configuration();
-          List<Notice> notices = Feed.noticesOf(page, configuration);
+          List<Notice> notices = source.noticesOf(page, configuration);
+          boolean namesIndex =
+              hasPassedOver
+                  || notices.stream()
+                      .anyMatch(notice -> configuration.group(notice.group()) == null);
           call.memory()
               .holdForReply(
                   notices.stream()
                       .mapToLong(notice -> NOTICE_BYTES + notice.id().utf8().length)
                       .sum());
           return reply(
-              page.next().toString(configuration.epoch()),
+              namesIndex
+                  ? new RecordsCursor(page.next(), cursor.index()).toString(configuration.epoch())
+                  : page.next().toString(configuration.epoch()),
               notices,
               (out, notice) -> writeNotice(out, configuration, notice));
         });
@@ -82,7 +91,7 @@ public final class FeedRoutes {
     NoticedRows noticed = new NoticedRows(backend.staging(), backend::map, turns, call.memory());
     // An index that takes over while this request waits is noticed by the next.
     RecordsCursor cursor = cursorOf(call).under(backend.configuration());
-    return page(call, cursor.place(), MAX_RECORDS, noticed)
+    return page(feed, call, cursor.place(), MAX_RECORDS, noticed)
         .thenApply(page -> {
           Configuration configuration = backend.configuration();
           RecordBuilder builder = new RecordBuilder(configuration);
@@ -98,7 +107,7 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<Feed.Page> page(
-      Call call, FeedCursor cursor, int maxLimit, @Nullable NoticedRows rows) {
+      Feed source, Call call, FeedCursor cursor, int maxLimit, @Nullable NoticedRows rows) {
 
     int limit = call.number("limit", MAX_RECORDS, 1, maxLimit);
     long wait = TimeUnit.MILLISECONDS.toNanos(call.number("wait_ms", 0, 0, MAX_WAIT_MILLIS));
@@ -106,17 +115,20 @@ public final class FeedRoutes {
       throw new Refusal(
           ErrorCode.THROTTLED, "this node has " + MAX_READERS + " readers of the feed already");
     }
-    return poll(cursor, limit, rows, backend.environment().loop().nanoTime() + wait)
+    return poll(source, cursor, limit, rows, backend.environment().loop().nanoTime() + wait)
         .whenComplete((_, _) -> readers.release());
   }
 
   private CompletableFuture<Feed.Page> poll(
-      FeedCursor cursor, int limit, @Nullable NoticedRows rows, long deadline) {
-    return feed.read(cursor, limit, rows)
+      Feed source, FeedCursor cursor, int limit, @Nullable NoticedRows rows, long deadline) {
+    return source
+        .read(cursor, limit, rows)
         .thenApply(backend::ifStillOpen)
         .thenCompose(page ->
             page.isIdle(cursor) && backend.environment().loop().nanoTime() - deadline < 0
-                ? backend.pause(POLL).thenCompose(_ -> poll(page.next(), limit, rows, deadline))
+                ? backend
+                    .pause(POLL)
+                    .thenCompose(_ -> poll(source, page.next(), limit, rows, deadline))
                 : completedFuture(page));
   }
 

@@ -12,10 +12,17 @@ import org.jspecify.annotations.Nullable;
  * A place in the feed of records, with the index by whose rules the reader's records were made. A
  * change of the configuration that builds another index alters records without touching their rows,
  * so every item is then given again. Its text is the place, followed by {@code ~i} and the index.
+ *
+ * <p>A reader of notices gets such a cursor once it has passed over one of a group that is not in
+ * force, since a later index may bring that group in.
  */
 record RecordsCursor(FeedCursor place, long index) {
 
   private static final Pattern TEXT = Pattern.compile("(.*)" + Fence.INDEX_MARK + "([0-9]{1,18})");
+
+  static boolean namesIndex(@Nullable String text) {
+    return TEXT.matcher(Strings.nullToEmpty(text)).matches();
+  }
 
   /** A text that names no index, such as a fence, counts for the one that serves. */
   static RecordsCursor parse(@Nullable String text, Configuration serving) {

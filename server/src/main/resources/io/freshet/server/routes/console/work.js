@@ -31,7 +31,7 @@ export async function letters(_, act) {
   const { sources } = await call("GET", "v1/sources");
   const cards = await Promise.all(sources.filter((source) => source.dead_letters !== 0).map((source) =>
     source.dead_letters ? lettersOf(source, act) : card(source.name, "", styled("bad", "Its dead letters cannot be counted now."))));
-  return { content: cards.length ? cards : [card("Dead letters", "", styled("quiet", "None. Every event could be used."))], refreshMs: 10_000 };
+  return { content: cards.length ? cards : [card("Dead letters", "", styled("quiet", "None in the sources that are configured now."))], refreshMs: 10_000 };
 }
 
 async function lettersOf(source, act) {

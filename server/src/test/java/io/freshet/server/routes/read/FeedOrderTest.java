@@ -100,7 +100,7 @@ class FeedOrderTest {
     FeedCursor cursor = FeedCursor.parse(from, 0);
     for (int pages = 0; pages < 10; pages++) {
       Feed.Page page = feed.read(cursor, 1, null).join();
-      Feed.noticesOf(page, CONFIGURATION).forEach(notice -> versions.add(notice.version().part(0)));
+      feed.noticesOf(page, CONFIGURATION).forEach(notice -> versions.add(notice.version().part(0)));
       cursor = page.next();
     }
     return versions;
