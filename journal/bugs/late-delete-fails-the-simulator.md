@@ -32,6 +32,8 @@ delete. In return it must be gone where only a bulk row can have beaten the dele
 The first checker also demanded the end where the delete tied with the bulk row (seed 88). A row at the delete's own version is no later item.
 It still took a resend that is answered without a version for proof of a tombstone (seed 299), though an ended value has no version either.
 
+A model that did not write it then found it looser than needed, for later adds, for a row of the same export, and for values read after the delete. All three are checked now.
+
 ## The cost
 
 None.

@@ -349,6 +349,12 @@ final class Checker {
           ? Check.BULK_NEVER_OVERWRITES
           : check;
     }
+    if (Schema.isCounter(cell.group())
+        && answer.result().outcome() == Outcome.APPLIED
+        && Schema.number(cell.fields())
+            <= requireNonNull(cell.version()).part(0) - written.part(0)) {
+      return Check.WRITES_APPLY_ONCE;
+    }
     boolean isStored = written.equals(cell.version()) || written.equals(cell.sourceVersion());
     if (!isStored || answer.bulk()) {
       return null;
@@ -378,8 +384,7 @@ final class Checker {
       Cell is = row.cell(was.group());
       // A new item lacks the values of the last, but keeps their versions as floors.
       boolean mayHaveEnded =
-          item.lives.isCreatedAfter(null, row)
-              || (Schema.endsWithItsItem(is.group()) && item.lateDeletes.mayHaveEndedAny(row));
+          item.lives.isCreatedAfter(null, row) || item.lateDeletes.mayHaveEnded(was, row);
       Version reached = mayHaveEnded ? is.highestShown() : latest(is);
       Version shown = latest(was);
       holds &= shown == null || !shown.isAfter(reached);

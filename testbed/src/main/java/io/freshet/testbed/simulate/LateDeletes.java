@@ -9,6 +9,7 @@ import io.freshet.testbed.simulate.ItemHistory.Answer;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,23 @@ final class LateDeletes {
     }
   }
 
+  /** A delete, and a bulk row that may have beaten it. */
+  private record Overtaking(Sent delete, Sent bulkRow) {
+    boolean mayFollow(Answer answer) {
+      return Schema.endsWithItsItem(answer.change().group())
+          && !bulkRow.wasAnsweredBefore(answer.sentAt());
+    }
+
+    /** Whether the answer is of a row that counts as part of the same export, and so stays. */
+    boolean exported(Answer answer) {
+      return answer.bulk()
+          && answer.result().outcome() == Outcome.APPLIED
+          && answer.change() instanceof Change.Put put
+          && put.version().isAfter(delete.change.version())
+          && !put.version().isAfter(bulkRow.change.version());
+    }
+  }
+
   /** Only ever searched for any match, so its order does not show. */
   private final IdentityHashMap<Change, Sent> ownersChanges = new IdentityHashMap<>();
 
@@ -57,25 +75,33 @@ final class LateDeletes {
 
   /** Whether the row's other groups may have started again, with no creation. */
   boolean mayHaveEndedAny(Row row) {
-    return overtakers(row).findAny().isPresent();
+    return overtakings(row).findAny().isPresent();
+  }
+
+  /** Whether a cell that was read earlier may have been ended since. */
+  boolean mayHaveEnded(Cell was, Row row) {
+    return Schema.endsWithItsItem(was.group())
+        && overtakings(row)
+            .map(overtaking -> overtaking.delete.answer)
+            .anyMatch(answer -> answer == null || answer.result().sequence() >= was.changedAt());
   }
 
   /** Whether the change may have come before a bulk row that overtook a delete. */
   boolean mayHaveEnded(Answer answer, Row row) {
-    return mayPrecede(answer, overtakers(row));
+    boolean wasLast =
+        Objects.equals(answer.result().version(), row.cell(answer.change().group()).highestShown());
+    return overtakings(row)
+        .anyMatch(overtaking ->
+            overtaking.mayFollow(answer) && !(wasLast && overtaking.exported(answer)));
   }
 
   /** Whether a resend may lack a version because its first copy's value has been ended. */
   boolean mayExplain(Answer resend) {
     return resend.result().outcome() == Outcome.DUPLICATE
         && resend.result().version() == null
-        && mayPrecede(
-            resend, overtakers().filter(row -> row.sentAt.compareTo(resend.answeredAt()) <= 0));
-  }
-
-  private static boolean mayPrecede(Answer answer, Stream<Sent> bulkRows) {
-    return Schema.endsWithItsItem(answer.change().group())
-        && bulkRows.anyMatch(bulkRow -> !bulkRow.wasAnsweredBefore(answer.sentAt()));
+        && overtakings()
+            .filter(overtaking -> overtaking.bulkRow.sentAt.compareTo(resend.answeredAt()) <= 0)
+            .anyMatch(overtaking -> overtaking.mayFollow(resend));
   }
 
   /**
@@ -109,18 +135,18 @@ final class LateDeletes {
         && cell.version().equals(answer.result().version());
   }
 
-  private Stream<Sent> overtakers(Row row) {
+  private Stream<Overtaking> overtakings(Row row) {
     Version reached = row.cell(Schema.CATALOG).version();
-    return overtakers().filter(bulkRow -> !bulkRow.change.version().isAfter(reached));
+    return overtakings().filter(it -> !it.bulkRow.change.version().isAfter(reached));
   }
 
-  /** The bulk rows that may have beaten a delete. */
-  private Stream<Sent> overtakers() {
+  private Stream<Overtaking> overtakings() {
     return deletes.values().stream()
         .filter(delete -> delete.answer == null || !delete.answer.provesDeletion())
         .flatMap(delete ->
             ownersChanges.values().stream()
                 .filter(other -> other.bulk && !delete.wasAnsweredBefore(other.sentAt))
-                .filter(bulkRow -> bulkRow.change.version().isAfter(delete.change.version())));
+                .filter(bulkRow -> bulkRow.change.version().isAfter(delete.change.version()))
+                .map(bulkRow -> new Overtaking(delete, bulkRow)));
   }
 }
