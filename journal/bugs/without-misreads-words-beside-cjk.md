@@ -1,9 +1,9 @@
 # without-misreads-words-beside-cjk
 
-Status: fixed
+Status: open
 Rank: 2
 
-`without` lost the symbol or the hyphen of a word that Japanese, Chinese or Korean follows with no space, so it left out the wrong items.
+`without` loses the symbol or the hyphen of a word that Japanese, Chinese or Korean follows with no space, as in `C++入門`, and so leaves out the wrong items.
 
 ## Who found it
 
@@ -17,18 +17,17 @@ An independent tester, a model that wrote none of the code, on real processes. 0
 
 A symbol before any letter was taken for punctuation, and only words of spaced scripts kept one in front. A run of mixed scripts was searched by its parts, never joined.
 
-## The fix
+## The attempt
 
-`RunAnalyzer` keeps a symbol before a letter of an unspaced script, and gives a tag's symbol to its first character. `TypedText` joins the words of a mixed run.
+`b6d9164` kept a symbol before a letter of an unspaced script, gave a tag's symbol to its first character, and joined the words of a mixed run. It mended this case, and was undone:
+a second tester showed two wrong answers that 0.3.0 does not give, [tag-after-text](tag-after-text.md) and [any-tag-matches-first-character](any-tag-matches-first-character.md).
+
+Left to try: keep only its first part, the symbol after a spaced word, and compare generated texts and queries with 0.3.0.
 
 ## The test
 
-`SpellingsTest.anUnwantedWordKeepsItsSymbolsBesideAnUnspacedScript`, and the two after it.
+`testbed/open-bugs/without-misreads-words-beside-cjk`
 
 ## The cost
 
-The terms of such text changed. Indexes are built anew at the upgrade anyway.
-
-## What was left
-
-`C++/CLI` counts as the two words `C++` and `CLI`, as any text does that no single joiner holds together.
+None.

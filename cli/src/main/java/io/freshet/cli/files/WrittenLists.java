@@ -71,7 +71,9 @@ final class WrittenLists {
             + (list == null
                 ? " looks like a list, but is not JSON. Export lists as JSON, or"
                 : " may be a list of one. Say that it is with --list-separator ',', or")
-            + " say that it is one keyword with --list-separator ''");
+            + (separator == null
+                ? " say that it is one keyword with --list-separator ''"
+                : " import JSON Lines, since --list-separator speaks for all columns"));
   }
 
   void endSample() {

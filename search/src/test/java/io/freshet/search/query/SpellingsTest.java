@@ -30,6 +30,13 @@ class SpellingsTest {
   }
 
   @Test
+  void tagsBesideAnUnspacedScriptAreFoundByTheirWords() {
+    titles("感想#ネタバレ", "#PR#広告", "大阪城", "#大学");
+    assertThat(ids(cluster.search("{'without':'#ネタバレ #PR'}"))).containsOnly("大阪城", "#大学");
+    assertThat(ids(cluster.search("{'q':'#大阪','match':'any'}"))).containsOnly("大阪城");
+  }
+
+  @Test
   void aWordIsFoundWithItsHyphenOrWithout() {
     titles("E-Mail tips", "email rules", "mail order", "an e-mail-only offer");
     for (String q : List.of("email", "e-mail", "E‑MAIL")) {
@@ -129,35 +136,6 @@ class SpellingsTest {
             cluster.record("apart", Map.of("story.english", "emails never arrive"))));
     assertThat(found("\"email arrive\"")).containsExactly("joined");
     assertThat(found("\"abcdefghij song\"")).containsExactly("the a-b-c-d-e-f-g-h-i-j song");
-  }
-
-  @Test
-  void anUnwantedWordKeepsItsSymbolsBesideAnUnspacedScript() {
-    titles("C++入門", "C#入門", "C入門", "C++을");
-    assertThat(ids(cluster.search("{'without':'C++'}"))).containsOnly("C#入門", "C入門");
-    assertThat(ids(cluster.search("{'without':'C#入門'}"))).containsOnly("C++入門", "C入門", "C++을");
-    assertThat(ids(cluster.search("{'q':'C入門'}"))).containsOnly("C++入門", "C#入門", "C入門");
-    assertThat(ids(cluster.search("{'q':'C++入門'}"))).hasSize(3).startsWith("C++入門");
-  }
-
-  @Test
-  void anUnwantedWordStaysJoinedBesideAnUnspacedScript() {
-    titles("Wi-Fi入門", "wifi入門", "wi fi入門", "Wi-Fi設定");
-    for (String word : List.of("Wi-Fi入門", "wifi入門")) {
-      assertThat(ids(cluster.search("{'without':'" + word + "'}")))
-          .containsOnly("wi fi入門", "Wi-Fi設定");
-    }
-  }
-
-  @Test
-  void aTagInAnUnspacedScriptIsAWordWithASymbol() {
-    titles("#猫", "猫", "#猫舌", "猫舌", "猫の舌");
-    assertThat(ids(cluster.search("{'without':'#猫'}"))).containsOnly("猫", "猫舌", "猫の舌");
-    assertThat(ids(cluster.search("{'without':'#猫舌'}"))).containsOnly("#猫", "猫", "猫舌", "猫の舌");
-    assertThat(ids(cluster.search("{'without':'猫舌'}"))).containsOnly("#猫", "猫", "猫の舌");
-    assertThat(ids(cluster.search("{'q':'猫'}"))).hasSize(5);
-    assertThat(ids(cluster.search("{'q':'#猫舌'}"))).containsExactly("#猫舌", "猫舌");
-    assertThat(ids(cluster.search("{'q':'\\'#猫舌\\''}"))).containsOnly("#猫舌", "猫舌");
   }
 
   @Test

@@ -73,8 +73,15 @@ public final class Endpoint<Q, R> implements Running {
     }
   }
 
+  /** The server takes no more requests for now, whatever they hold. */
+  static class TooManyException extends IOException {
+    TooManyException(String message) {
+      super(message);
+    }
+  }
+
   /** The server has asked to be left alone for a while. */
-  static final class PauseException extends IOException {
+  static final class PauseException extends TooManyException {
     private final Duration pause;
 
     PauseException(int status, Duration pause) {
@@ -274,7 +281,10 @@ public final class Endpoint<Q, R> implements Running {
       }
       // A reply that cannot be read may be so for one question's sake.
       boolean refused = e instanceof RefusedException || e instanceof InvalidInputException;
-      note(batch, refused ? Fate.REFUSED : Fate.UNANSWERED);
+      boolean unanswered = !refused && !(e instanceof TooManyException);
+      if (refused || unanswered) {
+        note(batch, refused ? Fate.REFUSED : Fate.UNANSWERED);
+      }
       // That a server again refuses what failed before says nothing about its health.
       if (refused && batch.getFirst().priority().isRetry()) {
         noteServerIsUp();
@@ -283,7 +293,7 @@ public final class Endpoint<Q, R> implements Running {
       }
       if (refused && batch.size() == 1) {
         fail(batch, new RefusedAloneException(failure));
-      } else if (!refused && !(e instanceof PauseException)) {
+      } else if (unanswered) {
         fail(batch, new UnansweredException(failure));
       } else if (!(refused && split(batch))) {
         fail(batch, new UnavailableException(failure));

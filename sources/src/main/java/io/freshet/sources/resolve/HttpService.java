@@ -45,7 +45,8 @@ final class HttpService {
   private static final int MAX_REPLY_BYTES = 32 << 20;
   private static final Duration REREAD = Duration.ofSeconds(10);
   private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
-  private static final Set<Integer> ASKING_FOR_A_PAUSE = Set.of(429, 503);
+  private static final int TOO_MANY_REQUESTS = 429;
+  private static final Set<Integer> ASKING_FOR_A_PAUSE = Set.of(TOO_MANY_REQUESTS, 503);
   private static final PercentEscaper ESCAPER = new PercentEscaper("-_.~", false);
   private static final Set<Integer> ABOUT_THE_CONTENT = Set.of(400, 403, 413, 422, 451, 500);
   private static final Set<String> RESERVED_HEADERS = Set.of("content-length", "transfer-encoding");
@@ -101,7 +102,9 @@ final class HttpService {
             || (items == 1 && !ASKING_FOR_A_PAUSE.contains(status))) {
           throw new Endpoint.RefusedException("HTTP status " + status);
         }
-        throw new IOException("HTTP status " + status);
+        throw status == TOO_MANY_REQUESTS
+            ? new Endpoint.TooManyException("HTTP status " + status)
+            : new IOException("HTTP status " + status);
       }
       return Json.readExactTree(body);
     }

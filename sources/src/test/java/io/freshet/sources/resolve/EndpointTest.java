@@ -37,6 +37,22 @@ class EndpointTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"429, false", "503, true"})
+  void rateLimitMakesNoSuspects(int status, boolean isSuspect) {
+    Endpoint.Transport<String, String> server =
+        ids -> {
+          new HttpService.Reply(status, new byte[0]).json(ids.size());
+          return echo(ids);
+        };
+    try (Endpoint<String, String> endpoint = open(server, 1, 1)) {
+      Throwable failure =
+          endpoint.ask("a", Priority.RETRY, Duration.ofMinutes(5)).handle((_, e) -> e).join();
+      assertThat(failure).hasMessageContaining("status " + status);
+      assertThat(failure instanceof Endpoint.UnansweredException).isEqualTo(isSuspect);
+    }
+  }
+
   @Test
   void hangingRetriesLeaveRoomForAFirstTry() throws InterruptedException {
     Semaphore hanging = new Semaphore(0);

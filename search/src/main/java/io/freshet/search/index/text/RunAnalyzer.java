@@ -65,14 +65,8 @@ final class RunAnalyzer {
   private static final CharMatcher JOINER = CharMatcher.anyOf("-‐‑–_.:/&·＿．：／－").or(APOSTROPHE);
   private static final CharMatcher LEADING_SYMBOL = CharMatcher.anyOf(".#@$");
   private static final UnicodeSet PUNCTUATION = new UnicodeSet("[[:P:][:Z:]]").freeze();
-
-  /** In the other scripts, the next word follows with no space. */
-  private static final String SPACED_LETTER =
-      "[\\p{L}&&[^\\p{IsHan}\\p{IsHiragana}\\p{IsKatakana}\\p{IsHangul}"
-          + "\\p{IsThai}\\p{IsLao}\\p{IsKhmer}\\p{IsMyanmar}]]";
-
   private static final Pattern TRAILING_SYMBOL =
-      Pattern.compile("[+＋]{2}(?!%1$s|\\+)|[+#＋＃♯](?!%1$s|[\\p{N}+#])".formatted(SPACED_LETTER));
+      Pattern.compile("[+＋]{2}(?![\\p{L}+])|[+#＋＃♯](?![\\p{L}\\p{N}+#])");
   private static final int MOST_ELIDED_LETTERS = 2;
   private static final int LEAST_LETTERS_AFTER_ELISION = 3;
 
@@ -109,7 +103,9 @@ final class RunAnalyzer {
           analyzer.cut(start, end);
         } else {
           analyzer.endChain();
-          analyzer.addUnspaced(Folding.fold(text.toString()), type.type(), start, end);
+          boolean isPair = type.type().equals(CJKBigramFilter.DOUBLE_TYPE);
+          analyzer.add(
+              Folding.fold(text.toString()), isPair ? TermKind.PAIR : TermKind.WORD, start, end);
         }
       }
       tokens.end();
@@ -202,17 +198,6 @@ final class RunAnalyzer {
       add(word.text(), TermKind.BARE, start, end);
     }
     add(withoutClitic(word.start(), word.end()), TermKind.BARE, start, end);
-  }
-
-  /** The symbol of a tag goes with its first character. */
-  private void addUnspaced(String text, String type, int start, int end) {
-    if (type.equals(CJKBigramFilter.SINGLE_TYPE) && !text.isEmpty() && hasLeadingSymbol(start)) {
-      add(run.charAt(start - 1) + text, TermKind.WORD, start - 1, end);
-      add(text, TermKind.BARE, start - 1, end);
-    } else {
-      boolean isPair = type.equals(CJKBigramFilter.DOUBLE_TYPE);
-      add(text, isPair ? TermKind.PAIR : TermKind.WORD, start, end);
-    }
   }
 
   private boolean hasLeadingSymbol(int start) {

@@ -79,7 +79,7 @@ final class TypedText {
     for (Token word : words) {
       Clause.Builder clause = stemmed(List.of(word)).setPrefix(prefix && endsText(word));
       for (Token variant : variants) {
-        if (variant.kind() == TermKind.BARE && isAt(variant, word)) {
+        if (variant.kind() == TermKind.BARE && variant.position() == word.position()) {
           // Of "C++" the bare "c" cannot go on, but of "#sour" the "sour" can.
           boolean mayGoOn = prefix && endsText(variant) && word.term().endsWith(variant.term());
           clause.addVariants(plain(List.of(variant)).setPrefix(mayGoOn));
@@ -123,7 +123,7 @@ final class TypedText {
     List<Clause> clauses = new ArrayList<>();
     for (List<Token> run : runs()) {
       if (run.size() > 1 && run.stream().anyMatch(word -> UNSPACED.containsSome(word.term()))) {
-        clauses.add(plain(joined(run)).setIsOneWord(true).build());
+        clauses.add(plain(run).setIsOneWord(true).build());
       } else {
         joined(run).forEach(word -> clauses.add(stemmedWithSymbols(List.of(word)).build()));
       }
@@ -192,14 +192,9 @@ final class TypedText {
   /** Or the word itself. */
   private Token variantAt(Token word, TermKind kind) {
     return variants.stream()
-        .filter(variant -> variant.kind() == kind && isAt(variant, word))
+        .filter(variant -> variant.kind() == kind && variant.position() == word.position())
         .findFirst()
         .orElse(word);
-  }
-
-  /** A pair shares its position with its first character, but not that one's variants. */
-  private static boolean isAt(Token variant, Token word) {
-    return variant.position() == word.position() && word.kind() != TermKind.PAIR;
   }
 
   private static boolean overlap(Token one, Token other) {
