@@ -165,6 +165,20 @@ class LinkedGroupsTest {
         .containsExactly(new Staging.Debt(ItemId.of("ada"), Version.of(3), null));
     assertThat(cluster.world.await(cluster.staging().status(home)).owedFor().get(CREATOR))
         .isPositive();
+    // The parent is asked for once, at its home, while its items stay pending on every shard.
+    for (int shard = 0; shard < 3; shard++) {
+      if (shard != home) {
+        assertThat(cluster.world.await(cluster.staging().debts(shard, CREATOR, false, null, 10)))
+            .isEmpty();
+      }
+      assertThat(cluster.world.await(cluster.staging().debts(shard, CREATOR, true, null, 10)))
+          .isEmpty();
+      assertThat(cluster.world.await(cluster.staging().status(shard)).owedFor().get(CREATOR))
+          .isPositive();
+    }
+    assertThat(creatorCells(cluster))
+        .hasSize(50)
+        .allMatch(cell -> Version.of(1, 3).equals(cell.owed()));
 
     cluster.write(List.of(rename("ada", 3)));
     cluster.world.runFor(Duration.ofSeconds(1));

@@ -24,7 +24,7 @@ public final class Audits {
       new Rpc.Method<>("audit.findings", Empty.parser(), Findings.parser());
 
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration FINDINGS_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FINDINGS_TIMEOUT = Duration.ofSeconds(2);
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -44,7 +44,7 @@ public final class Audits {
                     "shard " + cursor.getShard() + " has no live search replica")));
   }
 
-  /** The replicas that differed and are not back yet, from the auditors that answer. */
+  /** The replicas that differed and are not back yet, and the auditors that do not say. */
   public CompletableFuture<List<String>> problems() {
     return Futures.all(
             map.shards().stream()
@@ -52,9 +52,15 @@ public final class Audits {
                 .distinct()
                 .map(auditor ->
                     rpc.call(auditor, FINDINGS, Empty.getDefaultInstance(), FINDINGS_TIMEOUT)
-                        .exceptionally(_ -> Findings.getDefaultInstance()))
+                        .exceptionally(_ -> unread(auditor)))
                 .toList())
         .thenApply(all -> all.stream().flatMap(one -> one.getProblemsList().stream()).toList());
+  }
+
+  private static Findings unread(NodeId auditor) {
+    return Findings.newBuilder()
+        .addProblems("the audit's findings on node " + auditor + " cannot be read")
+        .build();
   }
 
   static Optional<NodeId> auditorOf(ClusterMap map, int shard) {

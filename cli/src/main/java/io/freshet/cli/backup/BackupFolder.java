@@ -33,10 +33,17 @@ final class BackupFolder {
     innerFolder = folder.resolve(INNER);
     outer = new RestorePoints(folder).list();
     inner = new RestorePoints(innerFolder).list();
+    if (newest().isEmpty() && !damaged().isEmpty()) {
+      throw new InvalidInputException(damaged().getFirst() + " is damaged");
+    }
+  }
+
+  private List<Path> damaged() {
+    return Stream.concat(outer.damaged().stream(), inner.damaged().stream()).toList();
   }
 
   void warnOfDamage(PrintWriter err) {
-    for (Path file : Iterables.concat(outer.damaged(), inner.damaged())) {
+    for (Path file : damaged()) {
       err.println(file + " is damaged, so the folder's other manifests are used.");
     }
   }
@@ -110,7 +117,7 @@ final class BackupFolder {
       return;
     }
     Instant lastOuter = outer.newest().map(Manifest::takenAt).orElse(Instant.MIN);
-    if (outer.newest().isEmpty()
+    if ((outer.newest().isEmpty() && outer.damaged().isEmpty())
         || points.list().sound().stream()
             .map(Manifest::takenAt)
             .anyMatch(time -> time.isAfter(lastOuter) && time.isBefore(keptSince))) {
@@ -118,6 +125,10 @@ final class BackupFolder {
       taken.writeGroups(folder);
     } else {
       new RestorePoints(folder).dropBefore(keptSince);
+      // The file at the top is the newest point's, unless it is an earlier point's only one.
+      if (outer.newest().filter(last -> !folder.equals(groupsFile(last).getParent())).isPresent()) {
+        taken.writeGroups(folder);
+      }
     }
   }
 }

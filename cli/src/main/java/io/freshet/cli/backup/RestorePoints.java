@@ -3,7 +3,6 @@ package io.freshet.cli.backup;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,9 +56,6 @@ final class RestorePoints {
         lost.add(NAME.parse(place.getFileName().toString(), Instant::from));
       }
     }
-    if (byTime.isEmpty() && !damaged.isEmpty()) {
-      throw new InvalidInputException(damaged.getFirst() + " is damaged");
-    }
     lost.removeIf(byTime::containsKey);
     // Every run that ended well has left a copy of its manifest under points.
     Optional<Manifest> newest = top.or(() -> byTime.reversed().values().stream().findFirst());
@@ -102,7 +98,7 @@ final class RestorePoints {
     }
     Listing kept = list();
     // Nothing tells which parts a damaged manifest names, and it may yet be put back.
-    if (kept.lost().isEmpty()) {
+    if (kept.lost().isEmpty() && !kept.sound().isEmpty()) {
       PartFile.deleteAllBut(
           folder, kept.sound().stream().flatMap(point -> point.allParts().stream()).toList());
     }

@@ -114,7 +114,7 @@ final class AbsentColumns {
     String near = nearName(column);
     if (near != null) {
       throw new InvalidInputException(
-          "no column is called %1$s, but %2$s is close. Use it with --column %1$s=%2$s, or import without the field with --column %1$s="
+          "no column is called %1$s, but %2$s is close. Use it with --column %1$s=%2$s, or erase the field in every row of every file with --column %1$s="
               .formatted(column.name(), Names.quote(near)));
     }
   }
@@ -125,7 +125,18 @@ final class AbsentColumns {
             .filter(header ->
                 !header.isBlank() && columns.stream().noneMatch(any -> any.isCalled(header)))
             .toList();
-    return Names.nearest(column.header(), spare);
+    return Names.nearest(
+        column.header(),
+        spare.stream()
+            .filter(header -> !isSaidToBeRare(column) || isAkin(column.header(), header))
+            .toList());
+  }
+
+  /** {@code status} or {@code tate} may stand for {@code state}; {@code date} is another word. */
+  private static boolean isAkin(String name, String header) {
+    String wanted = Column.fold(name);
+    String found = Column.fold(header);
+    return wanted.regionMatches(0, found, 0, 1) || wanted.endsWith(found) || found.endsWith(wanted);
   }
 
   private InvalidInputException unknown(Column column) {

@@ -2,7 +2,9 @@ package io.freshet.cli.files;
 
 import com.google.common.collect.Iterables;
 import io.freshet.model.InvalidInputException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -16,6 +18,10 @@ final class LaterHeaders {
   private static final Pattern NAME = Pattern.compile("\\D++");
   private static final Pattern CODE = Pattern.compile("\\p{Lu}++");
 
+  /** A cell that spelt the id's name in an earlier row. */
+  private record Spelling(int column, String cell) {}
+
+  private final Set<Spelling> spellings = new HashSet<>();
   private final List<String> header;
   private final List<String> known;
   private final Pattern idName;
@@ -38,11 +44,18 @@ final class LaterHeaders {
   boolean isRepeat(long line, List<String> cells) {
     String id = idColumn < cells.size() ? cells.get(idColumn) : "";
     if (cells.stream().anyMatch(cell -> idName.matcher(cell).matches())) {
+      boolean isNew = cells.size() != header.size();
+      for (int column = 0; column < Math.min(cells.size(), header.size()); column++) {
+        String cell = cells.get(column);
+        isNew |= idName.matcher(cell).matches() && spellings.add(new Spelling(column, cell));
+      }
       List<String> names = folded(cells);
       if (names.equals(known)) {
         return true;
       }
-      if ((sharesNames(names) && !followsLastItem(id, cells)) || headsIds(id) || isNoId(id)) {
+      if ((sharesNames(names) && !followsLastItem(id, cells))
+          || headsIds(id)
+          || (isNew && isNoId(id))) {
         throw new InvalidInputException(
             "line "
                 + line

@@ -543,6 +543,7 @@ class TypedRowsTest {
         "HU,x\nHU-BU,x\nID,Indonesia",
         "v1,en\nv2,id",
         "ann,en\nbob,id",
+        "v1,id\nv2,en\nwelcome,id",
         "a7,en\nx,en\nb2,en\nbob,id"
       })
   void countryOrLanguageIsNoHeader(String rows) throws IOException {
@@ -562,6 +563,17 @@ class TypedRowsTest {
     String late =
         "{\"id\":1,\"states\":2}\n".repeat(Table.SAMPLE_ROWS) + "{\"id\":2,\"state\":\"x\"}";
     assertThat(read(write("c.jsonl", late), "state:keyword")).endsWith("[\"2\", \"x\"]");
+  }
+
+  @Test
+  void anotherWordIsNoMisspellingOfAColumnSaidToBeRare() throws IOException {
+    options.columns.put("state", "state");
+    assertThat(read(write("a.csv", "id,n,date\na,1,x"), "n:long", "state:keyword")).hasSize(1);
+    for (String near : List.of("status", "tate")) {
+      Path file = write(near + ".csv", "id,n,date," + near + "\na,1,x,down");
+      assertThatThrownBy(() -> read(file, "n:long", "state:keyword"))
+          .hasMessageContainingAll("'" + near + "' is close", "every file");
+    }
   }
 
   @Test

@@ -90,6 +90,54 @@ class BackupFolderTest {
     }
   }
 
+  @Test
+  void earlierReleasesOnlyManifestIsDamagedAndLaterPointsGoOn() throws Exception {
+    Path backup = Files.createDirectory(dir.resolve("backup"));
+    try (LocalCluster upgraded = start("upgraded");
+        LocalCluster fresh = start("new")) {
+      Caller node = new Caller(upgraded.url(0));
+      String cluster = node.get("/v1/backup").json().get("cluster").asString();
+      copyThirdReleasesBackup(backup, cluster, Instant.EPOCH.toString());
+      backUp(node, backup, 1);
+      Path top = backup.resolve("manifest.json");
+      Files.writeString(top, "{\"form");
+      Map<String, String> wayBack = filesAtTheTop(backup);
+
+      backUp(node, backup, 2);
+      assertThat(filesAtTheTop(backup)).isEqualTo(wayBack);
+      Caller target = new Caller(fresh.url(0));
+      Caller.Run restored = target.command("restore", backup);
+      assertThat(restored.err()).contains(top + " is damaged");
+      assertThat(restored.exitCode()).isZero();
+      assertThat(target.get("/v1/items/a").body()).contains("title 2");
+
+      assertThat(node.command("backup", backup, "--keep-days=0").exitCode()).isZero();
+      assertThat(filesAtTheTop(backup)).containsOnlyKeys("groups.yaml");
+    }
+  }
+
+  @Test
+  void groupsAtTheTopAreTheNewestPointsIfTheEarlierReleasesPointHasItsOwn() throws Exception {
+    Path backup = Files.createDirectory(dir.resolve("backup"));
+    Path own = Files.createDirectories(backup.resolve("points/1970-01-01T000000.000Z"));
+    try (LocalCluster upgraded = start("upgraded")) {
+      Caller node = new Caller(upgraded.url(0));
+      String cluster = node.get("/v1/backup").json().get("cluster").asString();
+      copyThirdReleasesBackup(backup, cluster, Instant.EPOCH.toString());
+      for (String file : List.of("manifest.json", "groups.yaml")) {
+        Files.copy(backup.resolve(file), own.resolve(file));
+      }
+      Map<String, String> wayBack = filesAtTheTop(own);
+
+      backUp(node, backup, 1);
+      assertThat(backup.resolve("groups.yaml"))
+          .hasSameTextualContentAs(backup.resolve("format-4/groups.yaml"));
+      assertThat(filesAtTheTop(own)).isEqualTo(wayBack);
+      assertThat(backup.resolve("manifest.json"))
+          .hasSameBinaryContentAs(own.resolve("manifest.json"));
+    }
+  }
+
   private static void copyThirdReleasesBackup(Path to, String cluster, String takenAt)
       throws IOException {
     for (Path file : MoreFiles.listFiles(Path.of("src/test/resources/backups/0.3.0"))) {

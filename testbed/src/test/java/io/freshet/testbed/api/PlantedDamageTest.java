@@ -46,13 +46,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -82,6 +83,8 @@ class PlantedDamageTest {
   /** Or the background audit might drop a copy that the test's first audit is comparing. */
   private volatile boolean dropsMayBegin;
 
+  private final Set<NodeId> muted = ConcurrentHashMap.newKeySet();
+  private volatile boolean findingsAreLost;
   private volatile long heldBytes;
   private volatile boolean rebuildsMayEnd = true;
 
@@ -115,11 +118,17 @@ class PlantedDamageTest {
               "banned WRONG_VISIBILITY",
               "allowed WRONG_VISIBILITY");
     }
-    assertThat(audits().problems().join()).isNotEmpty();
+    assertThat(findings()).isNotEmpty();
 
     // No wrong copy answers, so if all are wrong the answers begin when the first is rebuilt.
     if (damaged == 3) {
-      await(() -> serves("missing").exceptionally(_ -> false).join());
+      await(() -> muted.size() == 3);
+      CompletableFuture<Boolean> first = serves("missing");
+      while (first.handle((_, failure) -> failure != null).join()) {
+        Thread.sleep(50);
+        first = serves("missing");
+      }
+      assertThat(first.join()).as("the first answer").isTrue();
     }
     while (!audits().problems().join().isEmpty()) {
       assertThat(served("sound")).isTrue();
@@ -151,10 +160,7 @@ class PlantedDamageTest {
     start(1, 1);
     assertThat(audit().getFirst().getDifferencesCount()).isEqualTo(6);
     Thread.sleep(3000);
-    assertThat(audits().problems().join())
-        .singleElement()
-        .asString()
-        .contains("differed from staging");
+    assertThat(findings()).singleElement().asString().contains("differed from staging");
     assertThatThrownBy(() -> served("banned")).hasCauseInstanceOf(UnavailableException.class);
     assertThat(keptRecord("sound")).isNotNull();
 
@@ -165,6 +171,15 @@ class PlantedDamageTest {
         .matches(verdict -> verdict.getCompared() == 6 && verdict.getDifferencesCount() == 0);
     assertThat(served("banned")).isFalse();
     await(() -> !Files.exists(keptFiles()));
+  }
+
+  @Test
+  void findingsThatDoNotComeAreAProblem() throws InterruptedException {
+    rebuildsMayEnd = false;
+    start(1, 1);
+    audit();
+    findingsAreLost = true;
+    assertThat(audits().problems().join()).singleElement().asString().contains("cannot be read");
   }
 
   @Test
@@ -247,7 +262,7 @@ class PlantedDamageTest {
               EnumSet.allOf(Defence.class),
               _ -> {});
       started.push(runtime);
-      Environment env = withPatientAudits(runtime.environment());
+      Environment env = withWatchedAudits(runtime.environment());
       ShardIndexes real = new ShardIndexes(env);
       started.push(real);
       ShardIndex.Factory indexes = new Indexes(real, i, i < damaged);
@@ -284,8 +299,8 @@ class PlantedDamageTest {
                 result.outcome() == Outcome.APPLIED || result.outcome() == Outcome.DUPLICATE));
   }
 
-  /** Drops wait for the test, and findings that come late are not taken for none. */
-  private Environment withPatientAudits(Environment env) {
+  /** Drops wait for the test, which also learns of each copy that has been muted. */
+  private Environment withWatchedAudits(Environment env) {
     Rpc rpc =
         Reflection.newProxy(
             Rpc.class,
@@ -297,10 +312,15 @@ class PlantedDamageTest {
               if (called.name().equals("audit.drop") && !dropsMayBegin) {
                 return failedFuture(new UnavailableException("not yet"));
               }
-              if (called.name().equals("audit.findings")) {
-                arguments[3] = Duration.ofMinutes(1);
+              if (called.name().equals("audit.findings") && findingsAreLost) {
+                return failedFuture(new UnavailableException("timed out"));
               }
-              return method.invoke(env.rpc(), arguments);
+              CompletableFuture<?> reply =
+                  (CompletableFuture<?>) method.invoke(env.rpc(), arguments);
+              if (called.name().equals("audit.mute")) {
+                reply.thenRun(() -> muted.add((NodeId) arguments[0]));
+              }
+              return reply;
             });
     return new Environment(
         env.loop(), env.workers(), rpc, env.disk(), env.memory(), env.meters(), env.defences());
@@ -309,6 +329,16 @@ class PlantedDamageTest {
   private Audits audits() {
     return new Audits(
         environments.getFirst().rpc(), requireNonNull(nodes.getFirst().control().view().map()));
+  }
+
+  /** Asks until the auditor answers in time. */
+  private List<String> findings() throws InterruptedException {
+    List<String> problems = audits().problems().join();
+    while (problems.stream().anyMatch(problem -> problem.contains("cannot be read"))) {
+      Thread.sleep(50);
+      problems = audits().problems().join();
+    }
+    return problems;
   }
 
   private List<Verdict> audit() {

@@ -309,6 +309,41 @@ class RestoreTest {
     }
   }
 
+  @Test
+  void owedLinkOfAnItemThatWasNeverWrittenOnlyKeepsItHidden() throws Exception {
+    try (JsonServer service = new JsonServer(_ -> new JsonServer.Reply(503, Map.of()))) {
+      String yaml =
+          """
+          owner: catalog
+          groups:
+            catalog: {lookup: {url: "%s", batch_size: 10}, fields: {by: keyword}}
+            creator: {link: catalog.by, fields: {state: keyword}, hide_when: {state: [banned]}}
+          """
+              .formatted(service.url());
+      try (LocalCluster cluster = start("new", yaml)) {
+        Caller node = new Caller(cluster.url(0));
+        for (String id : List.of("a", "b", "c", "d")) {
+          node.write(put(id, "catalog", 1, "{}"));
+        }
+        node.write("{'id':'gone','group':'catalog','announce':1}");
+        awaitHiddenWhileCatalogIsOwed(node, "{\"group catalog\":1}");
+
+        node.write("{'id':'a','group':'catalog','announce':2}");
+        awaitHiddenWhileCatalogIsOwed(node, "{}");
+      }
+    }
+  }
+
+  private static void awaitHiddenWhileCatalogIsOwed(Caller node, String hidden) {
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> {
+          var state = node.get("/v1/backup/restore/catch-up").json();
+          assertThat(state.path("waits").propertyNames()).containsExactly("group catalog");
+          assertThat(state.path("hidden").toString()).isEqualTo(hidden);
+        });
+  }
+
   private static void assertClosed(Caller node) {
     assertThat(
             List.of(

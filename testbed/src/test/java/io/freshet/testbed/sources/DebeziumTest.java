@@ -135,7 +135,8 @@ class DebeziumTest {
     rig.expect("late", "video", "{'title':'one','v':[1.0,0.0]}");
     rig.expect("wasNull", "video", "{'title':'two'}");
     rig.expect("wholeRow", "video", "{'title':'two'}");
-    Stream.of("unsure", "unknown", "keyOnly").forEach(id -> rig.expect(id, "video", "pending"));
+    Stream.of("unsure", "unknown", "keyOnly")
+        .forEach(id -> assertThat(rig.shown(id, "video")).as(id).isEqualTo("pending"));
     Rig.eventually(() -> assertThat(rig.letters("events")).hasSize(4));
     rig.sources.replay("events", DeadLetter.Selection.ALL).join();
     Stream.of("unsure", "unknown", "keyOnly")

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.freshet.control.Placement;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Restoring;
@@ -177,7 +178,7 @@ public final class RestoreRoutes {
         long owed =
             shards.stream().mapToLong(shard -> shard.owed().getOrDefault(group.id(), 0L)).sum();
         waits.put("group " + group.name(), "it can hide items, and " + owed + " are still owed it");
-        if (!servesUnjudged && owed <= items / 2) {
+        if (owed <= items / 2 && (!servesUnjudged || isOwedOnlyByUnwritten(configuration, group))) {
           hidden.put("group " + group.name(), owed);
         }
       }
@@ -191,6 +192,33 @@ public final class RestoreRoutes {
     return Reply.value(
         new CatchUp(
             waits, hidden, Fences.write(backend.map(), new Fence(token)), configuration.version()));
+  }
+
+  /** An item is not served before its owner has a value, so its debts can expose nothing. */
+  private boolean isOwedOnlyByUnwritten(Configuration configuration, GroupSpec group)
+      throws InterruptedException {
+    if (group.lookup() == null) {
+      return false;
+    }
+    for (Placement at : backend.map().shards()) {
+      for (boolean bulk : List.of(false, true)) {
+        List<ItemId> ids = owing(at, group, bulk, null);
+        for (; !ids.isEmpty(); ids = owing(at, group, bulk, ids.getLast())) {
+          if (Task.await(backend.staging().rows(ids)).values().stream()
+              .anyMatch(row -> row.cell(configuration.owner()).version() != null)) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  private List<ItemId> owing(Placement at, GroupSpec group, boolean bulk, @Nullable ItemId after)
+      throws InterruptedException {
+    return Task.await(backend.staging().debts(at.shard(), group.id(), bulk, after, 100)).stream()
+        .map(Staging.Debt::id)
+        .toList();
   }
 
   private boolean isOwedFromBefore(Duration age, GroupSpec group, List<Staging.ShardStatus> shards)
