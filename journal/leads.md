@@ -4,37 +4,38 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 
 | Area | Suspected |
 |---|---|
-| Kafka | A letter whose delete was compacted away can be replayed after the sweep. So can one that names no item, in a group that can hide, after a truncation |
-| | A delete that is unread in another partition, or is a letter, ends the old item's groups only when it arrives |
-| | A missing topic stalls truncations and the work behind them. The source is `retrying` meanwhile |
-| PostgreSQL | A random workload with generated columns, DDL and kills ended `paused` in two runs of three, over takedowns that had lost their rows without a `DELETE`. The index equalled the tables, but a `DELETE` may have been missed |
-| | Row security behind a view may escape the check |
-| | A takedown in a row that changes without a pause may wait 2 s, while a release in the item's other table has gone on |
+| Kafka | A delete that is unread in another partition ends the old item's groups only when it arrives. Inferring it earlier destroyed sound data |
+| | A hole of one offset still passes for a transaction's marker, if the stored value has no record left to look for |
+| | An early row of a reused id is kept only if both groups come from Debezium, and the delete is more than a lone tombstone |
+| | A table that is renamed and renamed back counts as two. Truncating one table of a shared topic may pause the source every time |
+| | `replay --as-new` of a late copy of an old `create` revives the item with its first values |
+| | After compaction, a re-inserted row's update with exactly the stored version is a `conflict`. Once it seemed to be dropped with no letter |
+| | A takedown whose row was deleted and compacted away stands after the sweep, with no letter and no pause |
+| PostgreSQL | 20,000 transactions in a second, on three items with two tables each and 50 KB of unchanged text, were served after 5.9 s, and by 0.3.0 after 0.6 s. One run each, on shared cores. Alternating groups no longer fold |
+| | Behind a large transaction the source says `retrying` for some seconds, with "its row is gone without a DELETE" |
+| | Once, after a kill, a release was served before the same transaction's mended title |
+| | Rows under a name that a table had only in passing may show until the sweep. A takedown that was only ever in an idle twin may stand |
 | | If a table is renamed and remapped during the upgrade's stop, its deletes under the old name are only withdrawals |
-| | A renamed source, and one restored from an earlier release's backup, takes the spelling of ids that its tables call for, unasked |
-| Shards | `RecordBuilder.awaitsFirstInput` looks only at the first input's group |
-| | A parent's copy is not held to the limit on an item's size |
-| | A small parent's token waits behind a large one's fan-out: 6.2 s once, just after a first load |
-| Cluster | `simulate --nodes 5 --seed 250` fails at `216a4b8`: after 90 s a node lacks the newest map. It was not looked into. Later code passes it, perhaps only because the seed now does something else |
-| | With two copies, and old disks on both nodes 16 s apart, seed 1003 of `RandomFaultsTest` does not heal |
-| | A cluster with one assembler node has no way round a cut link to it |
-| | An emptied sole seed that no member reaches in its first 10 s founds a second cluster |
-| Imports | PostgreSQL's array of one entry, such as `{taken_down}`, is stored as that keyword with exit 0, so `hide_when` misses it |
-| | A gzip file with zeros at its end is refused, though 0.3.0 read it |
-| Restores | A backup of 0.2.0 restores stream values as bulk rows, so other content at the same version wins where it was a `conflict` |
-| | A damaged top `manifest.json` stops `restore --at` and `backup --full`, though `points/` has a copy |
+| | A source that returns to an earlier name, or is restored from an earlier release's backup, may respell its ids unasked |
+| Shards | Items that an earlier release let grow past their limit stay so |
+| | On a node that is short of heap, 450 wide bans at once took 10.5 s to hide all their items |
+| | `unserved_ms` may be overstated once a change has left the log |
+| Searches | With a frozen node, the first searches with `partial` and a timeout under 60 ms got 503 |
+| Cluster | An emptied sole seed that no member reaches in its first 10 s founds a second cluster. It cannot be told from a first start |
+| | Empty nodes whose founders are all founders of another cluster join that one, since they look like its wiped nodes |
+| Restores | A backup of 0.2.0 restores the stream values that hide nothing as bulk rows, so other content at the same version wins |
+| | An item whose link was emptied lacks the linked group after a restore, where it had one with no fields |
+| | `restore` exits 0 and says nothing while a source is `paused` |
+| | A removed source's dead letters are in backups, but cannot be listed |
 
 ## Checks that are looser than in 0.3.0
 
 Each followed an intended change of behaviour, and a model that did not write it found it looser.
 
-- `StagingCheck` lets an as-of row answer `conflict` if its timing allows a shared fence, and not only if the fences are equal.
-- `Shown` and `ServedVersion` accept `[n, 1]` with no proof of a tie, and a parent's version of any length.
-- `OverloadTest.deleteWithNoVersionDoesNotOvertakeTheCreationBeforeIt` throttles a neighbour's line, and no longer one of the same item.
-- `RoomTest.nodeOutOfHeapStopsNewItemsButNoUpdateDeleteOrTakedown` no longer sends a plain put to the group that can hide.
-
-`PlantedDamageTest.eachKindIsFoundAndRepairedOnEveryCopyWhileQueriesAreAnswered` is unchanged, but probably passes only because its copies are rebuilt within a get's timeout.
+- `PlantedDamageTest` lets queries fail while every copy of a shard is damaged, and holds back the dropping of copies until the first audit is over.
+- No test replays a letter after a change of `paths` on a running connector, or counts a letter while it moves.
 
 ## Not tried
 
-The throttle by the index's rate, by a tester; the console, since its fixes; Debezium itself; an unclean election among several brokers; a hung disk in `freshet faults`; fan-outs on a full disk; more than 48 nodes on one machine; 0.3.0's Java client as a library.
+A failover of a Kafka broker or of PostgreSQL since the connectors' last fixes; a hung disk in `freshet faults`; fan-outs on a full disk; more than 48 nodes on one machine;
+0.3.0's Java client as a library; the console's buttons; Delta tables, by a tester; large messages or TLS through a node that carries an assembler's.

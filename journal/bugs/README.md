@@ -13,8 +13,11 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [joined-csv-header-among-word-ids](joined-csv-header-among-word-ids.md) | In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread. |
 | 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
 | 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
+| 2 | [without-misreads-words-beside-cjk](without-misreads-words-beside-cjk.md) | `without` loses the symbol or the hyphen of a word that Japanese, Chinese or Korean follows with no space, as in `C++入門`, and so leaves out the wrong items. |
+| 3 | [csv-braces-no-flag](csv-braces-no-flag.md) | A CSV file with keywords such as `{GUID}` beside a column of `a|b` lists is refused under every flag that reads those lists, though 0.3.0 imports it. |
 | 3 | [large-transaction-delays-takedowns](large-transaction-delays-takedowns.md) | A takedown that is committed just after a transaction of millions of rows takes longer than 5 s. |
 | 3 | [parquet-null-struct-in-map-drops-next-value](parquet-null-struct-in-map-drops-next-value.md) | In a Parquet map of structs that begin with a list of lists, a null value makes its own row and some sound ones bad rows, with exit 1. |
+| 3 | [rate-limited-service](rate-limited-service.md) | Behind a rate limit that answers 503 with no `Retry-After`, the lookups and derivations of a large burst are paid several times more slowly than in 0.3.0. |
 | 3 | [slow-connector-takeover](slow-connector-takeover.md) | Once, with 0.3.0, no Kafka event arrived for 10.1 s while the connector's node was frozen; it has not shown again, and its cause is not known. |
 
 ## Fixed
@@ -131,6 +134,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [announce-swallows-takedown-before-creation](announce-swallows-takedown-before-creation.md) | In one request for a deleted id, a takedown between an announcement of its version and the id's creation was acknowledged and dropped. |
 | 2 | [announced-input-serves-old-derivation](announced-input-serves-old-derivation.md) | While an input or link group was pending, the tokens and the parent of its older version were still served and matched. |
 | 2 | [announcement-ignores-create](announcement-ignores-create.md) | With `format: announcements`, `create` was ignored, so a new item under a used id was never served. |
+| 2 | [any-tag-matches-first-character](any-tag-matches-first-character.md) | With `match: any`, a tag such as `#大阪` matched every item that has its first character. |
 | 2 | [approval-passes-throttled-edit](approval-passes-throttled-edit.md) | A line that lifted a takedown passed its item's throttled edit, so the offending version was served. |
 | 2 | [as-new-drops-update-with-placeholder](as-new-drops-update-with-placeholder.md) | `replay --as-new` threw away an update with a placeholder, and left the item pending for good. |
 | 2 | [as-new-revives-rows-deleted-later](as-new-revives-rows-deleted-later.md) | `replay --as-new` brought back rows that the source had deleted after their insert became a letter. |
@@ -219,6 +223,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [late-delete-spares-twice-announced-value](late-delete-spares-twice-announced-value.md) | When an import overtook a delete, a group that was owed then, and was announced again before the delete, kept the deleted item's value. |
 | 2 | [later-transaction-overtakes-in-batch](later-transaction-overtakes-in-batch.md) | When two transactions on one item reached the connector together, the later one's release or text could land first, so text that was only ever committed under a takedown was served for a moment. |
 | 2 | [linked-version-grows-for-ever](linked-version-grows-for-ever.md) | After a field was filled or corrected, a linked group's version gained a part with every change of the parent. |
+| 2 | [local-node-start-waits-for-ever](local-node-start-waits-for-ever.md) | Starting a local node waited for ever if its JVM ran below a wrapper that does not `exec`, or under another name than `java`. |
 | 2 | [lock-stops-other-tables](lock-stops-other-tables.md) | A lock on one table stopped the changes of all the source's tables, for as long as it was held. |
 | 2 | [lookup-ahead-loses-new-value](lookup-ahead-loses-new-value.md) | A lookup that ran ahead of a delete made the new item under that id lose its value for good. |
 | 2 | [lookup-lifts-ban-of-imported-link](lookup-lifts-ban-of-imported-link.md) | A lookup's reply at the stored version replaced an imported link, which lifted the ban. |
@@ -291,6 +296,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [reused-id-served-before-its-ban](reused-id-served-before-its-ban.md) | An item under a deleted id was served for a moment without the rows that its transaction gave it, and so before its creator's ban was checked. |
 | 2 | [revoked-key-acts-in-open-request](revoked-key-acts-in-open-request.md) | A revoked key still read new records, and still wrote, through a request that it had opened earlier. |
 | 2 | [rewind-misses-delete](rewind-misses-delete.md) | After the server was put back in time, a DELETE lost to an edit that the server had lost. |
+| 2 | [rollback-leaves-notices-out](rollback-leaves-notices-out.md) | A reader of notices that read while a group was removed never heard of that group's last changes after a rollback. |
 | 2 | [rollback-lowers-derived-version](rollback-lowers-derived-version.md) | A derived group that a rollback brought back could be served at a lower version than before its removal. |
 | 2 | [rollback-of-field-hides-kafka-items](rollback-of-field-hides-kafka-items.md) | `config rollback` of a removed field turned good Kafka events into dead letters. Also found as `restore-breaks-filling-a-field`. |
 | 2 | [rollback-of-field-loses-kafka-values](rollback-of-field-loses-kafka-values.md) | After a rollback that restored a field, a Kafka source did not catch up, and a takedown stayed lost. |
@@ -300,6 +306,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [row-security-withdraws-items](row-security-withdraws-items.md) | After row security was switched on, each edited item vanished from search, while the source said `running`. |
 | 2 | [scan-loses-delete-of-reused-id](scan-loses-delete-of-reused-id.md) | If a deleted id was used again during a scan of the feed, its reader heard neither of the delete nor of the values that ended with it. |
 | 2 | [scan-skips-ban-of-announced-item](scan-skips-ban-of-announced-item.md) | A scan of the feed skipped the last change of a linked or derived group, such as a ban, if its input was announced during the scan. |
+| 2 | [second-revocation-revives-first-admin-key](second-revocation-revives-first-admin-key.md) | A revoked first admin key worked again under its own credentials, once that of newer credentials had been revoked too. |
 | 2 | [second-type-change-converts-the-first-value](second-type-change-converts-the-first-value.md) | A second change of type converted the value as it was first written, so equal values parted and a ban missed items. |
 | 2 | [silent-server-leaves-next-no-time](silent-server-leaves-next-no-time.md) | If the first server of a PostgreSQL URL was silent, the next had a millisecond to accept the connection, so a failover was not followed over a real network. |
 | 2 | [slow-read-brings-revoked-key-back](slow-read-brings-revoked-key-back.md) | A node that had confirmed a revocation accepted the key again when an older read of the keys ended after it. |
@@ -313,7 +320,9 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [stale-link-shows-former-parent](stale-link-shows-former-parent.md) | With `serve_stale`, an item showed its former parent's value, and a banned creator's new items were served. |
 | 2 | [stopped-node-address-captures-new-cluster](stopped-node-address-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if the emptied machine of a node that was stopped without a drain was a seed of the new one. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
+| 2 | [tag-after-text](tag-after-text.md) | `without` a tag served items whose tag had no space before or after it, such as `感想#ネタバレ` and `#PR#広告`. |
 | 2 | [takedown-after-lone-tombstone-dropped](takedown-after-lone-tombstone-dropped.md) | If compaction had left only the tombstone of a row's delete, and later only an update of the row that was inserted again, that update was dropped in silence, even a takedown. |
+| 2 | [takedown-takes-later-generated-verdict](takedown-takes-later-generated-verdict.md) | If a generated `hide_when` column came from a column that is not mapped, a takedown that was soon lifted was staged with the lifted value, so text from under it was served for a moment. |
 | 2 | [text-to-double-loses-digits](text-to-double-loses-digits.md) | A change of type from `keyword` or `text` to `double` changed numbers in silence. |
 | 2 | [throttled-but-applied](throttled-but-applied.md) | A write that was answered `throttled` ("not applied") had been applied. |
 | 2 | [tie-changes-value-at-same-version](tie-changes-value-at-same-version.md) | A stream write that won a tie with a bulk row was served at the very same version, with other content. |
@@ -344,7 +353,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [withdrawal-from-removed-group-stops-replicas](withdrawal-from-removed-group-stops-replicas.md) | A withdrawal with a place, for a group that had just been removed, was a log entry that every replica would throw on. |
 | 2 | [withdrawn-link-served-after-pardon](withdrawn-link-served-after-pardon.md) | A link that a withdrawal had kept for a ban's sake was served after the ban had ended. |
 | 2 | [without-cjk-drops-others](without-cjk-drops-others.md) | `without` with a Japanese, Korean or Chinese word also dropped items that lack the word. |
-| 2 | [without-misreads-words-beside-cjk](without-misreads-words-beside-cjk.md) | `without` lost the symbol or the hyphen of a word that Japanese, Chinese or Korean follows with no space, so it left out the wrong items. |
 | 2 | [without-mixed-cjk-drops-others](without-mixed-cjk-drops-others.md) | `without` with a Japanese or Korean word that holds a digit or a Latin letter, or with a Thai word, dropped items that have only a piece of it. |
 | 2 | [without-symbol-drops-bare-word](without-symbol-drops-bare-word.md) | In a field with a language, or in quotes, `without: "C++"` also dropped `C language` and `C# basics`. |
 | 2 | [woken-gateway-calls-new-field-invalid](woken-gateway-calls-new-field-invalid.md) | A gateway that had missed a change of configuration answered a good takedown `invalid`, which is final. |
