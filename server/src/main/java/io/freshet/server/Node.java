@@ -19,6 +19,7 @@ import io.freshet.search.query.QueryCoordinator;
 import io.freshet.search.query.QueryServer;
 import io.freshet.search.query.Ranker;
 import io.freshet.search.query.RecentWaits;
+import io.freshet.search.replica.Loading;
 import io.freshet.search.replica.SearchReplicas;
 import io.freshet.server.routes.Backend;
 import io.freshet.sources.Sources;
@@ -110,6 +111,11 @@ public final class Node {
 
   public Views views() {
     return search;
+  }
+
+  /** Any thread may call. */
+  public Loading loading() {
+    return search.loading();
   }
 
   public QueryCoordinator queries() {

@@ -146,6 +146,7 @@ public final class Server implements AutoCloseable {
                           indexes);
                   // In the same task, so that no heartbeat says otherwise.
                   made.control().publish(Warmth.COLD);
+                  made.shards().room().expectGrants();
                   return completedFuture(made);
                 }));
     started.push(() -> {
@@ -159,6 +160,7 @@ public final class Server implements AutoCloseable {
             settings.data(),
             node.shards().room(),
             indexes::heldBytes,
+            node::loading,
             node.control()::uses));
     return node;
   }

@@ -89,6 +89,48 @@ class CopyRoomTest {
     assertThat(copiesOf(Fields.of("ok", 2L))).isEqualTo(ITEMS);
   }
 
+  private void expectGrants() {
+    cluster.world.runFor(Duration.ofSeconds(30));
+    IntStream.range(0, SHARDS).forEach(node -> cluster.service(node).room().expectGrants());
+  }
+
+  private void grantPlenty(int node, Allowance.Builder allowance) {
+    cluster
+        .service(node)
+        .room()
+        .grant(allowance.setGrowthBytes(1 << 30).setItemBytes(1 << 20).build());
+  }
+
+  @Test
+  void fanOutWaitsUntilASearchNodeKnowsItsRoom() {
+    expectGrants();
+    cluster.write(List.of(parent("ada", 1, OK)));
+    assertThat(copiesOf(OK)).isZero();
+
+    grantPlenty(1, Allowance.newBuilder().setIsOpening(true));
+    assertThat(copiesOf(OK)).isZero();
+    grantPlenty(1, Allowance.newBuilder().addAllShardsBehind(List.of(0, 1, 2)));
+    assertThat(copiesOf(OK)).isZero();
+
+    // One node that loads holds up nothing while another serves.
+    grantPlenty(1, Allowance.newBuilder().setIsOpening(true));
+    grantPlenty(2, Allowance.newBuilder());
+    assertThat(copiesOf(OK)).isEqualTo(ITEMS);
+  }
+
+  @Test
+  void editsAndBansGoOnWhileNoSearchNodeKnowsItsRoom() {
+    cluster.settle(cluster.write(List.of(parent("ada", 1, Fields.of("ok")))));
+    expectGrants();
+    cluster.write(List.of(parent("ada", 2, Fields.of("fine"))));
+    assertThat(copiesOf(Fields.of("fine"))).isEqualTo(ITEMS);
+
+    cluster.write(List.of(parent("ada", 3, BANNED)));
+    assertThat(waitingOutOfSight()).isEqualTo(ITEMS);
+    grant(ITEMS, false);
+    assertThat(copiesOf(BANNED)).isEqualTo(ITEMS);
+  }
+
   @Test
   void lateCopiesAreUnservedSinceTheirParentChanged() {
     cluster.world.runFor(Duration.ofSeconds(30));

@@ -66,6 +66,7 @@ public final class SearchReplicas implements Views {
 
   private final Set<Integer> tidied = new HashSet<>();
   private final Set<Integer> ready = new HashSet<>();
+  private volatile Loading loading = Loading.AT_START;
   private long servingIndex;
   private boolean closed;
 
@@ -112,6 +113,11 @@ public final class SearchReplicas implements Views {
     return replica == null ? null : replica.views.acquire(Math.max(fence, replica.views.newest()));
   }
 
+  /** Any thread may call. */
+  public Loading loading() {
+    return loading;
+  }
+
   /** Keeps queries from a replica that is known to be wrong, for so long or until it is rebuilt. */
   public void mute(int shard, long index, Duration time) {
     SearchReplica replica = replicas.get(new Key(shard, index));
@@ -155,6 +161,9 @@ public final class SearchReplicas implements Views {
         requireNonNull(replicas.remove(key)).delete();
         headStarts.remove(key);
       }
+      if (!placedHere) {
+        loading = loading.withBehind(key.shard(), false);
+      }
       if (!placedHere || configuration.index() != servingIndex) {
         report(key.shard(), false);
       }
@@ -165,9 +174,13 @@ public final class SearchReplicas implements Views {
         if (tidied.add(placement.shard())) {
           removeLeftovers(placement.shard(), configuration);
         }
+        if (placement.serves() && !replicas.containsKey(new Key(placement.shard(), servingIndex))) {
+          loading = loading.withBehind(placement.shard(), true);
+        }
         configuration.indexes().forEach(index -> open(placement.shard(), index));
       }
     }
+    loading = loading.withMap();
   }
 
   private void open(int shard, Configuration configuration) {
@@ -176,8 +189,13 @@ public final class SearchReplicas implements Views {
       SearchReplica replica = new SearchReplica(env, shard, key.index(), indexes, workerOf(key));
       replicas.put(key, replica);
       headStarts.put(key, new HeadStart(env, shard, key.index(), indexes, workerOf(key)));
+      loading = loading.plusOpening(1);
       // Opens the index now, so that it can serve the cut even while no assembler runs.
-      Futures.guard(env.loop(), replica.receive(Publication.getDefaultInstance(), configuration));
+      Futures.guard(
+          env.loop(),
+          replica
+              .receive(Publication.getDefaultInstance(), configuration)
+              .whenComplete((_, _) -> loading = loading.plusOpening(-1)));
     }
   }
 
@@ -232,6 +250,7 @@ public final class SearchReplicas implements Views {
           } else if (publication.getCut() > 0
               && state.getViewsCount() > 0
               && replica.equals(replicas.get(key))) {
+            loading = loading.withBehind(shard, false);
             report(shard, true);
           } else if (headStart.wouldHelp(state, publication.getCut())) {
             headStart.begin(

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.freshet.control.wire.Usage;
 import io.freshet.runtime.Environment;
 import io.freshet.search.index.ShardIndexes;
+import io.freshet.search.replica.Loading;
 import io.freshet.staging.leader.Room;
 import io.freshet.staging.wire.Shortage;
 import io.micrometer.core.instrument.Gauge;
@@ -79,6 +80,7 @@ public final class ResourceWatch implements AutoCloseable {
   private final Path data;
   private final Room room;
   private final LongSupplier indexedBytes;
+  private final Supplier<Loading> loading;
   private final Consumer<Usage> planner;
   private final LiveHeap liveHeap = new LiveHeap();
   private final Thread thread;
@@ -97,9 +99,11 @@ public final class ResourceWatch implements AutoCloseable {
       Path data,
       Room room,
       LongSupplier indexedBytes,
+      Supplier<Loading> loading,
       Consumer<Usage> planner) {
     this.planner = planner;
     this.indexedBytes = indexedBytes;
+    this.loading = loading;
     this.environment = environment;
     this.data = data;
     this.room = room;
@@ -122,6 +126,8 @@ public final class ResourceWatch implements AutoCloseable {
     long dataBytes = 0;
     try {
       for (long samples = 0; ; samples++) {
+        // Asked first, so that an index that has loaded is in the count.
+        Loading unfinished = loading.get();
         HeapRoom now =
             new HeapRoom(
                 Runtime.getRuntime().maxMemory(), liveHeap.sample(), indexedBytes.getAsLong());
@@ -134,7 +140,11 @@ public final class ResourceWatch implements AutoCloseable {
         heap =
             logged(
                 "heap", heap, heap.next(Level.ofHeap(pressure), Level.ofHeap(pressure * MARGIN)));
-        room.grant(now.allowance(heap == Level.OUT));
+        room.grant(
+            now.allowance(heap == Level.OUT).toBuilder()
+                .setIsOpening(unfinished.isOpening())
+                .addAllShardsBehind(unfinished.behind())
+                .build());
         long free = environment.disk().freeBytes();
         disk =
             logged(

@@ -35,12 +35,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Allowances {
   /** A takedown adds no more than this. A larger write to a group that can hide has to fit. */
-  private static final long TAKEDOWN_BYTES = Growth.ITEM_BYTES + 8 * Growth.VALUE_BYTES;
+  static final long TAKEDOWN_BYTES = Growth.ITEM_BYTES + 8 * Growth.VALUE_BYTES;
 
   /** One node's allowance, and what each shard has spent of it. */
   private record Grant(NodeId node, Allowance given, long atNanos, Map<Integer, Long> spent) {
     long left(int shard) {
       return given.getGrowthBytes() - spent.getOrDefault(shard, 0L);
+    }
+
+    boolean isMeasured(int shard) {
+      return !given.getIsOpening() && !given.getShardsBehindList().contains(shard);
     }
   }
 
@@ -114,6 +118,14 @@ final class Allowances {
     return batch.getChanges().size() > spending.ordinaryBytes() || Growth.anyMerges(batch)
         ? spending
         : null;
+  }
+
+  /** Whether none of the shard's search nodes can tell its room: each is away, or loading. */
+  boolean isUnknown(int shard) {
+    Spending spending = spendingOf(shard);
+    return spending == null
+        ? !requireNonNull(cluster.map()).placement(shard).search().isEmpty()
+        : spending.payers.stream().noneMatch(grant -> grant.isMeasured(shard));
   }
 
   /** Decides on one batch's changes, in their order. */

@@ -32,9 +32,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Cuts a batch of work on linked groups down to the copies of parents that a shard has {@link Room}
  * for. A ban is urgent, and so is the answer for an item that is out of sight until it comes.
+ *
+ * @param isUnknown whether no search replica can tell its room. None could serve a copy either, so
+ *     those that would grow the shard wait
  */
 record CopyRoom(
-    ShardLeader leader, Room.@Nullable Limit limit, Allowances.@Nullable Spending spending) {
+    ShardLeader leader,
+    Room.@Nullable Limit limit,
+    Allowances.@Nullable Spending spending,
+    boolean isUnknown) {
   /** A copy that is longer by this much grows its shard, though it may have no more values. */
   private static final int MUCH_LONGER_BYTES = 4 << 10;
 
@@ -52,7 +58,10 @@ record CopyRoom(
           growths.computeIfAbsent(
               answer.getValue().getRow(),
               _ -> Growth.between(Fields.EMPTY, valueIn(answer.getValue())));
-      if (spending == null || spending.paysForAnswer(growth)) {
+      boolean isWide =
+          growth > Allowances.TAKEDOWN_BYTES
+              || answer.getValue().getRow().size() > MUCH_LONGER_BYTES;
+      if (!(isUnknown && isWide) && (spending == null || spending.paysForAnswer(growth))) {
         kept.addInheritances(answer);
       }
     }
@@ -90,7 +99,7 @@ record CopyRoom(
     Cell stated = parent.cell(group.id());
     Fields value = requireNonNullElse(stated.fields(), Fields.EMPTY);
     boolean hides = LinkRules.mayBan(group, stated);
-    boolean mayGrow = hides || limit == null || !(limit.live() || stated.bulk());
+    boolean mayGrow = !isUnknown && (hides || limit == null || !(limit.live() || stated.bulk()));
     List<ItemId> items =
         shard
             .links()

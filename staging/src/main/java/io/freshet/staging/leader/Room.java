@@ -55,6 +55,7 @@ public final class Room {
   private final ClusterView cluster;
   private final Allowances allowances;
   private final Map<NodeId, Heard> heard = new TreeMap<>();
+  private boolean expectsGrants;
 
   public Room(Environment env, ClusterView cluster) {
     this.env = env;
@@ -64,6 +65,11 @@ public final class Room {
         .listen(
             StagingMethods.SHORTAGE,
             (from, shortage) -> heard.put(from, new Heard(shortage, env.loop().nanoTime())));
+  }
+
+  /** Says that every search node grants room, so that silence does not stand for plenty. */
+  public void expectGrants() {
+    expectsGrants = true;
   }
 
   /** Says that this node is short of something. Any thread may call. */
@@ -99,9 +105,10 @@ public final class Room {
     Configuration configuration = leader.shard().configuration();
     if (batch.getLinks().getSpreadsCount() + batch.getLinks().getInheritancesCount() > 0) {
       Allowances.Spending spending = allowances.spendingOf(request.getShard());
-      return (limit == null && spending == null)
+      boolean isUnknown = expectsGrants && allowances.isUnknown(request.getShard());
+      return (limit == null && spending == null && !isUnknown)
           ? leader.write(request)
-          : new CopyRoom(leader, limit, spending).write(request);
+          : new CopyRoom(leader, limit, spending, isUnknown).write(request);
     }
     if (configuration == null || batch.getChanges().isEmpty()) {
       return leader.write(request);
