@@ -128,6 +128,10 @@ public final class RecordBuilder {
       if (cell.isWithdrawn() && group.id() == configuration.owner()) {
         return "it is withdrawn: the source of " + group.name() + " was found to lack it";
       }
+      if ((group.canHide() || isNeeded(group)) && lacksCopy(group, cell)) {
+        return "the copy of its parent in %s did not fit: the item would pass its limit of size, or a node is short of heap"
+            .formatted(group.name());
+      }
       if (cell.version() == null && isNeeded(group)) {
         return "it has no value for " + group.name() + " yet";
       }
@@ -151,6 +155,14 @@ public final class RecordBuilder {
       }
     }
     return null;
+  }
+
+  /** Its parent was read, and yet it has no value. */
+  private static boolean lacksCopy(GroupSpec group, Cell cell) {
+    return group.link() != null
+        && cell.version() == null
+        && cell.owed() != null
+        && cell.marks().streamed() != null;
   }
 
   /** With no stored value to go by, the group counts as owed while its link or its input is. */

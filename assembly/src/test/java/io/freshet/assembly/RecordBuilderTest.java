@@ -151,4 +151,22 @@ class RecordBuilderTest {
     assertThat(linked.whyHidden(item.with(new Cell(1, 1, null, Version.of(7), false, 0, null))))
         .contains("has not been read yet");
   }
+
+  @Test
+  void anItemWhoseCopyWasLeftOutSaysThatItDidNotFit() {
+    Marks marks = Marks.NONE.withStreamed(Version.of(3), false);
+    Row item =
+        Row.EMPTY
+            .with(cell(0, "ada", null))
+            .with(new Cell(1, 2, null, Version.of(1, 3), false, 5, null, marks));
+    for (String rule :
+        List.of(
+            "required: true", "hide_when: {f: [x]}", "serve_stale: true, hide_when: {f: [x]}")) {
+      String yaml =
+          "{owner: a, groups: {a: {fields: {p: keyword}}, c: {link: a.p, fields: {f: keyword}, %s}}}"
+              .formatted(rule);
+      assertThat(new RecordBuilder(Configuration.parse(yaml)).whyHidden(item))
+          .contains("limit of size");
+    }
+  }
 }
