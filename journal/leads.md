@@ -19,12 +19,17 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | A source that returns to an earlier name, or is restored from an earlier release's backup, may respell its ids unasked |
 | Shards | Items that an earlier release let grow past their limit stay so |
 | | On a node that is short of heap, 450 wide bans at once took 10.5 s to hide all their items |
+| | Column pages can double together, from 51 to 85 MB in a second. Near the limit that could spend the reserve for takedowns |
+| | Live writes that add values still go by the grant of a node that is loading its index |
+| | An item whose parent's copy was left out stays hidden after it shrinks, until its parent or link changes |
 | | `unserved_ms` may be overstated once a change has left the log |
 | Searches | With a frozen node, the first searches with `partial` and a timeout under 60 ms got 503 |
+| Imports | The first row whose language is `id`, and whose own id is a word after numbers, is still taken for a header |
 | Cluster | An emptied sole seed that no member reaches in its first 10 s founds a second cluster. It cannot be told from a first start |
 | | Empty nodes whose founders are all founders of another cluster join that one, since they look like its wiped nodes |
 | Restores | A backup of 0.2.0 restores the stream values that hide nothing as bulk rows, so other content at the same version wins |
 | | An item whose link was emptied lacks the linked group after a restore, where it had one with no fields |
+| | A debt that is never paid, of the link of an item that has its owner's value, keeps a restored cluster closed until `--open-early` |
 | | `restore` exits 0 and says nothing while a source is `paused` |
 | | A removed source's dead letters are in backups, but cannot be listed |
 

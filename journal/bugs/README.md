@@ -278,10 +278,12 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [resend-after-type-change-is-invalid](resend-after-type-change-is-invalid.md) | After a change of type, the resend of an applied `add` was answered `invalid`, as a different write. |
 | 2 | [resent-as-of-row-replaces-newer](resent-as-of-row-replaces-newer.md) | A resent as-of row replaced the acknowledged row that came after it under the same fence. |
 | 2 | [respelled-parent-loses-standing-ban](respelled-parent-loses-standing-ban.md) | If the parents' id column became a `citext`, links were spelled in lower case with no question asked, which lifted each ban that had outlasted its row. |
+| 2 | [restart-lets-copies-past-room](restart-lets-copies-past-room.md) | After a restart of a node that was short of heap, a fan-out that had waited for room ran on and spent the reserve, so every takedown that added a value was `throttled`. |
 | 2 | [restore-drops-letters-of-removed-source](restore-drops-letters-of-removed-source.md) | A backup left out the dead letters of a source that had been removed, so after a restore nothing was left to replay or discard. |
 | 2 | [restore-forgets-id-spelling](restore-forgets-id-spelling.md) | After a restore, a PostgreSQL source took a new spelling of its `citext` ids unasked, so a taken-down item was served under its new id. |
 | 2 | [restore-keys-says-admin-revoked-but-it-works](restore-keys-says-admin-revoked-but-it-works.md) | `restore --keys` said that the key admin "is revoked here too", and it went on working. |
 | 2 | [restore-loses-sweep-question](restore-loses-sweep-question.md) | A Kafka source that waited for `sources resume` refused it after a restore, so truncated or deleted rows stayed served. |
+| 2 | [restore-never-opens-for-old-lookup-debt](restore-never-opens-for-old-lookup-debt.md) | One announced id whose lookup never answered kept a restored cluster closed, if the group held a link that could hide. |
 | 2 | [restore-opens-before-paused-sweep](restore-opens-before-paused-sweep.md) | If a Kafka source was `paused` for a gap, `restore` opened the cluster during that source's sweep, and items that had been deleted since the backup were served until it ended. |
 | 2 | [restore-opens-before-renamed-source](restore-opens-before-renamed-source.md) | A source that was renamed or added while `restore` waited was not waited for, so the cluster opened and served items that had been taken down since the backup. |
 | 2 | [restore-rerun-revives-revoked-key](restore-rerun-revives-revoked-key.md) | A second `restore --keys`, as to open the cluster, brought back a key that the operator had just revoked in the restored cluster. |
@@ -368,6 +370,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
 | 3 | [correction-across-split](correction-across-split.md) | A live correction of an owed or withdrawn group was refused under a fence from before a split. |
 | 3 | [csv-row-taken-for-header](csv-row-taken-for-header.md) | A CSV row such as `v4000,ID,country` under `id,country,genre` is taken for a changed header, and stops the import with exit 2. |
+| 3 | [csv-word-id-taken-for-header](csv-word-id-taken-for-header.md) | A CSV row with a word for an id, after numbered ids, stopped the import if another cell was `id`, such as a language. |
 | 3 | [curl-example-fails-after-restore](curl-example-fails-after-restore.md) | `examples/curl.sh` failed with 400 on any restored cluster. |
 | 3 | [damaged-manifest-stops-every-point](damaged-manifest-stops-every-point.md) | One damaged `manifest.json` stopped every restore from its folder and every backup into it, though `points/` had a copy. |
 | 3 | [dead-letter-test-looked-too-early](dead-letter-test-looked-too-early.md) | On a busy machine `DeadLetterTest.eventWithoutAVersionWithholdsOnlyWhatCameBeforeIt` could find item `a` pending after its version 2 had been sent. |
@@ -375,6 +378,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [deleted-item-counts-as-lost-takedown](deleted-item-counts-as-lost-takedown.md) | After an id was deleted, inserted and soon deleted again, the next sweep paused a PostgreSQL source over a takedown that had never existed. |
 | 3 | [delta-protocol-not-read](delta-protocol-not-read.md) | `import` ignored a Delta table's reader features, and read a catalog-managed table at an old version. |
 | 3 | [empty-gzip-part-stops-import](empty-gzip-part-stops-import.md) | One empty gzipped part stopped the import of a folder. |
+| 3 | [explain-blames-unread-parent](explain-blames-unread-parent.md) | For an item that was hidden because its parent's copy did not fit, `explain` said that the parent had not been read yet. |
 | 3 | [failing-ids-hold-up-lookups](failing-ids-hold-up-lookups.md) | A few hundred ids that the service answered with 403 held up every other lookup. |
 | 3 | [false-statements-in-docs](false-statements-in-docs.md) | Thirteen statements or examples of the manual were false, and twelve more contradicted others. |
 | 3 | [feed-raises-linked-version-after-split](feed-raises-linked-version-after-split.md) | After a split, the feed's records gave a linked group a higher version than search ever served. |
@@ -389,12 +393,15 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [key-change-waits-behind-large-transaction](key-change-waits-behind-large-transaction.md) | Behind a transaction of 50,000 rows or more, the old id of a changed primary key stayed current until that transaction was staged, where a deleted one is pending at once. |
 | 3 | [known-status-false-alarm-after-election](known-status-false-alarm-after-election.md) | After an election, `status` called a group far behind although everything was served. |
 | 3 | [late-delete-fails-the-simulator](late-delete-fails-the-simulator.md) | The simulator did not know that a delete which loses to a bulk row still ends the earlier item, and reported the ended values as lost. |
+| 3 | [late-findings-pass-for-none](late-findings-pass-for-none.md) | If an auditor did not answer within a second, `status` left out the damaged copies that it knew of. |
 | 3 | [late-value-below-first-announcement-stored](late-value-below-first-announcement-stored.md) | Where an import had overtaken a delete, and a group was announced both before and after it, the deleted item's late value was stored for the new item. |
 | 3 | [late-verdict-condemns-new-replica](late-verdict-condemns-new-replica.md) | With two staging copies, a folder from before its node held a shard could be put back unnoticed, and a later restart then gave up the whole replica that had joined on it. |
 | 3 | [local-node-seems-stopped-at-start](local-node-seems-stopped-at-start.md) | A local cluster could fail to start with "node 0 has stopped" and an empty log, though the node ran. |
 | 3 | [losing-write-noticed-at-lower-version](losing-write-noticed-at-lower-version.md) | After a correction in bulk, a stream's write that lost to it gave a notice below the version that the feed had already named. |
 | 3 | [next-index-table-scores-old-index](next-index-table-scores-old-index.md) | While queries switched to a rebuilt index, two nodes could score an item differently at one cut, with no `provisional_scores`. |
 | 3 | [old-backup-takedown-lifted-at-same-version](old-backup-takedown-lifted-at-same-version.md) | After a restore of a backup of 0.2.0 or earlier, a put with other content at a takedown's own version lifted it, where the first cluster had answered `conflict`. |
+| 3 | [old-manifest-stops-new-points](old-manifest-stops-new-points.md) | Damage to the only manifest of 0.2.0's point made the sound points in `format-4/` be refused too. |
+| 3 | [older-file-with-near-column-refused](older-file-with-near-column-refused.md) | `--column state=state` was refused for an older file that had a column `date`, and the advice erased `state` in every file. |
 | 3 | [outage-backlog-starves-behind-edits](outage-backlog-starves-behind-edits.md) | After a deriver has answered 500 to everything for a while, the debts of that time are paid slowly as long as ordinary edits go on. |
 | 3 | [owed-parent-holds-up-others](owed-parent-holds-up-others.md) | One large creator that stayed owed kept other creators' new items hidden for up to 15 s. |
 | 3 | [parallel-writes-pass-item-limit](parallel-writes-pass-item-limit.md) | Requests in flight together took one item past its limit of size. |
@@ -419,6 +426,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [slot-creation-never-times-out](slot-creation-never-times-out.md) | If the server vanished while a slot was made, the connector waited for hours. |
 | 3 | [sql-lookup-refused-by-statement-pooler](sql-lookup-refused-by-statement-pooler.md) | A SQL lookup through PgBouncer in statement mode never succeeded. |
 | 3 | [sql-lookup-timeout-no-longer-rounded](sql-lookup-timeout-no-longer-rounded.md) | A SQL lookup's `timeout_ms` was no longer rounded up to whole seconds, so a lookup that worked under 0.3.0 could fail for good. |
+| 3 | [stale-groups-file-after-upgrade](stale-groups-file-after-upgrade.md) | After an upgrade and a change of groups, `groups.yaml` at the top of a backup folder did not suit the newest point. |
 | 3 | [stuck-debts-delay-new-lookups](stuck-debts-delay-new-lookups.md) | With a `primary_url`, 40,000 unpayable debts made each new debt wait 20 s for its first try. |
 | 3 | [takedown-past-first-slice-throttled](takedown-past-first-slice-throttled.md) | A takedown or delete that lay past the first 2 MiB of a throttled request was throttled too. |
 | 3 | [unanswered-ids-hold-up-lookups](unanswered-ids-hold-up-lookups.md) | Hundreds of ids that a lookup service answers with 503, a closed connection or a timeout delay the lookups of healthy items, which stay hidden meanwhile. |
