@@ -9,8 +9,7 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | An early row of a reused id is kept only if both groups come from Debezium, and the delete is more than a lone tombstone |
 | | A table that is renamed and renamed back counts as two. Truncating one table of a shared topic may pause the source every time |
 | | `replay --as-new` of a late copy of an old `create` revives the item with its first values |
-| | After compaction, a re-inserted row's update with exactly the stored version is a `conflict`. Once it seemed to be dropped with no letter |
-| | A takedown whose row was deleted and compacted away stands after the sweep, with no letter and no pause |
+| | A truncation seems to leave takedowns standing with no letter |
 | PostgreSQL | 20,000 transactions in a second, on three items with two tables each and 50 KB of unchanged text, were served after 5.9 s, and by 0.3.0 after 0.6 s. One run each, on shared cores. Alternating groups no longer fold |
 | | Behind a large transaction the source says `retrying` for some seconds, with "its row is gone without a DELETE" |
 | | Once, after a kill, a release was served before the same transaction's mended title |

@@ -328,6 +328,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [text-to-double-loses-digits](text-to-double-loses-digits.md) | A change of type from `keyword` or `text` to `double` changed numbers in silence. |
 | 2 | [throttled-but-applied](throttled-but-applied.md) | A write that was answered `throttled` ("not applied") had been applied. |
 | 2 | [tie-changes-value-at-same-version](tie-changes-value-at-same-version.md) | A stream write that won a tie with a bulk row was served at the very same version, with other content. |
+| 2 | [tombstone-drops-conflicting-pardon](tombstone-drops-conflicting-pardon.md) | While its item was deleted, a pardon at the stored version was dropped with no letter, and the old takedown bound the id's next item. |
 | 2 | [tombstone-outbids-epoch](tombstone-outbids-epoch.md) | A row of a deleted item made the connector bid against another source's version, which cost a snapshot or ended the source for good. |
 | 2 | [tombstone-with-numeric-key-misses-item](tombstone-with-numeric-key-misses-item.md) | A lone Debezium tombstone with a `numeric` key deleted the key's base64, and the item stayed served. |
 | 2 | [torn-last-frame](torn-last-frame.md) | Damage to the last frames of an only copy's log, together with a reboot, passed for a torn write, so the acknowledged writes in them were lost. |
@@ -375,6 +376,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [damaged-manifest-stops-every-point](damaged-manifest-stops-every-point.md) | One damaged `manifest.json` stopped every restore from its folder and every backup into it, though `points/` had a copy. |
 | 3 | [dead-letter-test-looked-too-early](dead-letter-test-looked-too-early.md) | On a busy machine `DeadLetterTest.eventWithoutAVersionWithholdsOnlyWhatCameBeforeIt` could find item `a` pending after its version 2 had been sent. |
 | 3 | [debt-falls-between-sweep-and-notices](debt-falls-between-sweep-and-notices.md) | A debt made just as hanging retries took a resolver's last place waited until one of them ended. |
+| 3 | [delete-under-floor-is-false-letter](delete-under-floor-is-false-letter.md) | Under a reused id, a row's delete at revision 1 became a letter that asked for `REPLICA IDENTITY FULL`, which the table had, and left its group pending. |
 | 3 | [deleted-item-counts-as-lost-takedown](deleted-item-counts-as-lost-takedown.md) | After an id was deleted, inserted and soon deleted again, the next sweep paused a PostgreSQL source over a takedown that had never existed. |
 | 3 | [delta-protocol-not-read](delta-protocol-not-read.md) | `import` ignored a Delta table's reader features, and read a catalog-managed table at an old version. |
 | 3 | [empty-gzip-part-stops-import](empty-gzip-part-stops-import.md) | One empty gzipped part stopped the import of a folder. |
@@ -389,6 +391,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [hot-toast-row-stays-pending](hot-toast-row-stays-pending.md) | A row whose changes lack a value, and that changed faster than it could be read again, stayed pending until it rested. |
 | 3 | [import-starves-wait-for](import-starves-wait-for.md) | While items that link to parents of 3 KB were imported, every `wait_for` failed after 10 s. |
 | 3 | [insert-without-key-is-skipped](insert-without-key-is-skipped.md) | An `INSERT` under a deleted id, made between two steps of a key's migration, became a dead letter. |
+| 3 | [kafka-sweep-keeps-takedown-unsaid](kafka-sweep-keeps-takedown-unsaid.md) | A takedown whose delete was compacted away unread stood after the sweep, with no letter. |
 | 3 | [kafka-tests-raced-their-connector](kafka-tests-raced-their-connector.md) | On a busy machine, several tests of Kafka and dead letters could act or assert before their connector was ready. |
 | 3 | [key-change-waits-behind-large-transaction](key-change-waits-behind-large-transaction.md) | Behind a transaction of 50,000 rows or more, the old id of a changed primary key stayed current until that transaction was staged, where a deleted one is pending at once. |
 | 3 | [known-status-false-alarm-after-election](known-status-false-alarm-after-election.md) | After an election, `status` called a group far behind although everything was served. |

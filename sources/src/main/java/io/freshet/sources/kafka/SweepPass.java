@@ -84,6 +84,8 @@ final class SweepPass {
             .map(each -> new Change.Withdraw(each.getKey(), group, each.getValue().version(), null))
             .toList();
     for (List<Change.Withdraw> page : Lists.partition(withdrawals, 1000)) {
+      // First, since no later sweep finds a withdrawn value.
+      StandingTakedowns.report(context, activity, group, page);
       context.deliver(Origin.bulk(activity.name()), page, activity);
     }
   }

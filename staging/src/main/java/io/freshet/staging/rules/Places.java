@@ -58,6 +58,8 @@ record Places(Step step, Change.Place place) {
               when (cell.marks().gone() && amend.version().isAfter(cell.latest()))
                   || startsAgain(change, amend, cell) ->
               step.conflict(cell, "the row was deleted, so it has no unchanged fields");
+          case Change.Remove remove when findsOnlyAFloor(remove, cell) ->
+              Decision.unchanged(Outcome.DUPLICATE, cell.marks().given());
           case Change.Valued value when startsAgain(change, value, cell) ->
               startAgain(change, value, cell);
           default -> remembering(stated, new WriteRules(step).decide(change));
@@ -73,6 +75,14 @@ record Places(Step step, Change.Place place) {
 
   private boolean isOwner(Cell cell) {
     return cell.group() == step.configuration().owner();
+  }
+
+  /** The row went with an earlier item, so the removal leaves no value standing. */
+  private boolean findsOnlyAFloor(Change.Remove remove, Cell cell) {
+    return !step.row().isDeleted()
+        && !isOwner(cell)
+        && cell.latest() == null
+        && !remove.version().isAfter(cell.marks().given());
   }
 
   private boolean isOvertaken(Change change, Cell cell) {

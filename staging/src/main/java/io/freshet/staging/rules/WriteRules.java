@@ -166,9 +166,10 @@ public final class WriteRules {
         return kept;
       }
       // Likewise that the next item would start with a value that its source has replaced.
+      Cell cell = step.row().cell(change.group());
       if (kept.outcome().isFailure()
           && step.place() != null
-          && early.waits(step.row().cell(change.group()))) {
+          && (early.waits(cell) || (kept.outcome() == Outcome.CONFLICT && cell.hasRow()))) {
         return kept;
       }
     }

@@ -107,6 +107,16 @@ class EarlyRowsTest {
   }
 
   @Test
+  void removalOfARowThatEndedWithItsItemHasNothingToLoseTo() {
+    Item item = after(List.of(DELETE, removal(3, 3), insert(1, 4, OFFER, 1, "again"), CREATION));
+    assertThat(item.live(removal(21, 1))).isEqualTo(Outcome.DUPLICATE);
+    assertThat(item.live(offer(2, 3, "old"))).isEqualTo(Outcome.SUPERSEDED);
+
+    item.live(insert(1, 22, OFFER, 2, "new"));
+    assertThat(item.live(removal(23, 1))).isEqualTo(Outcome.SUPERSEDED);
+  }
+
+  @Test
   void eventThatContradictsAnEarlyRowIsAConflict() {
     Item item = after(List.of(DELETE, offer(21, 4, "new")));
     assertThat(item.live(offer(22, 4, "other"))).isEqualTo(Outcome.CONFLICT);

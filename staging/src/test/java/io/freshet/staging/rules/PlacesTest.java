@@ -191,6 +191,20 @@ class PlacesTest {
   }
 
   @Test
+  void eventThatContradictsWhatATombstoneKeepsIsAConflict() {
+    madeAt(0, 1, insert(MODERATION, 2, "taken_down"));
+    madeAt(1, 2, delete(1));
+    assertThat(madeAt(0, 1, insert(MODERATION, 2, "taken_down"))).isEqualTo(DELETED);
+    assertThat(madeAt(0, 5, put(MODERATION, 2, "ok"))).isEqualTo(Outcome.CONFLICT);
+
+    madeAt(0, 5, new Change.Withhold(A, MODERATION, Version.of(2), 1));
+    madeAt(0, 5, new Change.Replay((Change.Versioned) put(MODERATION, 2, "ok"), 1));
+    madeAt(1, 6, insert(CATALOG, 2, "new"));
+    assertThat(item.cell(MODERATION).owed()).isNull();
+    assertThat(item.cell(MODERATION).fields()).isEqualTo(Fields.of("ok"));
+  }
+
+  @Test
   void laterSnapshotsRowWithALowerVersionIsOfANewRow() {
     madeAt(0, 5, put(MODERATION, 3, "ok"));
     Change row = put(MODERATION, 2, "taken_down");

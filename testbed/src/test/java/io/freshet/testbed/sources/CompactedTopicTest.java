@@ -82,6 +82,7 @@ class CompactedTopicTest extends KafkaFixture {
 
     rig.expectState("events", "running", "");
     assertThat(rig.shown("hidden", "verdict")).isEqualTo("{'state':'taken_down'}");
+    assertThat(rig.letters("events")).singleElement().asString().contains("hidden", "it stands");
   }
 
   @Test
