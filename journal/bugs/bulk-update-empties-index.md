@@ -38,3 +38,4 @@ generated value is also taken from a row that agrees with all that the log gives
 ## What remains
 
 A row that has changed again by then, or whose commit still waits for a synchronous standby, is pending as before.
+So is most of a large update in a savepoint, if the source has several tables: see [generated-text-from-under-takedown](generated-text-from-under-takedown.md).

@@ -27,5 +27,5 @@ A change of such a row in a savepoint waits for the next heartbeat, about a seco
 
 ## What remains
 
-While over 4 MB of changes wait, the later row is taken as before, since a large update in a savepoint would otherwise hide all its items.
-A generated field that decides nothing may still show a later commit's value early, if it comes from a column that is not mapped.
+Two holes were closed later: [mass-ban-takes-later-verdict](mass-ban-takes-later-verdict.md) and [generated-text-from-under-takedown](generated-text-from-under-takedown.md).
+In a source of one table, a generated field that decides nothing may still show a later commit's value early, if it comes from a column that is not mapped.

@@ -214,14 +214,9 @@ final class HotItems {
     weight += more;
   }
 
-  /** A large update in a savepoint must not leave all its items pending. */
+  /** The log has not yet told whose row the sighting is, so the oldest go on as owed. */
   private void shed() throws InterruptedException {
     while (weight > MAX_WEIGHT) {
-      Wait wait = waits.firstEntry().getValue();
-      LoggedRow last = wait.changes.get(wait.last);
-      if (wait.sighting.mayStandFor(last)) {
-        wait.changes.set(wait.last, last.completedBy(wait.sighting.row()));
-      }
       release(waits.firstEntry().getKey());
     }
   }

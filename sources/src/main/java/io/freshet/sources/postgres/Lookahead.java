@@ -91,7 +91,7 @@ final class Lookahead {
       return null;
     }
     long writer = requireNonNull(look.found().writers().get(id.toString()));
-    return new Sighting(read, writer, look.visibility());
+    return new Sighting(read, writer, look.visibility(), session.tables.size() == 1);
   }
 
   /** Null if the table cannot be read at once, as under a lock, for which no stream may wait. */

@@ -8,39 +8,34 @@ import java.util.Objects;
  * of those that showed has left.
  *
  * @param writer the transaction, or the part of one, that wrote it
+ * @param isOfSoleTable whether its source has no other table, whose changes could hide the item
  */
-record Sighting(Table.Tuple row, long writer, Visibility visibility) {
-  /**
-   * Whether it {@linkplain #mayStandFor may stand for} a change, and lifts no takedown ahead of its
-   * time. A generated verdict can come from columns that are not mapped, and so not compared.
-   */
-  boolean completes(LoggedRow logged) {
-    GroupSpec group = row.table().group();
-    for (int i = 1; i < row.values().length && writer != logged.xid(); i++) {
-      if (Table.UNCHANGED.equals(logged.row().values()[i])
-          && group.hideWhen().containsKey(group.fields().get(i - 1).id())
-          && !ItemOrder.hides(row)) {
-        return false;
-      }
-    }
-    return mayStandFor(logged);
-  }
-
+record Sighting(Table.Tuple row, long writer, Visibility visibility, boolean isOfSoleTable) {
   /**
    * Whether it can stand for a change that showed, though later ones may have shown too. A value
-   * that the log left out is taken from a row of the change's own transaction. A generated one may
-   * also be taken from a later row that agrees with the log, since the log never gives an older one
-   * afterwards. That serves for savepoints, whose rows do not name their transaction.
+   * that the log left out is taken from a row of the change's own transaction.
    */
-  boolean mayStandFor(LoggedRow logged) {
-    for (int i = 0; i < row.values().length; i++) {
-      if (Table.UNCHANGED.equals(logged.row().values()[i])
-          && writer != logged.xid()
-          && !row.table().columns().get(i).attribute().isGenerated()) {
+  boolean completes(LoggedRow logged) {
+    for (int i = 0; i < row.values().length && writer != logged.xid(); i++) {
+      if (Table.UNCHANGED.equals(logged.row().values()[i]) && !mayComeEarly(i)) {
         return false;
       }
     }
     return agreesWith(logged);
+  }
+
+  /**
+   * A savepoint's row does not name its transaction, and so looks like a later one. It may give a
+   * generated value, of which the log never gives an older one afterwards, but only if no takedown
+   * can lie between: neither one in another table, nor one that this value would lift.
+   */
+  private boolean mayComeEarly(int column) {
+    GroupSpec group = row.table().group();
+    boolean isVerdict =
+        column > 0 && group.hideWhen().containsKey(group.fields().get(column - 1).id());
+    return isOfSoleTable
+        && row.table().columns().get(column).attribute().isGenerated()
+        && (!isVerdict || ItemOrder.hides(row));
   }
 
   /** Whether it has every value that the log gives. */

@@ -106,6 +106,41 @@ class PostgresHotRowTest extends PostgresFixture {
   }
 
   @Test
+  void takedownThatOutgrowsItsWaitDoesNotTakeALaterVerdict() {
+    stopWithAGeneratedVerdict();
+    sql("update verdicts set ruling = 'Banned'");
+    for (int i = 0; i < 10; i++) {
+      sql("update videos set body = repeat('" + i + "', 500000) where id = 'a'");
+    }
+    sql("update videos set name = 'mended', body = null where id = 'a'");
+    sql("update verdicts set ruling = 'Good'");
+    rig.start();
+    catchUp();
+
+    rig.expect("a", "verdict", "{'state':'good'}");
+    assertThat(rig.appliedTo("a").getFirst()).isInstanceOf(Change.Announce.class);
+  }
+
+  @Test
+  void editDoesNotTakeGeneratedTextFromUnderALaterTakedown() {
+    String yaml = yamlWithVerdicts();
+    sql("alter table videos add doc text, add slug text generated always as (lower(doc)) stored");
+    sql("insert into videos (id, name, doc) values ('a', 'same', 'First')");
+    startWithoutAudit(yaml.replace("body: text}", "body: text, slug: keyword}"));
+    rig.stop();
+    rig.applied.clear();
+    sql("update videos set doc = 'Second'");
+    sql("insert into verdicts values ('a', 'banned')");
+    sql("update videos set doc = 'Secret'");
+    rig.start();
+    catchUp();
+
+    rig.expect("a", "catalog", "{'title':'same','slug':'secret'}");
+    assertThat(rig.appliedTo("a").stream().takeWhile(each -> each.group() != rig.group("verdict")))
+        .noneMatch(Change.Put.class::isInstance);
+  }
+
+  @Test
   void editDoesNotGoAheadOfItsTransactionsTakedownThatWaits() {
     stopWithAGeneratedVerdict();
     sql("update verdicts set ruling = 'Banned'; update videos set name = 'secret' where id = 'a'");
