@@ -33,6 +33,7 @@ The first checker also demanded the end where the delete tied with the bulk row 
 It still took a resend that is answered without a version for proof of a tombstone (seed 299), though an ended value has no version either.
 
 A model that did not write it then found it looser than needed, for later adds, for a row of the same export, and for values read after the delete. All three are checked now.
+Seeds 10841 and 11070 showed one more form: once a read of the source has replaced the bulk row, the late delete is answered `applied`, at the owner's version.
 
 ## The cost
 

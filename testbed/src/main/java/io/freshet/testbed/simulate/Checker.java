@@ -56,7 +56,8 @@ final class Checker {
   }
 
   /** A change has its final answer. {@code earlier} were known before it was first sent. */
-  void answered(ItemHistory item, Answer answer, List<Answer> earlier) {
+  void answered(ItemHistory item, Answer given, List<Answer> earlier) {
+    Answer answer = item.lateDeletes.understood(given);
     Outcome outcome = answer.result().outcome();
     boolean mayConflict =
         answer.change() instanceof Change.Expect || answer.change() instanceof Change.Amend;

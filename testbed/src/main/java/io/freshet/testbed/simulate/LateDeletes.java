@@ -5,6 +5,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
 import io.freshet.testbed.simulate.ItemHistory.Answer;
 import java.time.Duration;
 import java.util.IdentityHashMap;
@@ -71,6 +72,36 @@ final class LateDeletes {
     if (sent != null && sent.answer == null) {
       sent.answer = answer;
     }
+  }
+
+  /**
+   * A late delete is answered {@code applied}, with the owner's version, if a read of the source
+   * has replaced the bulk row since. It has lost all the same.
+   */
+  Answer understood(Answer answer) {
+    WriteResult result = answer.result();
+    boolean lost =
+        answer.change() instanceof Change.Delete delete
+            && result.outcome() == Outcome.APPLIED
+            && ownersChanges.keySet().stream()
+                .anyMatch(other ->
+                    other instanceof Change.Found found
+                        && found.version().isAfter(delete.version())
+                        && found.version().equals(result.version()));
+    return lost
+        ? new Answer(
+            answer.change(),
+            answer.bulk(),
+            answer.sentAt(),
+            answer.answeredAt(),
+            new WriteResult(
+                Outcome.SUPERSEDED,
+                result.version(),
+                result.shard(),
+                result.sequence(),
+                null,
+                null))
+        : answer;
   }
 
   /** Whether the row's other groups may have started again, with no creation. */

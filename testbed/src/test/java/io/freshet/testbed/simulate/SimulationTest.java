@@ -64,7 +64,7 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {16, 30, 42, 69, 88, 91, 299})
+  @ValueSource(longs = {16, 30, 42, 69, 88, 91, 299, 10841, 11070})
   void aDeleteThatLosesToABulkRowEndsTheEarlierItemAndNoMore(long seed) {
     assertThat(new Trial(Scenario.RANDOM, 5, seed).run().violation()).isNull();
   }
