@@ -188,6 +188,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [fork-below-commit-unseen](fork-below-commit-unseen.md) | After a wrong `vouch`, a leader could count a follower of the other history towards its majority, and no check fired. |
 | 2 | [fork-remedy-leaves-cluster-dead](fork-remedy-leaves-cluster-dead.md) | After "has forked" on three nodes, the surviving history was down for good, and the manual's remedy could not work. |
 | 2 | [garbled-debezium-takedown-served](garbled-debezium-takedown-served.md) | A Debezium event that could not be read did not withhold its item, although its key named it. |
+| 2 | [generated-text-from-under-takedown](generated-text-from-under-takedown.md) | If a generated field came from a column that is not mapped, an edit took that field from a later row, so text written under another table's takedown was served until the stream reached the takedown. |
 | 2 | [gzip-damaged-member-ends-import](gzip-damaged-member-ends-import.md) | One damaged bit between the members of a gzip file ended the import there, with exit 0. |
 | 2 | [held-delete-lets-hidden-item-flash](held-delete-lets-hidden-item-flash.md) | A transaction that deleted a taken-down item and then changed its verdict, or deleted a required row and then inserted its item, served the item for a moment. |
 | 2 | [hidden-row-flashes](hidden-row-flashes.md) | A row that was inserted as hidden was served for a moment, if its table fed the hiding group apart from the owner. |
@@ -235,6 +236,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [many-parents-in-one-entry](many-parents-in-one-entry.md) | A round with many large parents, or a split's last fill with large dead letters, could pass the 8 MiB of a log entry and stop its leader. |
 | 2 | [many-shards-direct-memory](many-shards-direct-memory.md) | A node with over about 170 search replicas stopped for want of direct memory after a few small edits. |
 | 2 | [mapped-read-error-stops-node](mapped-read-error-stops-node.md) | A read error under a mapped index file stopped the whole node. |
+| 2 | [mass-ban-takes-later-verdict](mass-ban-takes-later-verdict.md) | A takedown of many items by a generated column was staged with the verdict of its later release, so text from under it was served for a moment. |
 | 2 | [mass-update-then-delete-bans-items](mass-update-then-delete-bans-items.md) | If over 20,000 parents with a generated column were updated and then deleted, or the connector restarted in between, their items stayed hidden, though none was banned. |
 | 2 | [missing-topic-stalls-truncation](missing-topic-stalls-truncation.md) | While one of a source's topics was missing, a truncation in another was not carried out, and its rows stayed served. |
 | 2 | [monitor-key-sees-hidden-values](monitor-key-sees-hidden-values.md) | `GET /v1/config/change` showed a `monitor` key the ids and values of items that did not convert, hidden ones included. |
