@@ -22,6 +22,7 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | Live writes that add values still go by the grant of a node that is loading its index |
 | | An item whose parent's copy was left out stays hidden after it shrinks, until its parent or link changes |
 | | `unserved_ms` may be overstated once a change has left the log |
+| | `wait_for` with a fence does not cover a parent's fan-out, which after an outage of search may not have begun. Only tokens are promised to |
 | Searches | With a frozen node, the first searches with `partial` and a timeout under 60 ms got 503 |
 | Imports | The first row whose language is `id`, and whose own id is a word after numbers, is still taken for a header |
 | Cluster | An emptied sole seed that no member reaches in its first 10 s founds a second cluster. It cannot be told from a first start |

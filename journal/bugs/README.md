@@ -16,6 +16,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [without-misreads-words-beside-cjk](without-misreads-words-beside-cjk.md) | `without` loses the symbol or the hyphen of a word that Japanese, Chinese or Korean follows with no space, as in `C++入門`, and so leaves out the wrong items. |
 | 3 | [csv-braces-no-flag](csv-braces-no-flag.md) | A CSV file with keywords such as `{GUID}` beside a column of `a|b` lists is refused under every flag that reads those lists, though 0.3.0 imports it. |
 | 3 | [large-transaction-delays-takedowns](large-transaction-delays-takedowns.md) | A takedown that is committed just after a transaction of millions of rows takes longer than 5 s. |
+| 3 | [old-release-restore-gets-new-groups](old-release-restore-gets-new-groups.md) | If 0.4.0 has added a point with other groups to a backup folder of 0.3.0, going back to 0.3.0 with the folder's top `groups.yaml` fails on the first `restore`, with exit 2. |
 | 3 | [parquet-null-struct-in-map-drops-next-value](parquet-null-struct-in-map-drops-next-value.md) | In a Parquet map of structs that begin with a list of lists, a null value makes its own row and some sound ones bad rows, with exit 1. |
 | 3 | [rate-limited-service](rate-limited-service.md) | Behind a rate limit that answers 503 with no `Retry-After`, the lookups and derivations of a large burst are paid several times more slowly than in 0.3.0. |
 | 3 | [slow-connector-takeover](slow-connector-takeover.md) | Once, with 0.3.0, no Kafka event arrived for 10.1 s while the connector's node was frozen; it has not shown again, and its cause is not known. |
