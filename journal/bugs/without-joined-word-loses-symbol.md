@@ -1,9 +1,9 @@
 # without-joined-word-loses-symbol
 
-Status: open
+Status: fixed
 Rank: 2
 
-`without` joined words that have a symbol also leaves out the items that lack the symbol: `@john_doe` leaves out `John-Doe`, and `C/C++` leaves out `CC`.
+`without` joined words that have a symbol also left out the items that lack the symbol: `@john_doe` left out `John-Doe`, and `C/C++` left out `CC`.
 
 ## Who found it
 
@@ -11,12 +11,17 @@ An independent tester, a model that wrote none of the code, on real processes.
 
 ## The cause
 
-`TypedText.exactly` asks for the joined term, which has no symbol.
+`TypedText.exactly` asked for the joined term, which has no symbol. So did the joined variant of a phrase, and the pairs that stand for three or more joined words.
 
-## Left to try
+## The fix
 
-Ask also for the first or last part with its symbol, at that part's position. `@johndoe`, written as one word, then needs a variant of its own, and the stems must keep the symbol.
+All three also ask for the first or last part with its symbol. `@johndoe`, written as one word, is a variant of its own. Such a word is not stemmed, like any other with a symbol.
+The index is unchanged.
 
 ## The test
 
-`testbed/open-bugs/without-joined-word-loses-symbol`
+`SpellingsTest`: three tests of symbols on joined words fail without the fix. A fourth checks, for 600 random texts of symbols, joiners and scripts, that each leaves out its own item.
+
+## The cost
+
+Such a word is now a phrase of two or three terms. In a quoted phrase with several of them, an item must write all in parts, or all as one word.

@@ -1,19 +1,25 @@
 package io.freshet.search.query;
 
 import static io.freshet.search.query.TestCluster.ids;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.json.Json;
+import io.freshet.search.index.text.Token;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A word is found however it is written, and is not taken for another. Each title is its id. */
 class SpellingsTest {
@@ -83,6 +89,53 @@ class SpellingsTest {
   void anUnwantedWordKeepsItsSymbolBeforeAPossessive() {
     titles("@bob's video", "ASP.NET’s future", "Bob's net");
     assertThat(leftOut("@bob .NET")).containsOnly("@bob's video", "ASP.NET’s future");
+  }
+
+  @Test
+  void unwantedJoinedWordsNeedTheirSymbol() {
+    List<String> mentions = List.of("@john_doe live", "@johndoe live", "hi,@john_doe_fans live");
+    List<String> others = List.of("John-Doe live", "johndoe live", "@john doe", "@john_does");
+    titles(Stream.concat(mentions.stream(), others.stream()).toArray(String[]::new));
+    assertThat(leftOut("@john_doe")).containsExactlyInAnyOrderElementsOf(mentions);
+    assertThat(leftOut("\"@john_doe live\"")).containsOnly("@john_doe live", "@johndoe live");
+  }
+
+  @Test
+  void unwantedJoinedWordsNeedTheirLastSymbol() {
+    titles("C/C++ guide", "CC guide", "C/C guide", "ISO-C/C++ guide", "C/C++入門", "CC入門");
+    assertThat(leftOut("C/C++")).containsOnly("C/C++ guide", "ISO-C/C++ guide", "C/C++入門");
+    assertThat(leftOut("\"C/C++ guide\"")).containsOnly("C/C++ guide", "ISO-C/C++ guide");
+    assertThat(leftOut("C/C++入門")).containsOnly("C/C++入門");
+  }
+
+  @Test
+  void threeUnwantedJoinedWordsNeedTheirSymbolsAmongMoreOfThem() {
+    titles("#a-b-c-d", "a-b-c-d", "感想#a-b-c", "感想a-b-c", "w-x-y-z++", "w-x-y-z");
+    assertThat(leftOut("#a-b-c x-y-z++")).containsOnly("#a-b-c-d", "感想#a-b-c", "w-x-y-z++");
+    assertThat(leftOut("感想#a-b-c")).containsOnly("感想#a-b-c");
+  }
+
+  @Test
+  void anyUnwantedTextLeavesOutTheItemThatHasIt() {
+    String[] pieces = "ab c de 7 猫 舌 _ - . / # @ $ ++ + ♯ 's ( , ab- de_".split(" ", -1);
+    Random random = new Random(1);
+    Set<String> texts = new TreeSet<>();
+    while (texts.size() < 600) {
+      String text = random.ints(7, 0, pieces.length).mapToObj(i -> pieces[i]).collect(joining());
+      if (!Token.allOf(text).isEmpty()) {
+        texts.add(text);
+      }
+    }
+    titles(texts.toArray(String[]::new));
+    for (String text : texts) {
+      ObjectNode request = Json.MAPPER.createObjectNode();
+      request.putObject("filter").put("id", text);
+      assertThat(ids(cluster.search(cluster.gateway(), request))).containsOnly(text);
+      for (String without : List.of(text, '"' + text + '"')) {
+        request.put("without", without);
+        assertThat(ids(cluster.search(cluster.gateway(), request))).as(without).isEmpty();
+      }
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.freshet.search.index.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import io.freshet.model.config.Language;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -9,6 +10,8 @@ import java.util.List;
 
 /** A term as the index holds it, and the characters [start, end) of the text that gave it. */
 public record Token(String term, TermKind kind, int position, int start, int end) {
+  private static final CharMatcher LAST_SYMBOLS = CharMatcher.anyOf("+#");
+
   public static List<Token> allOf(String text) {
     List<Token> tokens = new ArrayList<>();
     new WordSplitter()
@@ -31,6 +34,16 @@ public record Token(String term, TermKind kind, int position, int start, int end
   /** Whether it is a word such as {@code C++} or {@code .NET}. */
   public boolean hasSymbol() {
     return RunAnalyzer.hasSymbol(term);
+  }
+
+  /** With the symbol that its first or last part has outside it. */
+  public Token withSymbolOf(Token part) {
+    String marked =
+        part.start < start
+            ? part.term.charAt(0) + term
+            : term + part.term.substring(LAST_SYMBOLS.trimTrailingFrom(part.term).length());
+    return new Token(
+        marked, TermKind.MARKED, position, Math.min(start, part.start), Math.max(end, part.end));
   }
 
   public Token at(int otherPosition) {

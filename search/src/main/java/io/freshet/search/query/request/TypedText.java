@@ -1,5 +1,7 @@
 package io.freshet.search.query.request;
 
+import static java.util.Comparator.comparingInt;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import io.freshet.search.index.text.Scripts;
@@ -13,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Text without quotes, as clauses that find it however an item writes it. */
 final class TypedText {
@@ -124,15 +127,64 @@ final class TypedText {
     List<Clause> clauses = new ArrayList<>();
     for (List<Token> run : runs()) {
       if (isUnspaced(run) && marked(run).size() > 1) {
-        clauses.add(orInPairs(oneWord(marked(joined(run))), run).build());
+        clauses.add(orInPairs(keepingSymbols(marked(joined(run))), run).build());
       } else {
         for (Token word : joined(run)) {
           List<Token> parts = run.stream().filter(part -> overlap(part, word)).toList();
-          clauses.add(orInPairs(stemmedWithSymbols(List.of(word)), parts).build());
+          List<Token> whole = List.of(word);
+          Clause.Builder clause =
+              outerSymbols(word).isEmpty() ? stemmedWithSymbols(whole) : keepingSymbols(whole);
+          clauses.add(orInPairs(clause, parts).build());
         }
       }
     }
     return clauses;
+  }
+
+  private Clause.Builder keepingSymbols(List<Token> run) {
+    Clause.Builder clause = oneWord(symbolsOnParts(run));
+    List<Token> inOne = symbolsOnWholes(run);
+    return inOne.equals(run) ? clause : clause.addVariants(oneWord(inOne));
+  }
+
+  /** As {@code @john_doe} is indexed. A phrase finds a last part from its joined form's place. */
+  private List<Token> symbolsOnParts(List<Token> run) {
+    List<Token> spelled = new ArrayList<>();
+    for (Token word : run) {
+      int at = spelled.size();
+      spelled.add(word);
+      for (Token part : outerSymbols(word)) {
+        spelled.add(part.start() < word.start() ? at : spelled.size(), part.at(word.position()));
+      }
+    }
+    return spelled;
+  }
+
+  /** As {@code @johndoe} is indexed. */
+  private List<Token> symbolsOnWholes(List<Token> run) {
+    List<Token> spelled = new ArrayList<>();
+    for (Token word : run) {
+      Token whole = word;
+      for (Token part : outerSymbols(word)) {
+        whole = whole.withSymbolOf(part);
+      }
+      spelled.add(whole);
+    }
+    return spelled;
+  }
+
+  /**
+   * Of a joined form, which has no symbol, the first and last parts if they have one outside it.
+   */
+  private List<Token> outerSymbols(Token whole) {
+    if (whole.kind() != TermKind.JOINED) {
+      return List.of();
+    }
+    return words.stream()
+        .filter(part -> overlap(part, whole))
+        .map(part -> whole.covers(part) ? marks.getOrDefault(part.start(), part) : part)
+        .filter(part -> !whole.covers(part) && part.hasSymbol())
+        .toList();
   }
 
   /** Where a text joins still more words to three or more, the index has only their pairs. */
@@ -148,7 +200,13 @@ final class TypedText {
         pairs.addAll(isUnspaced(run) ? marked(List.of(word)) : List.of(word));
       }
     }
-    return hasThree ? whole.addVariants(oneWord(pairs)) : whole;
+    return hasThree ? whole.addVariants(oneWord(withOuterSymbols(pairs, run))) : whole;
+  }
+
+  /** With the symbols of the run's joined words, each at its own part's position. */
+  private List<Token> withOuterSymbols(List<Token> pairs, List<Token> run) {
+    Stream<Token> symbols = joined(run).stream().flatMap(whole -> outerSymbols(whole).stream());
+    return Stream.concat(symbols, pairs.stream()).sorted(comparingInt(Token::position)).toList();
   }
 
   /** The words, each after its marked form if it has one. */
@@ -178,7 +236,10 @@ final class TypedText {
     Clause.Builder phrase = stemmedWithSymbols(spelling.apply(words));
     List<Token> joined = joined(words);
     if (!joined.equals(words)) {
-      phrase.addVariants(stemmedWithSymbols(spelling.apply(joined)));
+      List<Token> spelled = spelling.apply(joined);
+      Stream.of(symbolsOnParts(spelled), symbolsOnWholes(spelled))
+          .distinct()
+          .forEach(variant -> phrase.addVariants(stemmedWithSymbols(variant)));
     }
     return phrase.build();
   }
@@ -259,7 +320,7 @@ final class TypedText {
 
   /** The stem of "C++" is that of "C", so a word with a symbol stays as it is. */
   private Clause.Builder stemmedWithSymbols(List<Token> tokens) {
-    return stemmed(tokens, word -> !word.hasSymbol());
+    return stemmed(tokens, word -> !word.hasSymbol() && outerSymbols(word).isEmpty());
   }
 
   private Clause.Builder stemmed(List<Token> tokens, Predicate<Token> which) {
