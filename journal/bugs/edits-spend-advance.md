@@ -1,9 +1,9 @@
 # edits-spend-advance
 
-Status: open
+Status: fixed
 Rank: 3
 
-While a shard's search replicas are all away, edits that add nothing spend up to half of the room for new values, so new items are throttled early.
+While a shard's search replicas were all away, edits that added nothing spent up to half of the room for new values, so new items were throttled early.
 
 ## Who found it
 
@@ -15,8 +15,16 @@ With the only search node down, 10,000 edits were sent and then new items. 8,860
 
 ## The cause
 
-`Allowances.payFor` charges a batch a rough bound, up to half of a grant. A grant is renewed each second, but [the advance](writes-outgrow-absent-search-node.md) never is.
+`Allowances.payFor` charged a batch a rough bound, up to half of a grant. A grant is renewed each second, but [the advance](writes-outgrow-absent-search-node.md) never is.
+
+## The fix
+
+While an advance pays, each change is charged only what it adds.
 
 ## The test
 
-`testbed/open-bugs/edits-spend-advance`
+`UnknownRoomTest.editsThatAddNothingLeaveTheRoomForNewValues`
+
+## The cost
+
+While no search replica of a shard can tell its room, its leader reads each change's row before the change is queued.

@@ -43,6 +43,25 @@ class UnknownRoomTest {
     assertThat(fill(clusterThatExpectsGrants(30), 1, 30)).isEqualTo(30);
   }
 
+  @Test
+  void editsThatAddNothingLeaveTheRoomForNewValues() {
+    StagingCluster edited = clusterThatExpectsGrants(200);
+    for (int item = 0; item < 200; item++) {
+      assertThat(applied(edited, List.of(put("" + item, 0, 2, Fields.EMPTY)))).isEqualTo(1);
+    }
+    assertThat(addTitledItems(edited)).isEqualTo(addTitledItems(clusterThatExpectsGrants(200)));
+  }
+
+  private static int addTitledItems(StagingCluster small) {
+    int items = 2000;
+    int taken =
+        applied(
+            small,
+            IntStream.range(0, items).mapToObj(n -> put("new" + n, 0, 1, Fields.of("t"))).toList());
+    assertThat(taken).isBetween(1, items - 1);
+    return taken;
+  }
+
   /** The widest values of 120 items would be all that its indexes may hold. */
   private static StagingCluster clusterThatExpectsGrants(int items) {
     String fields =

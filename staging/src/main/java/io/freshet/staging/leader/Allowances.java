@@ -51,6 +51,10 @@ final class Allowances {
       return given.getGrowthBytes() - spent.getOrDefault(shard, 0L);
     }
 
+    boolean isAdvance() {
+      return node == null;
+    }
+
     boolean isMeasured(int shard) {
       return !given.getIsOpening() && !given.getShardsBehindList().contains(shard);
     }
@@ -151,8 +155,9 @@ final class Allowances {
    */
   static @Nullable Spending payFor(
       @Nullable Spending spending, Batch batch, Configuration configuration) {
-    if (spending == null) {
-      return null;
+    // An advance is never renewed, so it pays only for what is added.
+    if (spending == null || spending.payers.stream().anyMatch(Grant::isAdvance)) {
+      return spending;
     }
     long most = Growth.atMost(batch, configuration);
     // The rough bound may take only half, so that it never causes a refusal.
@@ -221,7 +226,7 @@ final class Allowances {
               && growth <= TAKEDOWN_BYTES
               && (hasReserve() || outlastsReserve(configuration, change, rows, growth));
       if (growth > 0 && growth > poorest.left(shard) && !fromReserve) {
-        return poorest.node() == null
+        return poorest.isAdvance()
             ? "there is no room for new values until one of the shard's search replicas is back"
             : "there is no room for new values, because node %s is short of heap"
                 .formatted(poorest.node());
