@@ -60,7 +60,8 @@ public final class SourceBackups {
   }
 
   public Optional<JsonNode> spelling(String source) throws InterruptedException {
-    return Optional.ofNullable(IdSpelling.of(context, source).get()).map(Json.MAPPER::valueToTree);
+    return Optional.ofNullable(new IdSpelling(context, source).current())
+        .map(Json.MAPPER::valueToTree);
   }
 
   public void restoreSpelling(String source, JsonNode value) throws InterruptedException {

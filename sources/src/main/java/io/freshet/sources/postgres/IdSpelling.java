@@ -1,8 +1,11 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.freshet.control.Metadata;
 import io.freshet.model.CaseFolding;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
@@ -10,6 +13,7 @@ import io.freshet.sources.support.Task;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +30,23 @@ public final class IdSpelling {
   /**
    * @param wanted what the tables call for now; the same if nothing is to be decided
    * @param groups those that the source feeds, by which it is known under another name
+   * @param others the spelling of the groups that its question leaves out, or that it has given up
    */
-  public record Choice(Foldings inUse, Foldings wanted, List<String> groups) {
+  public record Choice(
+      Foldings inUse, Foldings wanted, List<String> groups, Map<String, CaseFolding> others) {
+    public Choice {
+      others = requireNonNullElse(others, Map.of());
+    }
+
+    boolean names(String group) {
+      return groups.contains(group) || others.containsKey(group);
+    }
+
+    @Nullable CaseFolding spellingOf(GroupSpec group) {
+      return others.getOrDefault(
+          group.name(), group.link() != null ? inUse.parents().get(group.name()) : inUse.items());
+    }
+
     boolean asksAboutItems() {
       return inUse.items() != wanted.items();
     }
@@ -47,12 +66,14 @@ public final class IdSpelling {
   }
 
   private final Metadata metadata;
+  private final Configuration configuration;
   private final Stored<Choice> stored;
   private final String source;
 
-  IdSpelling(Context context, String source) {
+  public IdSpelling(Context context, String source) {
     this.source = source;
     metadata = context.metadata();
+    configuration = context.configuration();
     stored = of(context, source);
   }
 
@@ -95,10 +116,10 @@ public final class IdSpelling {
   }
 
   /**
-   * Holds each group to the spelling of the source that fed it last. A record that asks names only
-   * the groups that have its spelling in use, so it stays true if the change is undone.
+   * Holds each group to the spelling of the source that fed it last. A record that asks changes no
+   * group's spelling, so it stays true if the change is undone, or another follows.
    */
-  private static Choice choose(
+  private Choice choose(
       List<Table> tables, Foldings now, List<Choice> records, @Nullable Choice own) {
     Map<String, CaseFolding> ofItemGroups = new TreeMap<>();
     Map<String, CaseFolding> ofParents = new TreeMap<>();
@@ -106,10 +127,8 @@ public final class IdSpelling {
       String group = table.group().name();
       boolean isLinked = table.group().link() != null;
       Choice fallback = own != null && (isLinked || !own.asksAboutItems()) ? own : null;
-      Choice last =
-          records.stream().filter(one -> one.groups().contains(group)).findFirst().orElse(fallback);
-      CaseFolding used =
-          last == null ? null : isLinked ? last.inUse().parents().get(group) : last.inUse().items();
+      Choice last = lastToName(group, records).orElse(fallback);
+      CaseFolding used = last == null ? null : last.spellingOf(table.group());
       if (used != null) {
         (isLinked ? ofParents : ofItemGroups).put(group, used);
       }
@@ -130,7 +149,39 @@ public final class IdSpelling {
                     || ofItemGroups.get(group.name()) == items)
             .map(GroupSpec::name)
             .toList();
-    return new Choice(inUse.or(now), now.or(inUse), groups);
+    Map<String, CaseFolding> others = own == null ? new TreeMap<>() : spellingsOf(own, records);
+    others.putAll(ofItemGroups);
+    groups.forEach(others::remove);
+    return new Choice(inUse.or(now), now.or(inUse), groups, others);
+  }
+
+  private static Optional<Choice> lastToName(String group, List<Choice> records) {
+    return records.stream().filter(one -> one.names(group)).findFirst();
+  }
+
+  /** The present spelling of each group that a record names. Another source may have changed it. */
+  private Map<String, CaseFolding> spellingsOf(Choice choice, List<Choice> records) {
+    Map<String, CaseFolding> spellings = new TreeMap<>();
+    for (GroupSpec group : configuration.groups()) {
+      CaseFolding used = lastToName(group.name(), records).orElse(choice).spellingOf(group);
+      if (used != null && choice.names(group.name())) {
+        spellings.put(group.name(), used);
+      }
+    }
+    return spellings;
+  }
+
+  /**
+   * The source's record, as it may be written again: it outranks no newer one with a stale word.
+   */
+  public @Nullable Choice current() throws InterruptedException {
+    Choice choice = stored.get();
+    if (choice == null) {
+      return null;
+    }
+    Map<String, CaseFolding> others = spellingsOf(choice, newestFirst());
+    choice.groups().forEach(others::remove);
+    return new Choice(choice.inUse(), choice.wanted(), choice.groups(), others);
   }
 
   private List<Choice> newestFirst() throws InterruptedException {
@@ -152,11 +203,12 @@ public final class IdSpelling {
 
   /** Says whether there was a change to accept. */
   boolean accept() throws InterruptedException {
-    Choice choice = stored.get();
+    Choice choice = current();
     if (choice == null || choice.inUse().equals(choice.wanted())) {
       return false;
     }
-    stored.update(_ -> new Choice(choice.wanted(), choice.wanted(), choice.groups()));
+    stored.update(
+        _ -> new Choice(choice.wanted(), choice.wanted(), choice.groups(), choice.others()));
     return true;
   }
 }

@@ -3,10 +3,12 @@ package io.freshet.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.freshet.sources.SourceBackups;
 import io.freshet.sources.audit.SourceAudits;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Ids whose case the server ignores, by rules that are not quite Freshet's. */
 class PostgresCaselessIdTest extends PostgresFixture {
@@ -60,6 +62,69 @@ class PostgresCaselessIdTest extends PostgresFixture {
     rig.node.apply(both.replaceAll("(?m)^ *- \\{table: (?!videos).*\n", ""));
     rig.start().expectState("db", "retrying", "ids would no longer be in lower case");
     assertThat(rig.shown("Pan", "catalog")).isEqualTo("withdrawn");
+  }
+
+  /** Two more groups, whose tables have caseless ids and are not mapped yet. */
+  private String withTwoMoreGroups(String yaml) {
+    sql("create extension if not exists citext");
+    sql(
+        "create table stats (id citext primary key, n int); create table notes (like stats including all)");
+    return yaml.replace(
+        "sources:", "  stats: {fields: {n: long}}\n  notes: {fields: {n: long}}\nsources:");
+  }
+
+  private static String table(String name) {
+    return "      - {table: %s, group: %s}\n".formatted(name, name);
+  }
+
+  private String sideSource() {
+    return "  side:\n    type: postgres\n    url: \"%s\"\n    tables:\n"
+        .formatted(server.url(database));
+  }
+
+  @Test
+  void sourceThatAMergeHasStoppedKeepsItsOwnSpelling() {
+    String own = withTwoMoreGroups(yaml());
+    String others = table("stats") + table("notes");
+    sql("insert into videos values ('Pan', 'old')");
+    rig.close();
+    rig = new Rig(own + sideSource() + others, folder);
+    startStreaming();
+    rig.expectState("side", "running", "");
+    rig.stop();
+    rig.node.apply(own + others);
+    rig.start().expectState("db", "retrying", "ids would no longer be in lower case");
+    sql("alter table videos alter id type citext");
+    rig.expectState("db", "retrying", "ids would be in lower case");
+    expectTitle("Pan", "old");
+    rig.sources.resume("db").join();
+    expectTitle("pan", "old");
+  }
+
+  @Test
+  void groupThatItsSourceGaveUpIsHeldToItsSpelling() throws InterruptedException {
+    String rest = withTwoMoreGroups(yaml()) + table("stats");
+    sql("alter table videos alter id type citext; insert into videos values ('Pan', 'old')");
+    rig.close();
+    rig = new Rig(rest + table("notes"), folder);
+    startStreaming();
+    rig.stop();
+    rig.node.apply(rest);
+    startStreaming();
+    rig.stop();
+    rig.node.apply(rest + sideSource() + table("notes"));
+    startStreaming();
+    rig.expectState("side", "retrying", "ids would no longer be in lower case");
+    rig.sources.resume("side").join();
+    rig.expectState("side", "running", "");
+
+    // Whichever record is restored last, the answer stands.
+    SourceBackups backups = rig.sources.backups();
+    JsonNode ofDb = backups.spelling("db").orElseThrow();
+    assertThat(ofDb.path("others").path("notes").asString()).isEqualTo("NONE");
+    rig.stop();
+    startStreaming();
+    rig.expectState("side", "running", "");
   }
 
   @Test
