@@ -1,9 +1,9 @@
 # advance-ignores-rows-without-owner
 
-Status: open
+Status: fixed
 Rank: 2
 
-While a shard's search replicas are all away, rows with no owner's value do not count towards how full it is, so it takes more than they have room for.
+While a shard's search replicas were all away, rows with no owner's value did not count towards how full it was, so it took more than they had room for.
 
 ## Who found it
 
@@ -16,8 +16,17 @@ After the 30,272, takedowns of unknown items were throttled, and those of known 
 
 ## The cause
 
-[The advance](writes-outgrow-absent-search-node.md) is reckoned from the shard's count of items, which leaves out rows that the owner has not written. The index holds their values all the same.
+[The advance](writes-outgrow-absent-search-node.md) was reckoned from the shard's count of items, which leaves out rows that the owner has not written. The index holds their values all the same.
 
-## The test
+## The fix
 
-`testbed/open-bugs/advance-ignores-rows-without-owner`
+A shard also counts its living rows, in its stored state. No rule reads the count, so logs replay as before.
+A store that kept no count gets an estimate when it is opened, from its first 1,024 rows.
+
+## The tests
+
+`UnknownRoomTest.rowsThatWaitForTheirOwnerCountTowardsHowFullAShardIs` and `UpgradedShardTest.rowsWithoutAnOwnerAreCountedInAStoreThatKeptNoCount`
+
+## What was set aside
+
+The shard's sequence bounds its rows and needs no count. But a small shard with many edits would then get only the least advance.

@@ -44,6 +44,12 @@ class UnknownRoomTest {
   }
 
   @Test
+  void rowsThatWaitForTheirOwnerCountTowardsHowFullAShardIs() {
+    assertThat(fill(clusterThatExpectsGrants(200, 1), 2, 200)).isBetween(1, 20);
+    assertThat(fill(clusterThatExpectsGrants(30, 1), 2, 30)).isEqualTo(30);
+  }
+
+  @Test
   void editsThatAddNothingLeaveTheRoomForNewValues() {
     StagingCluster edited = clusterThatExpectsGrants(200);
     for (int item = 0; item < 200; item++) {
@@ -62,8 +68,12 @@ class UnknownRoomTest {
     return taken;
   }
 
-  /** The widest values of 120 items would be all that its indexes may hold. */
   private static StagingCluster clusterThatExpectsGrants(int items) {
+    return clusterThatExpectsGrants(items, 0);
+  }
+
+  /** The widest values of 120 items would be all that its indexes may hold. */
+  private static StagingCluster clusterThatExpectsGrants(int items, int group) {
     String fields =
         IntStream.range(0, WIDE).mapToObj(n -> "f" + n + ": long").collect(joining(", "));
     StagingCluster small =
@@ -79,7 +89,8 @@ class UnknownRoomTest {
                 .formatted(fields),
             4 << 20);
     small.world.runFor(Duration.ofSeconds(30));
-    small.write(IntStream.range(0, items).mapToObj(n -> put("" + n, 0, 1, Fields.EMPTY)).toList());
+    small.write(
+        IntStream.range(0, items).mapToObj(n -> put("" + n, group, 1, Fields.EMPTY)).toList());
     IntStream.range(0, SHARDS).forEach(node -> small.service(node).room().expectGrants());
     return small;
   }

@@ -124,10 +124,10 @@ final class Allowances {
   }
 
   /** The same for a shard whose room {@link #isUnknown}, which also spends its advance. */
-  Spending spendingInAdvance(int shard, long items, Configuration configuration) {
+  Spending spendingInAdvance(int shard, long rows, Configuration configuration) {
     Grant advance =
         advances.computeIfAbsent(
-            shard, _ -> advance(shard, Growth.ofFullItems(items, configuration)));
+            shard, _ -> advance(shard, Growth.ofFullItems(rows, configuration)));
     return new Spending(
         shard, Stream.concat(grantsFor(shard).stream(), Stream.of(advance)).toList(), inFlight);
   }

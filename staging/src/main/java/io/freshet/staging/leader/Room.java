@@ -130,7 +130,7 @@ public final class Room {
         Allowances.payFor(
             isUnknown(request.getShard())
                 ? allowances.spendingInAdvance(
-                    request.getShard(), leader.shard().items(), configuration)
+                    request.getShard(), leader.shard().livingRows(), configuration)
                 : allowances.spendingOf(request.getShard()),
             batch,
             configuration);

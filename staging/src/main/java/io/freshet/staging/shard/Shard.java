@@ -74,6 +74,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private boolean closed;
   private long appliedIndex;
   private long items;
+  private long livingRows;
 
   /**
    * @param first the state to begin with if the store is empty
@@ -99,6 +100,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     if (!state.getConfiguration().isEmpty()) {
       adopt(Configuration.decode(state.getConfiguration()));
     }
+    this.livingRows = state.hasLivingRows() ? state.getLivingRows() : estimateLivingRows(state);
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes(), env.disk(), this.cacheBytes);
     this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
     this.rows = new Rows(store, changes, cache, env.meters().counter("freshet.staging.loop.reads"));
@@ -115,6 +117,14 @@ public final class Shard implements StateMachine<List<ByteString>> {
     if (state.getFormat() < ShardFormat.FIRST_WITH_SOUND_DEBTS && mayHaveLostAGroup()) {
       debts.mend(store);
     }
+  }
+
+  private long estimateLivingRows(ShardState state) {
+    Configuration current = configuration;
+    return current == null
+        ? 0
+        : LivingRows.estimate(
+            store, row -> makesAnItem(row.cell(current.owner())), items, state.getSequence());
   }
 
   public Rows rows() {
@@ -164,6 +174,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   public long items() {
     return items;
+  }
+
+  /** Its items, and the rows that wait for their owner's value. An index holds both. */
+  public long livingRows() {
+    return Math.max(items, livingRows);
   }
 
   public long configurationVersion() {
@@ -478,6 +493,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         index(before.id, before.row.cell(cell.group()), cell, bulk, now);
       }
     }
+    livingRows += LivingRows.added(before.id, before.row, after);
     rows.set(before, after, touched, group, version, now);
   }
 
@@ -561,6 +577,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
             .setFormat(ShardFormat.VERSION)
             .setSequence(sequence())
             .setItems(items)
+            .setLivingRows(livingRows())
             .setLinksUpgraded(linksUpgraded)
             .setLogHash(logHash.state())
             .putAllDebts(debts.counts());

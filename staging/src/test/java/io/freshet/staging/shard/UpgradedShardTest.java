@@ -16,7 +16,10 @@ import io.freshet.staging.wire.ShardState;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a shard does about the damage that release 0.3.0 could leave in it. */
 class UpgradedShardTest {
@@ -107,6 +110,34 @@ class UpgradedShardTest {
         List.of(new Change.Put(ItemId.of("i0"), 0, Version.of(2), Fields.EMPTY)));
     assertThat(oversized()).containsExactly("i1");
     assertThat(lone.shard.oversized().mayStopASplit()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 30, 0", "10, 30, 0", "3000, 0, 0", "0, 3000, 10", "1000, 3000, 500"})
+  void rowsWithoutAnOwnerAreCountedInAStoreThatKeptNoCount(int items, int waiting, int error) {
+    install(Configuration.parse(WITHOUT + "  stats: {fields: {views: long}}\n"));
+    lone.apply(
+        OLD,
+        IntStream.range(0, items + waiting)
+            .<Change>mapToObj(n ->
+                new Change.Put(ItemId.of("i" + n), n < items ? 0 : 1, Version.of(1), Fields.EMPTY))
+            .toList());
+    lone.reopen();
+    assertThat(lone.shard.livingRows()).isEqualTo(items + waiting);
+
+    lone.reopen(() -> {
+      ShardState state =
+          ShardFormat.stateOf(lone.store.get(ShardFormat.STATE_KEY)).toBuilder()
+              .clearLivingRows()
+              .build();
+      lone.store.write(
+          List.of(new KeyValueStore.Write(ShardFormat.STATE_KEY, state.toByteArray())));
+    });
+    long found = lone.shard.livingRows();
+    assertThat(found).isBetween((long) items + waiting - error, (long) items + waiting + error);
+
+    lone.apply(OLD, List.of(new Change.Delete(ItemId.of("i0"), 0, Version.of(2))));
+    assertThat(lone.shard.livingRows()).isEqualTo(found - 1);
   }
 
   private List<String> oversized() {
