@@ -11,14 +11,12 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
-import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.wire.Backfill;
 import io.freshet.staging.wire.LinkBatch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,25 +32,20 @@ final class Backfiller {
   private record Linked(ItemId item, Row row, ItemId parent) {}
 
   final ByteString mark;
-  private final int shard;
+  private final LinkedShard here;
   private final GroupSpec group;
-  private final StagingClient staging;
-  private final ParentReads parents;
   private @Nullable ItemId from;
 
-  Backfiller(
-      int shard, GroupSpec group, ByteString mark, StagingClient staging, ParentReads parents) {
-    this.shard = shard;
+  Backfiller(LinkedShard here, GroupSpec group, ByteString mark) {
+    this.here = here;
     this.group = group;
     this.mark = mark;
-    this.staging = staging;
-    this.parents = parents;
   }
 
   /** Works on the next page, and says whether that is done. */
   CompletableFuture<Boolean> step(Configuration configuration) {
-    return staging
-        .scan(shard, 0, from, ROWS_PER_PAGE)
+    return here.staging()
+        .scan(here.number(), 0, from, ROWS_PER_PAGE)
         .thenCompose(page -> work(configuration, page));
   }
 
@@ -72,7 +65,7 @@ final class Backfiller {
     }
 
     Backfill.Builder step = Backfill.newBuilder().setGroup(group.id());
-    return staging
+    return here.staging()
         .write(configuration, Origin.bulk("links"), indexing)
         .thenCompose(results ->
             results.stream().anyMatch(result -> result.outcome().asksForResend())
@@ -83,23 +76,15 @@ final class Backfiller {
 
   /** Notes those that are stale, and says whether every parent could be read. */
   private CompletableFuture<Boolean> compare(List<Linked> items, Backfill.Builder step) {
-    if (items.isEmpty()) {
-      return completedFuture(true);
-    }
-    return parents
-        .some(items.stream().map(Linked::parent))
-        .thenCompose(rows -> {
-          List<Linked> unread = new ArrayList<>();
-          for (Linked linked : items) {
-            Row parent = rows.get(linked.parent());
-            if (parent == null) {
-              unread.add(linked);
-            } else if (!LinkRules.mirrors(linked.row(), group, parent)) {
-              step.addStale(ByteString.copyFrom(linked.item().utf8()));
-            }
-          }
-          return rows.isEmpty() ? completedFuture(false) : compare(unread, step);
-        });
+    return here.parents()
+        .each(
+            items,
+            Linked::parent,
+            (linked, parent) -> {
+              if (!LinkRules.mirrors(linked.row(), group, parent)) {
+                step.addStale(ByteString.copyFrom(linked.item().utf8()));
+              }
+            });
   }
 
   private CompletableFuture<Boolean> finish(Staging.Page page, Backfill.Builder step) {
@@ -109,9 +94,7 @@ final class Backfiller {
     CompletableFuture<Boolean> applied =
         step.getStaleCount() == 0 && !step.hasEnded()
             ? completedFuture(true)
-            : staging
-                .link(shard, LinkBatch.newBuilder().setBackfill(step).build(), step.getStaleCount())
-                .thenApply(Optional::isPresent);
+            : here.apply(LinkBatch.newBuilder().setBackfill(step), step.getStaleCount());
     return applied.thenApply(so -> {
       from = so && page.next() != null ? page.next() : from;
       return so;

@@ -8,8 +8,6 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Futures;
-import io.freshet.runtime.Loop;
-import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.shard.LargeCopies;
@@ -37,12 +35,9 @@ final class LeftOutCopies {
   /** Each may take megabytes to weigh. */
   private static final int WEIGHED_A_STEP = 4;
 
-  private final Loop loop;
+  private final LinkedShard here;
   private final Shard shard;
-  private final int number;
   private final GroupSpec group;
-  private final StagingClient staging;
-  private final ParentReads parents;
   private final LongSupplier limit;
   private long itemBytes;
   private @Nullable ItemId after;
@@ -55,29 +50,19 @@ final class LeftOutCopies {
   /** An item whose row is no newer than this is still too large. */
   private long weighedThrough;
 
-  LeftOutCopies(
-      Loop loop,
-      Shard shard,
-      int number,
-      GroupSpec group,
-      StagingClient staging,
-      ParentReads parents,
-      LongSupplier limit) {
-    this.loop = loop;
-    this.shard = shard;
-    this.number = number;
+  LeftOutCopies(LinkedShard here, GroupSpec group, LongSupplier limit) {
+    this.here = here;
+    this.shard = here.shard();
     this.group = group;
-    this.staging = staging;
-    this.parents = parents;
     this.limit = limit;
-    this.dueAtNanos = loop.nanoTime();
+    this.dueAtNanos = here.loop().nanoTime();
   }
 
   void step() {
-    if (busy || loop.nanoTime() - dueAtNanos < 0) {
+    if (busy || here.loop().nanoTime() - dueAtNanos < 0) {
       return;
     }
-    dueAtNanos = loop.nanoTime() + PAUSE.toNanos();
+    dueAtNanos = here.loop().nanoTime() + PAUSE.toNanos();
     long present = limit.getAsLong();
     if (present == 0) {
       return;
@@ -94,13 +79,10 @@ final class LeftOutCopies {
       lapFrom = shard.sequence();
     }
 
-    Map<ItemId, ItemId> parentOf = nextToWeigh();
     busy = true;
     Futures.guard(
-        loop,
-        parents
-            .some(parentOf.values().stream())
-            .thenCompose(rows -> weigh(parentOf, rows))
+        here.loop(),
+        weigh(nextToWeigh())
             .whenComplete((isDone, failure) -> {
               busy = false;
               lapFrom = failure == null && isDone ? lapFrom : 0;
@@ -135,28 +117,29 @@ final class LeftOutCopies {
   }
 
   /** Says whether each item was dealt with. */
-  private CompletableFuture<Boolean> weigh(Map<ItemId, ItemId> parentOf, Map<ItemId, Row> rows) {
-    if (shard.isClosed()) {
-      return completedFuture(false);
-    }
+  private CompletableFuture<Boolean> weigh(Map<ItemId, ItemId> parentOf) {
     Backfill.Builder again = Backfill.newBuilder().setGroup(group.id());
-    parentOf.forEach((item, parent) -> {
-      Rows.Held held = shard.rows().get(item);
-      Row value = rows.get(parent);
-      // A newer value of the parent is on its way to the item by itself.
-      if (value != null
-          && parent.equals(parentIfLeftOut(item, held))
-          && value.sequence() <= held.row.cell(group.id()).precedence()
-          && LargeCopies.fits(value.cell(group.id()), held, itemBytes)) {
-        again.addStale(ByteString.copyFrom(item.utf8()));
-      }
-    });
+    return here.parents()
+        .each(
+            List.copyOf(parentOf.entrySet()),
+            Map.Entry::getValue,
+            (link, value) -> {
+              if (!shard.isClosed() && mayReadAgain(link.getKey(), link.getValue(), value)) {
+                again.addStale(ByteString.copyFrom(link.getKey().utf8()));
+              }
+            })
+        .thenCompose(readAll ->
+            again.getStaleCount() == 0
+                ? completedFuture(readAll)
+                : here.apply(LinkBatch.newBuilder().setBackfill(again), 0)
+                    .thenApply(isApplied -> isApplied && readAll));
+  }
 
-    boolean readAll = rows.keySet().containsAll(parentOf.values());
-    return again.getStaleCount() == 0
-        ? completedFuture(readAll)
-        : staging
-            .link(number, LinkBatch.newBuilder().setBackfill(again).build(), 0)
-            .thenApply(reply -> reply.isPresent() && readAll);
+  /** A spread that waits for room holds up no later token, but a read in its place would. */
+  private boolean mayReadAgain(ItemId item, ItemId parent, Row value) {
+    Rows.Held held = shard.rows().get(item);
+    return parent.equals(parentIfLeftOut(item, held))
+        && !LinkRules.mayAwaitSpread(held.row, group, value)
+        && LargeCopies.fits(value.cell(group.id()), held, itemBytes);
   }
 }

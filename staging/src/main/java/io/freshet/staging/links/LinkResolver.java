@@ -12,8 +12,6 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Futures;
-import io.freshet.runtime.Loop;
-import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.shard.Rows;
@@ -78,12 +76,9 @@ final class LinkResolver {
 
   private static final Comparator<Debt> BY_AGE = Comparator.comparingLong(Debt::changedAt);
 
-  private final Loop loop;
+  private final LinkedShard here;
   private final Shard shard;
-  private final int number;
   private final GroupSpec group;
-  private final StagingClient staging;
-  private final ParentReads parents;
   private final Runnable wake;
   private final List<Pass> passes = List.of(new Pass(false), new Pass(true));
   private final Pass backfill = new Pass(true);
@@ -95,20 +90,10 @@ final class LinkResolver {
 
   private long lastAnswer;
 
-  LinkResolver(
-      Loop loop,
-      Shard shard,
-      int number,
-      GroupSpec group,
-      StagingClient staging,
-      ParentReads parents,
-      Runnable wake) {
-    this.loop = loop;
-    this.shard = shard;
-    this.number = number;
+  LinkResolver(LinkedShard here, GroupSpec group, Runnable wake) {
+    this.here = here;
+    this.shard = here.shard();
     this.group = group;
-    this.staging = staging;
-    this.parents = parents;
     this.wake = wake;
     this.lastAnswer = shard.sequence();
     this.backfilledAt = shard.sequence();
@@ -135,14 +120,14 @@ final class LinkResolver {
       }
       backfiller = null;
     } else if (backfiller == null || !backfiller.mark.equals(mark)) {
-      backfiller = new Backfiller(number, group, mark, staging, parents);
-      backfillSinceNanos = loop.nanoTime();
+      backfiller = new Backfiller(here, group, mark);
+      backfillSinceNanos = here.loop().nanoTime();
     }
   }
 
   /** How long this leader has been at the group's backfill; 0 if it awaits none. */
   long backfillNanos() {
-    return backfiller == null ? 0 : loop.nanoTime() - backfillSinceNanos;
+    return backfiller == null ? 0 : here.loop().nanoTime() - backfillSinceNanos;
   }
 
   /** Whether every item that has a link is indexed, and has read its parent since. */
@@ -198,7 +183,7 @@ final class LinkResolver {
       Stream<Debt> oldest = debts.stream().min(BY_AGE).stream();
       run(
           pass,
-          parents
+          here.parents()
               .some(Stream.concat(oldest, debts.stream()).map(Debt::parent))
               .thenCompose(rows -> answer(pass, debts, rows)));
     }
@@ -236,20 +221,19 @@ final class LinkResolver {
     }
     return count == 0
         ? completedFuture(false)
-        : staging
-            .link(number, batch.build(), pass.bulk ? count : 0)
-            .thenApply(reply -> {
+        : here.apply(batch, pass.bulk ? count : 0)
+            .thenApply(isApplied -> {
               lastAnswer = shard.sequence();
               // The replica may have been given up while the answer was on its way.
               int left =
-                  reply.isEmpty() || shard.isClosed()
+                  !isApplied || shard.isClosed()
                       ? count
                       : (int) answered.stream().filter(this::isStillOwed).count();
               if (left > 0) {
                 pass.turnFrom = 0;
                 pass.room = Math.min(pass.room, count - left);
               }
-              return reply.isPresent();
+              return isApplied;
             });
   }
 
@@ -272,7 +256,7 @@ final class LinkResolver {
   private void run(Pass pass, CompletableFuture<Boolean> progressed) {
     pass.busy = true;
     Futures.guard(
-        loop,
+        here.loop(),
         progressed.whenComplete((moved, failure) -> {
           pass.busy = false;
           pass.moved = failure == null && moved;

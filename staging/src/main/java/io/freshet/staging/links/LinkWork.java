@@ -21,13 +21,10 @@ public final class LinkWork {
   /** A batch of work takes no further parent's row once it holds so many bytes of them. */
   static final int BATCH_BYTES = 1 << 20;
 
-  private final Loop loop;
+  private final LinkedShard here;
   private final Shard shard;
-  private final int number;
-  private final StagingClient staging;
   private final LongSupplier itemBytes;
   private final ParentSpreader spreader;
-  private final ParentReads parents;
   private final Map<Integer, LinkResolver> resolvers = new HashMap<>();
   private final Map<Integer, LeftOutCopies> leftOut = new HashMap<>();
   private boolean stopped;
@@ -48,12 +45,9 @@ public final class LinkWork {
       Supplier<ClusterMap> map,
       StagingClient staging,
       LongSupplier itemBytes) {
-    this.loop = loop;
+    this.here = new LinkedShard(loop, shard, number, staging, new ParentReads(staging, map));
     this.shard = shard;
-    this.number = number;
-    this.staging = staging;
     this.itemBytes = itemBytes;
-    this.parents = new ParentReads(staging, map);
     this.spreader =
         new ParentSpreader(
             loop, shard, number, () -> map.get().shards().size(), staging, this::step);
@@ -78,15 +72,9 @@ public final class LinkWork {
     idle = shard.linkedGroups().isEmpty() && spreader.isIdle();
     for (GroupSpec group : shard.linkedGroups()) {
       resolvers
-          .computeIfAbsent(
-              group.id(),
-              _ -> new LinkResolver(loop, shard, number, group, staging, parents, this::step))
+          .computeIfAbsent(group.id(), _ -> new LinkResolver(here, group, this::step))
           .step(configuration);
-      leftOut
-          .computeIfAbsent(
-              group.id(),
-              _ -> new LeftOutCopies(loop, shard, number, group, staging, parents, itemBytes))
-          .step();
+      leftOut.computeIfAbsent(group.id(), _ -> new LeftOutCopies(here, group, itemBytes)).step();
     }
   }
 

@@ -9,12 +9,15 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.Staging;
 import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.wire.LinkBatch;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,6 +43,29 @@ record ParentReads(StagingClient staging, Supplier<ClusterMap> map) {
           Map<ItemId, Row> rows = new HashMap<>();
           shards.forEach(items -> items.forEach(item -> rows.put(item.id(), item.row())));
           return rows;
+        });
+  }
+
+  /** Hands on each item with its parent's row, and says whether every parent could be read. */
+  <T> CompletableFuture<Boolean> each(
+      List<T> items, Function<T, ItemId> parentOf, BiConsumer<T, Row> action) {
+    if (items.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return some(items.stream().map(parentOf))
+        .thenCompose(rows -> {
+          List<T> unread = new ArrayList<>();
+          for (T item : items) {
+            Row parent = rows.get(parentOf.apply(item));
+            if (parent == null) {
+              unread.add(item);
+            } else {
+              action.accept(item, parent);
+            }
+          }
+          return rows.isEmpty()
+              ? CompletableFuture.completedFuture(false)
+              : each(unread, parentOf, action);
         });
   }
 

@@ -48,6 +48,17 @@ public record LinkRules(Edition edition) {
     return mayBan(linked, linked.serveStale() ? parents.withOwed(null) : parents);
   }
 
+  /**
+   * Whether a spread may be on its way to a cell that has no copy: a newer value, or a ban that has
+   * only hidden it. A higher sequence alone does not say so, since a split raises it too.
+   */
+  public static boolean mayAwaitSpread(Row row, GroupSpec linked, Row parent) {
+    Cell cell = row.cell(linked.id());
+    Cell value = parent.cell(linked.id());
+    return parent.sequence() > cell.precedence()
+        && (!versionOf(value).equals(cell.marks().streamed()) || bans(linked, value));
+  }
+
   /** Whether an item's cell says what its parent says. Both rows must carry their values. */
   public static boolean mirrors(Row row, GroupSpec linked, Row parent) {
     Cell cell = row.cell(linked.id());
