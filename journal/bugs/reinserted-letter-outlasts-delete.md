@@ -16,7 +16,7 @@ The second delete had no higher version than the first, so it changed nothing. I
 ## The fix
 
 If such a delete loses to a removal that the database made earlier, and a letter holds the group, it is sent again as the replay that ends that hold (`RepeatedDeletes`).
-That needs a log position, since a copy of the first delete must end nothing. A parent's group is left out unless its deletes are pardons.
+It needs [every letter of the item to be earlier](late-delete-ends-later-takedowns-hold.md), and a log position, since a copy of the first delete must end nothing. A parent's group is left out unless its deletes are pardons.
 
 ## The test
 

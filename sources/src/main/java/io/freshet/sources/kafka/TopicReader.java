@@ -69,7 +69,9 @@ final class TopicReader {
     this.checkpoint = checkpoint;
     this.sweep = sweep;
     this.gaps = gaps;
-    sink = new Sink(context, Origin.live(activity.name()), activity);
+    sink =
+        new Sink(
+            context, Origin.live(activity.name()), activity, source.isOnlyWriter ? source : null);
     bases = new Bases(source, activity.secrets());
     check = new StoredCheck(context, source.group, sweep::callFor, bases);
     consumer =

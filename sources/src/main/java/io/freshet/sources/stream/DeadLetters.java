@@ -99,7 +99,11 @@ public final class DeadLetters {
   }
 
   boolean isEmpty() throws InterruptedException {
-    return Task.await(store().size(source)).letters() == 0;
+    return size().letters() == 0;
+  }
+
+  LetterStore.Size size() throws InterruptedException {
+    return Task.await(store().size(source));
   }
 
   Letter find(String position) throws InterruptedException {

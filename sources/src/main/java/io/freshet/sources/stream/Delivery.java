@@ -21,13 +21,18 @@ final class Delivery {
   private final Activity activity;
   private final DeadLetters deadLetters;
   private final RefusedRows refusedRows;
+  private final @Nullable RepeatedDeletes repeatedDeletes;
 
-  Delivery(Context context, Origin origin, Activity activity) {
+  Delivery(Context context, Origin origin, Activity activity, @Nullable Source onlyWriter) {
     this.context = context;
     this.origin = origin;
     this.activity = activity;
     deadLetters = new DeadLetters(context, activity);
     refusedRows = new RefusedRows(deadLetters, context.configuration().owner());
+    repeatedDeletes =
+        onlyWriter == null
+            ? null
+            : new RepeatedDeletes(context, origin, activity, deadLetters, onlyWriter);
   }
 
   void deliver(Batch.Wave wave) throws InterruptedException {
@@ -36,7 +41,8 @@ final class Delivery {
         entries.stream().map(entry -> entry.event().placed(entry.change())).toList();
     List<WriteResult> answers =
         DroppedAmendments.asConflicts(context, sent, context.deliver(origin, sent, activity));
-    List<WriteResult> results = RepeatedDeletes.settle(context, origin, activity, entries, answers);
+    List<WriteResult> results =
+        repeatedDeletes == null ? answers : repeatedDeletes.settle(entries, answers);
     Map<Event, Rejection> rejections = new LinkedHashMap<>(wave.rejections());
     List<Change> withheld = new ArrayList<>();
     for (int i = 0; i < entries.size(); i++) {

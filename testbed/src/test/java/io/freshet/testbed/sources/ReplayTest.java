@@ -253,6 +253,24 @@ class ReplayTest extends KafkaFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void lateDeleteEndsNoHoldOfALaterRow(int secondRevision) {
+    start(DEBEZIUM.replace("catalog", "verdict"));
+    change(0, "c", 1, "a", "'rev':5,'state':'ok'");
+    change(0, "d", 2, "a", "'rev':5");
+    change(0, "c", 3, "a", "'state':'ok','reason':7,'rev':" + secondRevision);
+    settle();
+    change(1, "c", 5, "a", "'rev':1,'state':'taken_down','reason':7");
+    settle();
+    change(0, "d", 4, "a", "'rev':" + secondRevision);
+    settle();
+    assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
+
+    change(1, "d", 6, "a", "'rev':1");
+    rig.expect("a", "verdict", "{}");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void letterOfADeletedItemsRowDoesNotReachTheNextItem(boolean fitsNow) {
     String settings = DEBEZIUM.replace("catalog", "tags");
