@@ -11,7 +11,7 @@ The fixer of [joined-csv-header-in-other-case](joined-csv-header-in-other-case.m
 
 ## The cause
 
-`verdict,id` after `ann,fine` has the form of the row `bob,id`, and `ID,Source` after ids in capitals that of `ID,Indonesia`. After numeric ids, `2024,ID,State` passes too.
+`verdict,id` after `ann,fine` has the form of the row `bob,id`, and `ID,Source` after ids in capitals that of `ID,Indonesia`. After numeric ids, `2024,ID,State` passes too, and so does `year,name,ID` above `2024,Germany,DE`, where the ids seem to go on.
 
 ## The attempt
 

@@ -51,7 +51,7 @@ final class CsvTable implements Table {
 
   CsvTable(TextFile file, Column id, @Nullable Quotes told) throws IOException {
     this.file = file;
-    header = findHeader(id, told != Quotes.NONE);
+    header = findHeader(id, told);
     line = header.line();
     laterHeaders = new LaterHeaders(header.names(), id);
     boolean inDoubt = told == null && header.delimiter() == '\t';
@@ -175,7 +175,7 @@ final class CsvTable implements Table {
     return new Row(line, nodes, null);
   }
 
-  private Header findHeader(Column id, boolean quotesEnclose) throws IOException {
+  private Header findHeader(Column id, @Nullable Quotes told) throws IOException {
     String first = null;
     for (int line = 1; line <= MAX_LINES_ABOVE_HEADER; line++) {
       String text = file.text.readLine();
@@ -190,8 +190,8 @@ final class CsvTable implements Table {
       }
       first = first != null || text.isBlank() ? first : text;
       Optional<Header> found = asHeader(text, line, id);
-      if (found.isEmpty() && quotesEnclose && text.chars().filter(c -> c == '"').count() % 2 == 1) {
-        found = asWrappedHeader(text, line, id);
+      if (found.isEmpty() && told != Quotes.NONE && count('"', text) % 2 == 1) {
+        found = asWrappedHeader(text, line, id, told == null);
       }
       if (found.isPresent()) {
         return found.get();
@@ -220,13 +220,20 @@ final class CsvTable implements Table {
   }
 
   /** A header whose quoted cells hold line breaks. Its further lines are read only if it is one. */
-  private Optional<Header> asWrappedHeader(String start, long line, Column id) throws IOException {
+  private Optional<Header> asWrappedHeader(String start, long line, Column id, boolean inDoubt)
+      throws IOException {
     List<String> below = file.peekLines();
     StringBuilder text = new StringBuilder(start);
     for (int more = 1; more <= Math.min(below.size(), MAX_BREAKS_IN_HEADER); more++) {
       text.append('\n').append(below.get(more - 1));
       Optional<Header> found = asHeader(text.toString(), line + more, id);
       if (found.isPresent()) {
+        if (inDoubt && swallowsRows(found.get(), start, below.subList(0, more))) {
+          throw new InvalidInputException(
+              "line "
+                  + line
+                  + ": a quote in the header is not closed, and runs over what look like rows. Close it; if those lines do belong to a column's name, say so with --quotes csv");
+        }
         for (int skipped = 0; skipped < more; skipped++) {
           file.text.readLine();
         }
@@ -234,6 +241,24 @@ final class CsvTable implements Table {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Whether a wrapped header's first line and a further one each have room for all its columns. A
+   * delimiter before a space is prose, unless the first line is spaced so too.
+   */
+  private static boolean swallowsRows(Header header, String first, List<String> further) {
+    char delimiter = header.delimiter();
+    long gaps = header.names().stream().filter(name -> !name.isEmpty()).count() - 1;
+    String spaced = delimiter + " ";
+    return count(delimiter, first) >= gaps
+        && further.stream()
+            .map(line -> first.contains(spaced) ? line : line.replace(spaced, ""))
+            .anyMatch(line -> count(delimiter, line) >= gaps);
+  }
+
+  private static long count(char wanted, String text) {
+    return text.chars().filter(c -> c == wanted).count();
   }
 
   /** The cells of one line; none if the line is not CSV with this delimiter. */

@@ -2,6 +2,8 @@ package io.freshet.cli.files;
 
 import com.google.common.collect.Iterables;
 import io.freshet.model.InvalidInputException;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +23,8 @@ final class LaterHeaders {
   private static final Pattern NAME = Pattern.compile("\\D++");
   private static final Pattern CODE = Pattern.compile("\\p{Lu}++");
   private static final Pattern LOCALE = Pattern.compile("\\p{Alpha}{2}(?:[-_]\\p{Alpha}{2,4})?");
+  private static final Comparator<String> COUNTING =
+      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
   /** A cell that spelt the id's name in an earlier row. */
   private record Spelling(int column, String cell) {}
@@ -30,6 +34,9 @@ final class LaterHeaders {
   private final List<String> known;
   private final Pattern idName;
   private final int idColumn;
+  private final BitSet hadValue = new BitSet();
+  private final BitSet hadLocale = new BitSet();
+  private String firstId = "";
   private String lastId = "";
   private boolean allHadDigits = true;
   private boolean anyWasACode;
@@ -67,11 +74,24 @@ final class LaterHeaders {
       }
     }
     if (!id.isEmpty()) {
+      firstId = firstId.isEmpty() ? id : firstId;
       lastId = id;
       anyWasACode = anyWasACode || CODE.matcher(id).matches();
       allHadDigits = allHadDigits && !NAME.matcher(id).matches();
     }
+    if (allHadDigits) {
+      noteValues(cells);
+    }
     return false;
+  }
+
+  private void noteValues(List<String> cells) {
+    for (int column = 0; column < cells.size(); column++) {
+      if (!hadLocale.get(column) && !cells.get(column).isEmpty()) {
+        hadValue.set(column);
+        hadLocale.set(column, LOCALE.matcher(cells.get(column)).matches());
+      }
+    }
   }
 
   private boolean sharesNames(List<String> names) {
@@ -113,7 +133,17 @@ final class LaterHeaders {
         && isLikeLastId(below.get(idColumn))
         && IntStream.range(0, cells.size())
             .filter(column -> idName.matcher(cells.get(column)).matches())
-            .allMatch(column -> LOCALE.matcher(below.get(column)).matches());
+            .allMatch(column ->
+                LOCALE.matcher(below.get(column)).matches()
+                    && !beginsAnew(below.get(idColumn), column));
+  }
+
+  /**
+   * Ids that do not rise are another table's if they repeat, or the column held only other text.
+   */
+  private boolean beginsAnew(String id, int column) {
+    return COUNTING.compare(id, lastId) <= 0
+        && (id.equals(firstId) || (hadValue.get(column) && !hadLocale.get(column)));
   }
 
   /** The id column has its own name, except as {@code ID} after {@code HU} in a list of codes. */

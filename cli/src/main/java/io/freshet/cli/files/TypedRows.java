@@ -5,6 +5,7 @@ import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import java.io.Closeable;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,6 +24,8 @@ public final class TypedRows implements Closeable {
 
   private static final int ABSENT = -1;
   private static final Pattern SUM = Pattern.compile("(?i)(grand )?totals?:?|sum:?");
+  private static final Pattern JSON_NUMBER =
+      Pattern.compile("-?\\d{1,100}+(?:\\.\\d{1,100}+)?(?:[eE][+-]?\\d{1,3})?");
 
   private final Path file;
   private final FileOptions options;
@@ -189,6 +192,10 @@ public final class TypedRows implements Closeable {
       return cell;
     }
     String text = cell.stringValue().strip();
+    if ((type == null || type == FieldType.LONG || type == FieldType.DOUBLE)
+        && JSON_NUMBER.matcher(text).matches()) {
+      return JsonNodeFactory.instance.numberNode(new BigDecimal(text));
+    }
     return type == FieldType.JSON
             || text.equals("null")
             || text.startsWith("\"")

@@ -768,6 +768,47 @@ class TypedRowsTest {
     assertThatThrownBy(() -> read(file, "k:keyword")).hasMessageContaining("line 3 is a header");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1,ok,first\n2,ok,2nd", "1,ok,en\n2,ok,hu", "17,ok,first\n18,ok,"})
+  void headerIsNotExcusedByCodesIfTheIdsBeginAgain(String rows) throws IOException {
+    Path file = write("a.csv", "id,k,note\n" + rows + "\nrank,name,ID\n1,Germany,DE");
+    assertThatThrownBy(() -> read(file, "k:keyword")).hasMessageContaining("line 4 is a header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9,n/a\nhome,ID\n10,HU", "18,US\nhome,ID\n17,HU", "18,\nhome,ID\n17,HU"})
+  void wordIdIsAnItemIfIdsRiseOrItsColumnMayHoldCodes(String rows) throws IOException {
+    assertThat(read(write("a.csv", "id,k\n" + rows), "k:keyword")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,k,\"size\na,no,3\nb,no,5\"\nc,ok,7",
+        "id;k;\"size\r\na;no;5\"\r\nc;ok;7",
+        "id, k,\"size\na, no, 5\"\nc, ok, 7",
+        "id,k,\"size\na,no,3\nb,5\",\nc,ok,7"
+      })
+  void unclosedQuoteInTheHeaderDoesNotSwallowRows(String text) throws IOException {
+    Path file = write("a.csv", text);
+    assertThatThrownBy(() -> read(file, "k:keyword")).hasMessageContainingAll("line 1", "quote");
+    options.quotes = FileOptions.Quotes.CSV;
+    assertThat(read(file, "k:keyword")).containsExactly("[\"c\", \"ok\"]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,k,\"Size\n(w, h, d)\"\na,a,a", "\"Size,\nin cm\",id,k\na,a,a"})
+  void wrappedNameMayHoldTheDelimiter(String text) throws IOException {
+    assertThat(read(write("a.csv", text), "k:keyword")).containsExactly("[\"a\", \"a\"]");
+  }
+
+  @Test
+  void jsonNumberInParquetHasADecimalPointWhateverTheFlag() throws Exception {
+    options.decimal = FileOptions.Decimal.COMMA;
+    assertThat(read(resource("json-number.parquet"), "n:double"))
+        .containsExactly("[\"a\", 1.234]", "[\"b\", 1.5]", "[\"c\", -2E+3]");
+  }
+
   private Path write(String name, String text) throws IOException {
     return Files.writeString(folder.resolve(name), text);
   }
