@@ -124,6 +124,19 @@ public final class RecordBuilder {
     return whyConvertedIsHidden(converted(row));
   }
 
+  /** Whether a stored value matches a {@code hide_when}, whatever else hides the item. */
+  boolean isTakenDown(Row row) {
+    Row converted = converted(row);
+    return deciding.stream().anyMatch(group -> matches(group, converted.cell(group.id())));
+  }
+
+  /** Whether a required group has no value, whatever else hides the item. */
+  boolean isIncomplete(Row row) {
+    return deciding.stream()
+        .filter(GroupSpec::required)
+        .anyMatch(group -> row.cell(group.id()).version() == null || lacksRow(group, row));
+  }
+
   private Row converted(Row row) {
     Row converted = row;
     for (GroupSpec group : retyped) {
@@ -167,11 +180,15 @@ public final class RecordBuilder {
       if (group.canHide() && awaitsFirstInput(group, row)) {
         return "what " + group.name() + " follows from, which could hide it, has not been read yet";
       }
-      if (group.canHide() && cell.version() != null && group.hides(requireNonNull(cell.fields()))) {
+      if (matches(group, cell)) {
         return "it matches the hide_when of " + group.name();
       }
     }
     return null;
+  }
+
+  private static boolean matches(GroupSpec group, Cell cell) {
+    return group.canHide() && cell.version() != null && group.hides(requireNonNull(cell.fields()));
   }
 
   /** Its parent was read, and yet it has no value. */

@@ -2,6 +2,7 @@ package io.freshet.assembly;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
@@ -77,11 +78,26 @@ public final class Reveals {
         .thenApply(_ -> new Count(reveals.items, reveals.exact));
   }
 
-  /** Whether the one hides a row's item, and the other would serve it. */
+  /** Whether the one hides a row's item, and the other would serve it, now or later. */
   static Predicate<Row> between(Configuration present, Configuration target) {
     RecordBuilder before = new RecordBuilder(present);
     RecordBuilder after = onceDerived(present, target);
-    return row -> !row.isDeleted() && before.whyHidden(row) != null && after.whyHidden(row) == null;
+    return row ->
+        !row.isDeleted()
+            && before.whyHidden(row) != null
+            && (after.whyHidden(row) == null
+                || (exists(row.cell(present.owner())) && onlyWaits(row, before, after)));
+  }
+
+  /** The row of a parent, or of a takedown that came before its item, has no owner's cell. */
+  private static boolean exists(Cell owners) {
+    return owners.latest() != null && !owners.isWithdrawn();
+  }
+
+  /** Whether the rule that hid an item is gone, and it is hidden only until other values come. */
+  private static boolean onlyWaits(Row row, RecordBuilder before, RecordBuilder after) {
+    return !after.isTakenDown(row)
+        && (before.isTakenDown(row) || (before.isIncomplete(row) && !after.isIncomplete(row)));
   }
 
   /**

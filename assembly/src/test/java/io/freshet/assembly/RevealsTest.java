@@ -1,0 +1,73 @@
+package io.freshet.assembly;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import org.junit.jupiter.api.Test;
+
+/** A change drops the rule that hides an item, while something else hides the item too. */
+class RevealsTest {
+  private static final String MODERATION =
+      "  moderation: {fields: {state: keyword}, hide_when: {state: [down]}}\n";
+  private static final String YAML =
+      """
+      owner: catalog
+      groups:
+        catalog: {fields: {title: text}}
+        safety: {derive: {from: [catalog.title], builtin: tokens}, fields: {words: keyword}, hide_when: {words: [gore]}}
+        rights: {required: true, fields: {holder: keyword}}
+      """
+          + MODERATION;
+  private static final String UNMODERATED = YAML.replace(MODERATION, "");
+  private static final Configuration PRESENT = Configuration.parse(YAML);
+  private static final Row ITEM = Row.EMPTY.with(cell("catalog", "rye"));
+  private static final Row UNJUDGED = ITEM.with(cell("rights", "ada"));
+  private static final Cell TAKEDOWN = cell("moderation", "down");
+
+  @Test
+  void takedownCountsWhileAnotherGroupIsAwaited() {
+    Cell owed = cell("safety", "rye").withOwed(Version.of(8));
+
+    assertThat(reveals(UNMODERATED, UNJUDGED.with(TAKEDOWN))).isTrue();
+    assertThat(reveals(UNMODERATED, UNJUDGED.with(TAKEDOWN).with(owed))).isTrue();
+    assertThat(reveals(UNMODERATED, ITEM.with(TAKEDOWN).with(cell("safety", "rye")))).isTrue();
+    assertThat(reveals(YAML.replace("[down]", "[gone]"), UNJUDGED.with(TAKEDOWN))).isTrue();
+  }
+
+  @Test
+  void takedownCountsThoughTheChangeAddsARequiredGroup() {
+    Row judged = UNJUDGED.with(TAKEDOWN).with(cell("safety", "rye"));
+
+    assertThat(reveals(UNMODERATED + "  price: {required: true, fields: {cents: long}}\n", judged))
+        .isTrue();
+  }
+
+  @Test
+  void missingRequiredGroupCountsWhileAVerdictIsAwaited() {
+    String optional = YAML.replace("required: true, ", "");
+
+    assertThat(reveals(optional, ITEM)).isTrue();
+    assertThat(reveals(optional, ITEM.with(TAKEDOWN))).isFalse();
+  }
+
+  @Test
+  void itemThatLosesNoRuleOrKeepsATakedownDoesNotCount() {
+    assertThat(reveals(UNMODERATED, ITEM)).isFalse();
+    assertThat(reveals(UNMODERATED, UNJUDGED.with(cell("moderation", "fine")))).isFalse();
+    assertThat(reveals(UNMODERATED, UNJUDGED.with(TAKEDOWN).with(cell("safety", "gore"))))
+        .isFalse();
+    assertThat(reveals(UNMODERATED, Row.EMPTY.with(TAKEDOWN))).isFalse();
+  }
+
+  private static boolean reveals(String yaml, Row row) {
+    return Reveals.between(PRESENT, PRESENT.next(yaml).target()).test(row);
+  }
+
+  private static Cell cell(String group, String value) {
+    return new Cell(PRESENT.group(group).id(), 1, Version.of(7), null, false, 0, Fields.of(value));
+  }
+}
