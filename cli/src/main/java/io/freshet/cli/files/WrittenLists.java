@@ -26,6 +26,11 @@ final class WrittenLists {
 
   private static final Pattern OF_QUOTED = Pattern.compile("\\[\\s*+(?:\"|'[^']*+')");
 
+  /** Quoted words and gaps, also as NumPy and Python write them, which is not JSON. */
+  private static final Pattern WORDS =
+      Pattern.compile(
+          "\\[(?=[^'\"]*+['\"])(?:[\\s,]*+(?:'[^']*+'|\"[^\"]*+\"|None|null|nan))++[\\s,]*+]");
+
   /** Such as PostgreSQL's {@code {a,b}} and Spark's {@code [a, b]}. */
   private static final Pattern ENCLOSED = Pattern.compile("\\[[^\\[\\]]*+]|\\{[^{}]*+}");
 
@@ -92,25 +97,33 @@ final class WrittenLists {
 
   /**
    * The same for a string in a format that has lists of its own. Only a list of quoted words is in
-   * doubt there: as one keyword it would match no {@code hide_when}.
+   * doubt there: as one keyword it would match no {@code hide_when}. Where commas separate, no list
+   * is cut with its brackets on.
    */
   @Nullable JsonNode readString(String text) {
     if ("".equals(separator) || (separatorIsOwn && !commasSeparate)) {
       return null;
     }
-    JsonNode list;
-    try {
-      list = OF_QUOTED.matcher(text).lookingAt() ? JSON.readTree(text) : null;
-    } catch (JacksonException notAList) {
-      return null;
+    if (commasSeparate) {
+      boolean wouldBeCut = text.contains(",") && ENCLOSED.matcher(text).matches();
+      return wouldBeCut || parse(text) != null ? read(text) : null;
     }
-    if (list == null || commasSeparate) {
-      return list;
+    if (!spellsQuotedWords(text)) {
+      return null;
     }
     throw new AmbiguityException(
         ("%s is a string that spells a list. Say that it is a list with --list-separator '%s=,',"
                 + " or that it is one keyword with --list-separator '%s=%s'")
             .formatted(Names.quote(text), column, column, separator == null ? "" : separator));
+  }
+
+  private static boolean spellsQuotedWords(String text) {
+    try {
+      return WORDS.matcher(text).matches()
+          || (OF_QUOTED.matcher(text).lookingAt() && JSON.readTree(text).isArray());
+    } catch (JacksonException notAList) {
+      return false;
+    }
   }
 
   void endSample() {

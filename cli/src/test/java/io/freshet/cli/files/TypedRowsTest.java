@@ -809,6 +809,37 @@ class TypedRowsTest {
         .containsExactly("[\"a\", 1.234]", "[\"b\", 1.5]", "[\"c\", -2E+3]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[]", "[451]", "[451,7]", "[null,'no']"})
+  void stringThatIsSaidToBeAListIsReadAsInCsv(String text) throws IOException {
+    new CommandLine(options).parseArgs("--list-separator", "k=,");
+    assertThat(read(write("a.jsonl", "{\"id\":\"a\",\"k\":\"" + text + "\"}"), "k:keyword"))
+        .isEqualTo(read(write("a.csv", "id;k\na;" + text), "k:keyword"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{no,x}", "[no, x]", "[None, 'no']"})
+  void enclosedStringIsNotCutAtItsCommas(String text) throws IOException {
+    new CommandLine(options).parseArgs("--list-separator", "k=,");
+    Path file = write("a.jsonl", "{\"id\":\"a\",\"k\":\"" + text + "\"}");
+    assertThatThrownBy(() -> read(file, "k:keyword")).hasMessageContaining("is not JSON");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"['no' 'spam']", "['no', None]", "[null,'no']"})
+  void stringOfQuotedWordsIsNeverOneKeywordUnasked(String text) throws IOException {
+    Path file = write("a.jsonl", "{\"id\":\"a\",\"k\":\"" + text + "\"}");
+    assertThatThrownBy(() -> read(file, "k:keyword")).hasMessageContaining("'k='");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[draft]", "{G1}"})
+  void enclosedWordInAStringStaysAKeywordUnderASeparator(String text) throws IOException {
+    new CommandLine(options).parseArgs("--list-separator", ",");
+    Path file = write("a.jsonl", "{\"id\":\"a\",\"k\":\"" + text + "\"}");
+    assertThat(read(file, "k:keyword")).containsExactly("[\"a\", \"" + text + "\"]");
+  }
+
   private Path write(String name, String text) throws IOException {
     return Files.writeString(folder.resolve(name), text);
   }
