@@ -10,6 +10,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.disk.DurableFiles;
+import io.freshet.server.routes.admin.BackupRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +56,7 @@ record Manifest(
    * Before format 3, a line was a put, an announcement or a delete, and kept no marks. Format 4 has
    * more marks.
    */
-  static final int FORMAT = 4;
+  static final int FORMAT = BackupRoutes.FORMAT;
 
   /** The configuration without its connectors, for starting the cluster to restore into. */
   static final String GROUPS_FILE = "groups.yaml";

@@ -44,6 +44,10 @@ record ShardCopier(FreshetClient client, Path folder) {
    */
   Optional<List<Covered>> copyShards(JsonNode start, Optional<Manifest> base) throws IOException {
     List<Covered> done = new ArrayList<>();
+    // A cluster of an earlier release would refuse the parameter.
+    Request rows =
+        Request.of("GET", "/v1/backup/rows")
+            .with("format", start.has("format") ? Manifest.FORMAT : null);
     for (JsonNode now = start; now.get("configuration").equals(start.get("configuration")); ) {
       Fence through = Fence.parse(now.get("fence").asString());
       List<Callable<Optional<Covered>>> copies = new ArrayList<>();
@@ -52,7 +56,7 @@ record ShardCopier(FreshetClient client, Path folder) {
         JsonNode hashes = now.get("shards").get(shard);
         Optional<Manifest> held = base.filter(_ -> hashes.equals(start.get("shards").path(shard)));
         if (done.stream().noneMatch(covered -> covered.covers(hashes))) {
-          copies.add(() -> copyUnlessSplit(shard, hashes, held, through.sequence(shard)));
+          copies.add(() -> copyUnlessSplit(rows, shard, hashes, held, through.sequence(shard)));
         }
       }
       if (copies.isEmpty()) {
@@ -65,13 +69,13 @@ record ShardCopier(FreshetClient client, Path folder) {
   }
 
   private Optional<Covered> copyUnlessSplit(
-      int shard, JsonNode hashes, Optional<Manifest> base, long through) throws IOException {
+      Request rows, int shard, JsonNode hashes, Optional<Manifest> base, long through)
+      throws IOException {
     long after = base.map(run -> Fence.parse(run.fence()).sequence(shard)).orElse(0L);
     String buildsOn = base.map(Manifest::cursors).map(cursors -> cursors.get(shard)).orElse(null);
     Copy copy =
         copyShard(
-            Request.of("GET", "/v1/backup/rows")
-                .with("shard", shard)
+            rows.with("shard", shard)
                 .with("after", Fence.of(shard, after))
                 .with("builds_on", buildsOn)
                 .with("through", Fence.of(shard, through)));

@@ -112,6 +112,12 @@ public final class Call {
     return routing.queryParams().get(name);
   }
 
+  /** Empty if the caller names none. */
+  public String userAgent() {
+    String agent = routing.request().getHeader("User-Agent");
+    return agent == null ? "" : agent;
+  }
+
   /** A whole number from {@code min} to {@code max}. */
   public int number(String name, int fallback, int min, int max) {
     String text = parameter(name);

@@ -528,6 +528,7 @@ paths:
                   yaml: {type: string}
                   fence: {type: string}
                   epoch: {type: string}
+                  format: {type: integer}
                   shards: {type: array, items: {type: object, properties: {first: {type: integer}, last: {type: integer}}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -622,6 +623,7 @@ paths:
         - {name: shard, in: query, schema: {type: integer, default: 0}}
         - {name: after, in: query, schema: {type: string}, description: Only what changed after this fence.}
         - {name: through, in: query, schema: {type: string}, description: A fence that the page must reflect.}
+        - {name: format, in: query, schema: {type: integer}, description: "The format of backup that the caller writes. One below the cluster's is refused. So is none from the JDK's HttpClient, which the commands of earlier releases use."}
         - {name: builds_on, in: query, schema: {type: string}, description: "Any next of the run that holds the changes up to after. If the shard's history does not lead through it, the page is empty and diverged."}
         - {name: from, in: query, schema: {type: string}, description: The next of the last page.}
       responses:

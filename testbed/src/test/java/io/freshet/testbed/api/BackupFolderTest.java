@@ -8,6 +8,8 @@ import com.google.common.io.MoreFiles;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.model.json.Json;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,6 +89,23 @@ class BackupFolderTest {
       assertThat(filesAtTheTop(backup).get("groups.yaml")).isNotEqualTo(wayBack.get("groups.yaml"));
       assertThat(node.command("backup", backup).out()).contains("incremental");
       assertThat(target.command("restore", backup, "--list").out()).hasLineCount(3);
+    }
+  }
+
+  @Test
+  void earlierReleasesCommandGetsNoRowsToPutUnderItsOwnManifest() throws Exception {
+    try (LocalCluster upgraded = start("upgraded")) {
+      Caller node = new Caller(upgraded.url(0));
+      node.write(put("a", "catalog", 1, "{'title':'Rye'}"));
+      Caller.Answer refused = node.get("/v1/backup/rows?shard=0");
+      assertThat(refused.status()).isEqualTo(400);
+      assertThat(refused.body()).contains("upgrade the freshet command");
+      assertThat(node.get("/v1/backup/rows?shard=0&format=4").status()).isEqualTo(200);
+      // Another program, which this stands for, is answered as before.
+      try (InputStream page =
+          URI.create(upgraded.url(0) + "/v1/backup/rows?shard=0").toURL().openStream()) {
+        assertThat(Json.MAPPER.readTree(page).has("lines")).isTrue();
+      }
     }
   }
 

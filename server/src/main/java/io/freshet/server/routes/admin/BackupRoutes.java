@@ -37,6 +37,9 @@ public final class BackupRoutes {
   /** The bulk job that loads a backup. */
   public static final String RESTORE_JOB = ShardBackups.RESTORE_JOB;
 
+  /** That of the lines, and so of a backup that holds them. */
+  public static final int FORMAT = 4;
+
   private static final Map<String, String> NO_STORE = Map.of("Cache-Control", "no-store");
 
   /** A dead letter may have 3 MiB, and each of its bytes may take seven in a backup's JSON. */
@@ -59,7 +62,8 @@ public final class BackupRoutes {
       String yaml,
       String fence,
       String epoch,
-      List<BackupState.Range> shards) {}
+      List<BackupState.Range> shards,
+      int format) {}
 
   private record Page(
       List<String> lines, List<BackupState.Entry> state, @Nullable String next, boolean diverged) {}
@@ -93,7 +97,7 @@ public final class BackupRoutes {
                     .thenCompose(body ->
                         Sources.inBackground(() -> restore(Bodies.read(body, State.class))))),
         Route.get("/v1/backup/rows", this::rows)
-            .taking("shard", "after", "through", "builds_on", "from"));
+            .taking("shard", "after", "through", "builds_on", "from", "format"));
   }
 
   private CompletableFuture<Reply> start() {
@@ -116,7 +120,8 @@ public final class BackupRoutes {
                               .orElse(""),
                           map.shards().stream()
                               .map(shard -> BackupState.Range.of(map, shard.shard()))
-                              .toList()))
+                              .toList(),
+                          FORMAT))
                   .withHeaders(NO_STORE);
             });
   }
@@ -138,7 +143,23 @@ public final class BackupRoutes {
     }
   }
 
+  /**
+   * An earlier release's command would put these lines under its own manifest, which that release
+   * then cannot restore. It names no format, and is known only by its HTTP client.
+   */
+  private static void requirePresentFormat(Call call) {
+    int unnamed = call.userAgent().startsWith("Java-http-client") ? 1 : FORMAT;
+    if (call.number("format", unnamed, 1, Integer.MAX_VALUE) < FORMAT) {
+      throw new InvalidInputException(
+          "this cluster's backups are of format "
+              + FORMAT
+              + ", which an earlier release cannot restore; upgrade the freshet command. Another program adds the parameter format="
+              + FORMAT);
+    }
+  }
+
   private CompletableFuture<Reply> rows(Call call) {
+    requirePresentFormat(call);
     requireWhole();
     int shard = call.number("shard", 0, 0, backend.map().shards().size() - 1);
     long after = call.fence("after").sequence(shard);
