@@ -25,6 +25,17 @@ Whatever hides `a` in the first must hide it in the second, and so for every ite
 So the only rule that serves no such item hides all that the group had before the gap, and no rule both hides it and keeps the others served. That rule was weighed again, and not built.
 It would empty the index for a gap that held only copies or markers, and for each restore of a backup that is older than the topic's retention.
 
+A trial on real processes asked whether that rule could be kept from false alarms. While the node was stopped, one topic got a committed takedown and another an aborted one, and retention dropped both.
+Each then began and ended at offset 2, and each left the same letter. So the rule would empty the index for an aborted transaction, or else miss the takedowns of every transactional producer.
+
+Three ways to hide were examined in the code, and none was built:
+
+| Way | What stands against it |
+|---|---|
+| Close the cluster, as a restore does | That is refused while an index is built, ends the way back to the last configuration, and stops backups. |
+| Withdraw the group's values | Outside the owner that hides nothing. In the owner only a higher version serves an item again, so an import is no way out. |
+| A hold on every item | It takes a write for each item, and another at the discard, and misses items whose owner comes later. |
+
 The advice fell short: an import removes no item, so a missed delete outlasted it. The manual now says to send the deletes again.
 
 ## The test

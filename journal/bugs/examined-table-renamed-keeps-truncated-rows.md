@@ -1,9 +1,9 @@
 # examined-table-renamed-keeps-truncated-rows
 
-Status: open
+Status: fixed
 Rank: 2
 
-If a table shares a Kafka topic with one that is truncated, then gets that one's name and is truncated too, the rows that it got before the first truncation stay served, and nothing is asked.
+If a table shared a Kafka topic with one that was truncated, then got that one's name and was truncated too, the rows that it had got before the first truncation stayed served, and nothing was asked.
 
 ## Who found it, and how it showed
 
@@ -14,15 +14,17 @@ An independent tester, a model that wrote none of the code, on real processes. T
 It came with the fix of [shared-topic-pauses-at-each-truncation](shared-topic-pauses-at-each-truncation.md). `FormerNames.suspects` leaves out a table that has been idle since an earlier truncation examined it.
 A renamed table is idle under its old name, so the operator's answer was true only when it was given.
 
-## The attempt
+## The fix
 
-Only on paper. No event tells of a rename, so the records equal those of another table that is idle. Asking each time brings the earlier bug back, in which every truncation pauses the source, takedowns included.
-A letter that does not pause the source would serve both, and was not built.
+No event tells of a rename, so no rule proves that two names are two tables. Each truncation now leaves one letter for all the tables that have earlier rows and are no suspects (`SparedTables`).
+The cluster is unhealthy until it is discarded. The rows stay served until the operator sends the truncation again under the former name.
+
+Making them all suspects was weighed. Each truncation would pause the source again, and a `resume` that was meant for another question would withdraw the rows of every other table.
 
 ## The test
 
-`testbed/open-bugs/examined-table-renamed-keeps-truncated-rows`
+`KafkaTruncationTest.tableThatTookTheTruncatedOnesNameIsALetter`. Two tests there and one in `EventsTest` counted no letter for such a table. They now demand exactly this one.
 
 ## The cost
 
-None.
+A letter to discard after each truncation in a shared topic. A restore does not wait for it.

@@ -16,12 +16,12 @@ A question that comes every night invites a `resume`, which withdraws the other 
 
 ## The fix
 
-The control group keeps, for each group and truncated table, the last truncation's place and the other tables that it examined. One that has been idle since is not asked about again.
+The control group keeps, for each group and truncated table, the last truncation's place and the other tables that it examined. One that has been idle since pauses the source no more, and is only [named in a letter](examined-table-renamed-keeps-truncated-rows.md).
 The record is written after the letters, and a letter that is still open outlasts later truncations.
 
 ## The test
 
-`KafkaTruncationTest.idleTableIsAskedAboutOnce` and `tableThatWasKnownToBeAnotherIsNotAskedAboutOnceItIsIdle`.
+`KafkaTruncationTest.idleTablePausesTheSourceOnce` and `tableThatWasWrittenBesideTheTruncatedOneNeverPausesTheSource`.
 
 ## The cost
 

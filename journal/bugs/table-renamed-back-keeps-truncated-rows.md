@@ -1,9 +1,9 @@
 # table-renamed-back-keeps-truncated-rows
 
-Status: open
+Status: fixed
 Rank: 2
 
-If a table keeps its Debezium topic, is renamed and gets its name back, a truncation may leave the rows that were inserted meanwhile served, with no dead letter.
+If a table kept its Debezium topic, was renamed and got its name back, a truncation could leave the rows that were inserted meanwhile served, with no dead letter.
 
 ## Who found it, and how it showed
 
@@ -13,18 +13,17 @@ A model, by reading. A test and its case then showed it, with events that they w
 
 No event says that a table was renamed, and a truncation [spares other tables](truncation-withdraws-other-tables-rows.md).
 
-## The attempt
+## The fix
 
-The source now asks if any row was inserted under one name and last updated under the other, since a row that moves between two tables is inserted again
-(`KafkaTruncationTest.tableThatGotItsNameBackIsAskedAboutIfARowWasSentUnderBoth`).
+The source pauses if any row was inserted under one name and last updated under the other, since a row that moves between two tables is inserted again.
 
-Without such a row, the topic has just the records of two tables that share it, where the other's rows must stay. What is left is to ask about every pair of tables once.
-That was weighed and not built: it would pause each shared topic, with a letter for each of its tables at each one's first truncation.
+Without such a row, the topic has just the records of two tables that share it, where the other's rows must stay. The truncation then leaves the letter of
+[examined-table-renamed-keeps-truncated-rows](examined-table-renamed-keeps-truncated-rows.md), which does not pause the source. The bug's case had looked for the pause, so it was rerun looking for a letter.
 
 ## The test
 
-`testbed/open-bugs/table-renamed-back-keeps-truncated-rows`
+`KafkaTruncationTest.tableThatGotItsNameBackIsAskedAboutIfARowWasSentUnderBoth` and `rowsOfAFormerNameAreALetterAndGoWithATruncationUnderThatName`.
 
 ## The cost
 
-None.
+That of the other bug.

@@ -12,6 +12,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.AuditStatus;
 import io.freshet.sources.audit.SourceAudits;
+import io.freshet.sources.kafka.Doubts;
 import io.freshet.sources.postgres.FoldedFields;
 import io.freshet.sources.postgres.LeftSlots;
 import io.freshet.sources.resolve.Lookup;
@@ -193,7 +194,14 @@ public final class Sources implements AutoCloseable {
   private LetterPass.Tally settle(
       String source, @Nullable Source reader, DeadLetter.Selection which, boolean asNew)
       throws InterruptedException {
-    LetterPass pass = new LetterPass(deployed().context, activityOf(source), reader, asNew);
+    Context context = deployed().context;
+    LetterPass pass =
+        new LetterPass(
+            context,
+            activityOf(source),
+            reader,
+            asNew,
+            letters -> Doubts.approvedAmong(context, source, letters));
     return which.position() != null
         ? pass.one(which.position())
         : pass.after(which.after(), which.limit());

@@ -18,9 +18,21 @@ public final class Doubts {
     if (!gaps.isEmpty()) {
       return "see the dead letter " + gaps.getFirst().position() + ": " + gaps.getFirst().reason();
     }
+    return isApproved(context, source) ? "withdrawing the values that are gone" : null;
+  }
+
+  /** The questions that an operator has said yes to. Only they say what is to be withdrawn. */
+  public static List<Letter> approvedAmong(Context context, String source, List<Letter> letters)
+      throws InterruptedException {
+    List<Letter> questions =
+        letters.stream()
+            .filter(letter -> letter.position().startsWith(Truncations.QUESTION))
+            .toList();
+    return questions.isEmpty() || isApproved(context, source) ? questions : List.of();
+  }
+
+  private static boolean isApproved(Context context, String source) throws InterruptedException {
     Sweep.Approval approval = Sweep.approval(context, source).get();
-    return approval == null || approval == Sweep.Approval.WANTED
-        ? null
-        : "withdrawing the values that are gone";
+    return approval != null && approval != Sweep.Approval.WANTED;
   }
 }

@@ -4,6 +4,7 @@ import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Marks;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -12,17 +13,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * No event says that a table was renamed. But none comes under the old name after the first under
- * the new one. So a table is known to be another than the truncated one only if it has a later
- * event than one of that table's, and no row was sent under both names.
+ * No event says that a table was renamed, so any other table with rows from before a truncation may
+ * be the truncated one. That is unlikely if it has a later event than one of that table's, and no
+ * row was sent under both names. The others are suspects.
  */
 final class FormerNames {
-  /** A truncation, and the other tables that it asked about or knew to be others. */
+  /** A truncation, and the other tables that it asked about or found unlikely. */
   record Examined(Change.Place truncation, Set<Integer> tables) {}
 
   private record Row(ItemId id, Change.Place place) {}
 
   private final Map<Integer, Row> lastOfOthers = new TreeMap<>();
+  private final Map<Integer, ItemId> earlierOfOthers = new TreeMap<>();
   private final Set<Integer> sharingARow = new HashSet<>();
   private final Change.Place truncation;
   private Change.Place first;
@@ -59,6 +61,9 @@ final class FormerNames {
           value.table(),
           new Row(id, value),
           (last, row) -> precedes(last.place(), row.place()) ? row : last);
+      if (!truncation.isBefore(value) && !value.wasMadeAfter(truncation)) {
+        earlierOfOthers.putIfAbsent(value.table(), id);
+      }
     }
   }
 
@@ -78,6 +83,13 @@ final class FormerNames {
       }
     });
     return suspects;
+  }
+
+  /** A row from before the truncation of each other table that is no suspect. */
+  List<ItemId> unlikely(@Nullable Examined earlier) {
+    Map<Integer, ItemId> unlikely = new TreeMap<>(earlierOfOthers);
+    unlikely.keySet().removeAll(suspects(earlier).keySet());
+    return List.copyOf(unlikely.values());
   }
 
   Examined examined() {

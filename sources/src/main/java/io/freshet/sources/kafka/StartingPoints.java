@@ -3,6 +3,8 @@ package io.freshet.sources.kafka;
 import io.freshet.sources.support.Context;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -67,7 +69,7 @@ final class StartingPoints {
     OffsetAndMetadata own = own(partition);
     OffsetAndMetadata last = own != null ? own : saved.get(partition);
     if (last == null) {
-      return first(life, oldest);
+      return withoutOffset(partition, life, oldest);
     }
     Bookmark bookmark = Bookmark.parse(last.metadata());
     if (!bookmark.life().isEmpty() && !bookmark.life().equals(life)) {
@@ -93,8 +95,33 @@ final class StartingPoints {
         : new OffsetAndMetadata(offset, metadata);
   }
 
+  /** A partition that its topic got while the source was reading that is owed from its start. */
+  private OffsetAndMetadata withoutOffset(TopicPartition partition, String life, long oldest)
+      throws InterruptedException {
+    OptionalLong readUntil =
+        Stream.concat(saved.entrySet().stream(), checkpoint.remembered().entrySet().stream())
+            .filter(other -> other.getKey().topic().equals(partition.topic()))
+            .map(other -> Bookmark.parse(other.getValue().metadata()))
+            .filter(other -> other.life().equals(life))
+            // A copy from before 0.4.0 may leave out an idle partition.
+            .filter(other -> isRestored || other.reader() != Bookmark.UNKNOWN_READER)
+            .mapToLong(other -> Math.max(other.trail().beganAt(), other.trail().eventAt()))
+            .max();
+    if (readUntil.isEmpty()) {
+      return first(life, oldest);
+    }
+    if (oldest > 0) {
+      gaps.report(partition, 0, Gaps.DROPPED);
+    }
+    return first(life, oldest, readUntil.getAsLong());
+  }
+
   private OffsetAndMetadata first(String life, long oldest) {
-    Bookmark.Trail trail = Bookmark.Trail.beginningAt(System.currentTimeMillis());
+    return first(life, oldest, System.currentTimeMillis());
+  }
+
+  private OffsetAndMetadata first(String life, long oldest, long sinceMillis) {
+    Bookmark.Trail trail = Bookmark.Trail.beginningAt(sinceMillis);
     return new OffsetAndMetadata(
         oldest, new Bookmark(life, reader, Filling.of(source.group), trail, false).metadata());
   }

@@ -25,11 +25,13 @@ import java.util.regex.Pattern;
  * letter until that is done, so it outlasts a crash. The sweep's thread uses it.
  */
 final class Truncations {
+  /** Starts the position of each letter that waits for an operator's approval. */
+  static final String QUESTION = Gaps.PREFIX + Letter.TRUNCATION;
+
   private static final int PAGE = 100;
 
   /** Starts the position of a question about one other table. */
-  private static final Pattern FORMER_NAME =
-      Pattern.compile(Gaps.PREFIX + Letter.TRUNCATION + "table-(\\d+):");
+  private static final Pattern FORMER_NAME = Pattern.compile(QUESTION + "table-(\\d+):");
 
   /** Which of the values that are not known to be newer, or another table's, are withdrawn. */
   private enum Scope {
@@ -65,7 +67,7 @@ final class Truncations {
    * @param askApproval is called before a truncation is left to an operator
    */
   void settle(boolean approved, Question askApproval) throws InterruptedException {
-    String prefix = approved ? Gaps.PREFIX + Letter.TRUNCATION : Letter.TRUNCATION;
+    String prefix = approved ? QUESTION : Letter.TRUNCATION;
     for (List<Letter> page = letters.startingWith(prefix, PAGE);
         !page.isEmpty();
         page = letters.startingWith(prefix, PAGE)) {
@@ -112,7 +114,9 @@ final class Truncations {
             context.metadata(),
             "sources/truncated/" + group + "/" + place.table(),
             FormerNames.Examined.class);
-    for (Map.Entry<Integer, ItemId> table : names.suspects(examined.get()).entrySet()) {
+    FormerNames.Examined earlier = examined.get();
+    SparedTables.report(context, activity, group, truncation, names.unlikely(earlier));
+    for (Map.Entry<Integer, ItemId> table : names.suspects(earlier).entrySet()) {
       askApproval.run();
       gaps.report(
           Letter.TRUNCATION + "table-" + table.getKey() + ":" + truncation.event().position(),
@@ -131,7 +135,7 @@ final class Truncations {
   }
 
   boolean needsApproval() throws InterruptedException {
-    return !letters.startingWith(Gaps.PREFIX + Letter.TRUNCATION, 1).isEmpty();
+    return !letters.startingWith(QUESTION, 1).isEmpty();
   }
 
   /** The event is in one partition, and the rows that it ends may still be unread in the others. */

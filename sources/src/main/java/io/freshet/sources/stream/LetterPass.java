@@ -24,7 +24,13 @@ public final class LetterPass {
    */
   public record Tally(long removed, long left, @Nullable String next) {}
 
+  /** Finds the letters that a connector must keep until it has done what an operator approved. */
+  public interface Approved {
+    List<Letter> among(List<Letter> letters) throws InterruptedException;
+  }
+
   private final Context context;
+  private final Approved approved;
   private final Origin origin;
   private final DeadLetters letters;
   private final @Nullable Replay replay;
@@ -34,8 +40,14 @@ public final class LetterPass {
    * @param source reads the events again; null to discard them
    * @param asNew whether the rows that tombstones refuse become new items
    */
-  public LetterPass(Context context, Activity activity, @Nullable Source source, boolean asNew) {
+  public LetterPass(
+      Context context,
+      Activity activity,
+      @Nullable Source source,
+      boolean asNew,
+      Approved approved) {
     this.context = context;
+    this.approved = approved;
     // A lane of its own, so that the source's stream does not queue behind the replay.
     origin = Origin.live(activity.name() + " replay");
     letters = new DeadLetters(context, activity);
@@ -69,7 +81,11 @@ public final class LetterPass {
     return replay == null && hasConnector && letter.isChore();
   }
 
-  private int settle(List<Letter> page) throws InterruptedException {
+  private int settle(List<Letter> chosen) throws InterruptedException {
+    List<Letter> page = new ArrayList<>(chosen);
+    if (hasConnector) {
+      page.removeAll(approved.among(chosen));
+    }
     Replay.Result result = replay == null ? new Replay.Result(page, List.of()) : replay.run(page);
     List<Letter> named = result.done().stream().filter(letter -> letter.item() != null).toList();
     Map<Target, Row> rows = Target.read(context, named.stream().map(Letter::target).toList());

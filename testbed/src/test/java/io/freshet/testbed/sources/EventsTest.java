@@ -450,7 +450,9 @@ class EventsTest extends KafkaFixture {
     settle();
 
     rig.expectState("events", "paused", "renamed");
-    assertThat(rig.letters("events")).hasSize(2);
+    assertThat(rig.letters("events"))
+        .extracting(letter -> letter.position().substring(0, letter.position().indexOf(':')))
+        .containsExactly("missed", "missed", "spared");
     assertThat(rig.shown("videos", "catalog")).isEqualTo("{}");
     rig.letters("events").stream()
         .filter(letter -> letter.reason().contains("'idle'"))

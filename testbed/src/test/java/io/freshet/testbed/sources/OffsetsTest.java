@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -54,6 +55,28 @@ class OffsetsTest extends KafkaFixture {
     send(2, "a", EMPTY).get();
 
     rig.start().expect("a", "catalog", "{}");
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @Test
+  void eventsThatALaterPartitionDroppedUnreadAreReported() throws Exception {
+    start("group: catalog");
+    settle();
+    Rig.eventually(
+        () -> assertThat(rig.node.metadata().get("sources/checkpoint/events").join()).isPresent());
+    rig.stop();
+    try (Admin admin = broker.admin()) {
+      admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+      send(2, "lost", EMPTY);
+      send(2, "a", EMPTY).get();
+      admin
+          .deleteRecords(Map.of(new TopicPartition(topic, 2), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+    }
+
+    rig.start().expect("a", "catalog", "{}");
+    rig.expectState("events", "paused", "may have been missed");
   }
 
   @Test
