@@ -29,6 +29,6 @@ Once the reserve is spent, a node still grants a little each second to changes t
 
 One field in an allowance.
 
-## What remains
+## What came after
 
-The widening itself: [edits-widen-columns-past-heap](edits-widen-columns-past-heap.md).
+The widening itself was fixed later: [edits-widen-columns-past-heap](edits-widen-columns-past-heap.md).

@@ -269,6 +269,55 @@ class RoomTest {
   }
 
   @Test
+  void nodeThatEditsHaveFilledStopsThemButNoDeleteOrTakedown() {
+    Fields title = Fields.of("title");
+    write(LIVE, specs("old", 1, 1L), put("doomed", "catalog", 2, title));
+    write(LIVE, put("old", "moderation", 1, Fields.of("ok")));
+    Allowance.Builder spent =
+        Allowance.newBuilder()
+            .setItemBytes(1 << 20)
+            .setReserveIsSpent(true)
+            .setTakedownBytes(1 << 20);
+    grant(spent);
+    assertThat(write(LIVE, specs("old", 2, 2L))).containsExactly(APPLIED);
+
+    grant(spent.setStopsEdits(true));
+    assertThat(write(LIVE, specs("old", 3, 3L), put("old", "moderation", 2, Fields.of("down"))))
+        .containsExactly(THROTTLED, APPLIED);
+    assertThat(write(LIVE, put("old", "moderation", 3, Fields.of("ok")), put("old", "specs", 4)))
+        .containsExactly(APPLIED, APPLIED);
+    Change delete =
+        new Change.DeleteLatest(
+            ItemId.of("doomed"), cluster.configuration().owner(), new Change.Place(1, 1));
+    assertThat(write(LIVE, put("doomed", "catalog", 3, title), delete)).doesNotContain(THROTTLED);
+  }
+
+  @Test
+  void ownerThatCanHideStillTakesItemsDownWhileItsEditsAreStopped() {
+    StagingCluster owned =
+        new StagingCluster(
+            1,
+            """
+            owner: catalog
+            groups:
+              catalog: {fields: {state: keyword}, hide_when: {state: [down]}}
+            """);
+    owned.write(List.of(put("a", "catalog", 1, Fields.of("ok"))));
+    owned.write(List.of(put("b", "catalog", 1, Fields.of("ok"))));
+    owned
+        .service(1)
+        .room()
+        .grant(Allowance.newBuilder().setItemBytes(1 << 20).setStopsEdits(true).build());
+    owned.world.runFor(Duration.ofMillis(100));
+    List<Change> changes =
+        List.of(
+            put("a", "catalog", 2, Fields.of("fine")), put("b", "catalog", 2, Fields.of("down")));
+    assertThat(owned.world.await(owned.staging().write(owned.configuration(), LIVE, changes)))
+        .extracting(WriteResult::outcome)
+        .containsExactly(THROTTLED, APPLIED);
+  }
+
+  @Test
   void longTextsWaitForTheCutWhileOrdinaryWritesPassThem() {
     cluster.releases = false;
     for (int version = 2; version < 4; version++) {

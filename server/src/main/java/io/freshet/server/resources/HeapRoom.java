@@ -26,6 +26,9 @@ record HeapRoom(long heapBytes, long liveBytes, long itemBytes) {
   /** The same for the indexes' own count, which leaves out the rest of the node. */
   private static final double LAST_FOR_ITEMS = 0.85;
 
+  /** New values stop well short of this share for items, and edits stop at it. */
+  private static final double LAST_FOR_EDITS = 0.55;
+
   /** So slowly that the collector's measure keeps up. */
   private static final int SECONDS_FOR_THE_LAST = 64;
 
@@ -49,6 +52,7 @@ record HeapRoom(long heapBytes, long liveBytes, long itemBytes) {
         .setItemBytes(
             Math.clamp(HeapShare.ONE_ITEM.of(heapBytes), LEAST_ITEM_BYTES, MOST_ITEM_BYTES))
         .setReserveIsSpent(itemBytes > HeapShare.INDEXED_ITEMS_AND_RESERVE.of(heapBytes))
+        .setStopsEdits(itemBytes > LAST_FOR_EDITS * heapBytes)
         .setCopyBytes(reserveForCopies() / SECONDS_OF_BACKLOG)
         .setTakedownBytes(lastBytes() / SECONDS_FOR_THE_LAST)
         .build();

@@ -41,6 +41,13 @@ class HeapRoomTest {
   }
 
   @Test
+  void editsStopOnlyWhenItemsAreFarPastTheReserve() {
+    assertThat(new HeapRoom(HEAP, HEAP * 94 / 100, HEAP * 54 / 100).allowance(true).getStopsEdits())
+        .isFalse();
+    assertThat(new HeapRoom(HEAP, 0, HEAP * 56 / 100).allowance(true).getStopsEdits()).isTrue();
+  }
+
+  @Test
   void aHeapThatOtherThingsFillGrantsLittle() {
     assertThat(new HeapRoom(HEAP, HEAP * 82 / 100, 0).allowance(false).getGrowthBytes())
         .isBetween(1L, HEAP / 90);

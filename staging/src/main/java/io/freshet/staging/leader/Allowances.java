@@ -235,6 +235,16 @@ final class Allowances {
       return null;
     }
 
+    /** Why values that exist may not change either; null if they may. */
+    @Nullable String noEdits() {
+      return payers.stream()
+          .filter(grant -> grant.given().getStopsEdits())
+          .findFirst()
+          .map(g ->
+              "there is no room for edits, because node %s is short of heap".formatted(g.node()))
+          .orElse(null);
+    }
+
     /** Pays for a copy of a parent, if it fits. An urgent one draws on a part of the reserve. */
     boolean paysForCopy(long growth, boolean isUrgent) {
       boolean fits =

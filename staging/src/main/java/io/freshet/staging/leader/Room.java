@@ -9,6 +9,7 @@ import io.freshet.control.Placement;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
@@ -29,6 +30,7 @@ import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,8 +42,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a shard from growing while a node that holds it is short of heap or disk. Such a node tells
  * the shard's staging nodes, and the leader throttles what would add to the shard before it reaches
- * the log. Deletes, takedowns and changes of values that exist go on. {@link Allowances} bound how
- * fast the rest may add. On the loop only.
+ * the log. Deletes and takedowns go on, and so do edits until they have all but filled a heap.
+ * {@link Allowances} bound how fast the rest may add. On the loop only.
  */
 public final class Room {
   /** A node repeats its report each second, so one that has stopped or died is soon forgotten. */
@@ -142,6 +144,9 @@ public final class Room {
       changes.add(ChangeCodec.read(in));
     }
     Overtaking<String> order = new Overtaking<>(configuration, changes);
+    String noEdits = spending == null ? null : spending.noEdits();
+    BitSet urgent =
+        noEdits == null ? new BitSet() : Overtaking.urgentPlaces(configuration, changes);
     for (int place = 0; place < changes.size(); place++) {
       Change change = changes.get(place);
       boolean mayHide = mayHide(configuration, change);
@@ -151,6 +156,12 @@ public final class Room {
           && !mayHide
           && grows(leader.shard(), configuration, change, batch.getBulk())) {
         why = noGrowth;
+      }
+      if (why == null
+          && noEdits != null
+          && !urgent.get(place)
+          && isPlainEdit(configuration, change)) {
+        why = noEdits;
       }
       if (why == null && spending != null) {
         why = spending.refusal(configuration, change, leader.shard().rows(), mayHide);
@@ -201,6 +212,18 @@ public final class Room {
     return change.unplaced() instanceof Change.Delete
         || change instanceof Change.Withdraw
         || (group != null && group.canHide() && group.id() != configuration.owner());
+  }
+
+  /** Whether the change brings values, and is sure not to hide its item. */
+  private static boolean isPlainEdit(Configuration configuration, Change change) {
+    GroupSpec group = configuration.group(change.group());
+    Fields values = Growth.valuesOf(change);
+    if (group == null || values.equals(Fields.EMPTY) || mayHide(configuration, change)) {
+      return false;
+    }
+    return change.unplaced() instanceof Change.Valued
+        ? !group.hides(values)
+        : group.hideWhen().keySet().stream().allMatch(field -> values.get(field) == null);
   }
 
   /** A bulk job that fills a new group takes as much room as one that adds items. */

@@ -58,7 +58,7 @@ public final class Column {
     int index = ordinal & PAGE_MASK;
     int ifSparse = ((page.length >>> PAGE_BITS) | (page.length & 1)) - 1;
     return page[
-        (SparsePage.firstPlaceOf(page, index) & ifSparse)
+        (SparsePage.firstPlaceOf(page.length, index) & ifSparse)
             | (((index * page.length) >>> PAGE_BITS) & ~ifSparse)];
   }
 
@@ -88,7 +88,7 @@ public final class Column {
 
   private long[] pageWithRoom(int number, int index, long value) {
     long[] page = pages[number];
-    if (NarrowPage.is(page) && !NarrowPage.takes(page, value)) {
+    if (NarrowPage.is(page) && !NarrowPage.takes(page, value) && !Outliers.take(page, index)) {
       page = rebuild(number, value);
     }
     if (Page.isSparse(page) && !SparsePage.hasKey(page, index)) {

@@ -92,9 +92,11 @@ public final class ColumnFormat {
       SparsePage.forEach(page, (index, value) -> listed.add(index).add(value));
     } else if (NarrowPage.is(page)) {
       out.writeVInt(NARROW);
-      out.writeVInt(page.length);
-      ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(page);
-      out.writeBytes(encoded, Long.BYTES * page.length);
+      int length = Outliers.start(page);
+      out.writeVInt(length);
+      ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(page, 0, length);
+      out.writeBytes(encoded, Long.BYTES * length);
+      Outliers.forEach(page, (index, value) -> listed.add(index).add(value));
     } else {
       writeDense(page, count, encoded, out);
     }

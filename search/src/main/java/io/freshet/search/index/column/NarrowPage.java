@@ -7,7 +7,8 @@ import com.google.common.math.IntMath;
 /**
  * A page whose values lie close together: a base, and then a code of 1, 2, 4, 8, 16 or 32 bits for
  * each item. Code 0 is the value 0, and any other is added to the base. Its length is odd, which no
- * other page's is. A code lies within one long, so any thread may read while one writes.
+ * other page's is. A code lies within one long, so any thread may read while one writes. {@link
+ * Outliers} may follow the codes.
  */
 final class NarrowPage {
   private static final int LONGS_PER_BIT_OF_WIDTH = PAGE_SIZE / Long.SIZE;
@@ -21,8 +22,13 @@ final class NarrowPage {
     return (page.length & 1) != 0;
   }
 
+  /** Whether a narrow page of this length ends with its codes. */
+  static boolean isBare(int length) {
+    return (length & (LONGS_PER_BIT_OF_WIDTH - 1)) == 1;
+  }
+
   static int widthOf(long[] page) {
-    return page.length / LONGS_PER_BIT_OF_WIDTH;
+    return isBare(page.length) ? page.length / LONGS_PER_BIT_OF_WIDTH : Outliers.widthOf(page);
   }
 
   static int lengthFor(int width) {
@@ -34,6 +40,14 @@ final class NarrowPage {
     int bit = index * width;
     long code = (page[1 + (bit >>> 6)] >>> bit) & ((1L << width) - 1);
     return code == 0 ? 0 : page[0] + code;
+  }
+
+  static long lowestOf(long[] page) {
+    return page[0] + 1;
+  }
+
+  static long highestOf(long[] page) {
+    return page[0] + (1L << widthOf(page)) - 1;
   }
 
   static boolean takes(long[] page, long value) {

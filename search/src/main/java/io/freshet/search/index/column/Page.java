@@ -33,7 +33,11 @@ final class Page {
     if (page.length == PAGE_SIZE) {
       return page[index];
     }
-    return NarrowPage.is(page) ? NarrowPage.get(page, index) : SparsePage.get(page, index);
+    if (!NarrowPage.is(page)) {
+      return SparsePage.get(page, index);
+    }
+    long value = NarrowPage.get(page, index);
+    return Outliers.follow(page) && value == 0 ? Outliers.get(page, index) : value;
   }
 
   /** The page has room for the value. */
@@ -41,7 +45,11 @@ final class Page {
     if (page.length == PAGE_SIZE) {
       page[index] = value;
     } else if (NarrowPage.is(page)) {
-      NarrowPage.put(page, index, value);
+      boolean hasCode = NarrowPage.takes(page, value);
+      NarrowPage.put(page, index, hasCode ? value : 0);
+      if (Outliers.follow(page)) {
+        Outliers.put(page, index, hasCode ? 0 : value);
+      }
     } else {
       SparsePage.put(page, index, value);
     }
@@ -67,17 +75,25 @@ final class Page {
    * @param coming a value that it must take too, or 0
    */
   static long[] rebuilt(long[] page, int values, long coming) {
+    boolean isOutlier = NarrowPage.is(page) && !NarrowPage.takes(page, coming);
+    if (isOutlier) {
+      int length = Outliers.nextLength(page);
+      if (length < Math.min(SparsePage.lengthFor(values), widenedLength(page, coming))) {
+        return Outliers.grown(page, length);
+      }
+    }
+
     Range range = new Range();
     forEach(page, (_, value) -> range.add(value));
     if (coming != 0) {
       range.add(coming);
     }
     int width = NarrowPage.widthFor(range.lowest, range.highest);
-    if (NarrowPage.is(page) && !NarrowPage.takes(page, coming)) {
+    if (isOutlier) {
       // Values that drift would otherwise have it copied again and again.
       width = Math.max(width, 2 * NarrowPage.widthOf(page));
     }
-    int denseLength = width == Long.SIZE ? PAGE_SIZE : NarrowPage.lengthFor(width);
+    int denseLength = denseLengthFor(width);
     int length = Math.min(SparsePage.lengthFor(values), denseLength);
     long[] copy =
         length == denseLength && width < Long.SIZE
@@ -85,5 +101,19 @@ final class Page {
             : new long[length];
     forEach(page, (index, value) -> put(copy, index, value));
     return copy;
+  }
+
+  /** The most that a narrow page would take with a code for each value. It reads no code. */
+  private static int widenedLength(long[] page, long coming) {
+    Range range = new Range();
+    range.add(coming);
+    range.add(NarrowPage.lowestOf(page));
+    range.add(NarrowPage.highestOf(page));
+    Outliers.forEach(page, (_, value) -> range.add(value));
+    return denseLengthFor(NarrowPage.widthFor(range.lowest, range.highest));
+  }
+
+  private static int denseLengthFor(int width) {
+    return width == Long.SIZE ? PAGE_SIZE : NarrowPage.lengthFor(width);
   }
 }

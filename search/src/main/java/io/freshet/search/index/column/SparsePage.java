@@ -23,21 +23,30 @@ final class SparsePage {
     return page[placeOf(page, index)] != 0;
   }
 
-  /** Where the item's pair is, or else the free pair that it would take. */
   private static int placeOf(long[] page, int index) {
-    int at = firstPlaceOf(page, index);
+    return placeOf(page, 0, page.length, index);
+  }
+
+  /**
+   * Where the item's pair is in the table at [from, to), or else the free pair that it would take.
+   */
+  static int placeOf(long[] page, int from, int to, int index) {
+    int at = from + firstPlaceOf(to - from, index);
     while (page[at] != 0 && page[at] != index + 1) {
-      at = at + 2 == page.length ? 0 : at + 2;
+      at = at + 2 == to ? from : at + 2;
     }
     return at;
   }
 
-  static int firstPlaceOf(long[] page, int index) {
-    return (int) ((Integer.toUnsignedLong(index * SPREAD) * page.length) >>> Integer.SIZE) & ~1;
+  static int firstPlaceOf(int length, int index) {
+    return (int) ((Integer.toUnsignedLong(index * SPREAD) * length) >>> Integer.SIZE) & ~1;
   }
 
   static void put(long[] page, int index, long value) {
-    int place = placeOf(page, index);
+    putAt(page, placeOf(page, index), index, value);
+  }
+
+  static void putAt(long[] page, int place, int index, long value) {
     page[place + 1] = value;
     VarHandle.storeStoreFence();
     page[place] = index + 1L;
@@ -61,7 +70,11 @@ final class SparsePage {
   }
 
   static void forEach(long[] page, Page.Values values) {
-    for (int at = 0; at < page.length; at += 2) {
+    forEach(page, 0, page.length, values);
+  }
+
+  static void forEach(long[] page, int from, int to, Page.Values values) {
+    for (int at = from; at < to; at += 2) {
       if (page[at] != 0 && page[at + 1] != 0) {
         values.accept((int) page[at] - 1, page[at + 1]);
       }

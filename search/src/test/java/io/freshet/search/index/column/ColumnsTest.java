@@ -98,6 +98,51 @@ class ColumnsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2, 200, 1 << 20})
+  void oneEditGrowsAPageOfCloseValuesByLittle(int spread) {
+    int items = 4096;
+    IntStream.range(0, items).forEach(_ -> columns.addItem());
+    long empty = columns.bytes();
+    Random random = new Random(5);
+    IntStream.range(0, items).forEach(item -> column.set(item, 1 + random.nextInt(spread)));
+    for (int item = 0; item < items; item++) {
+      long before = columns.bytes() - empty;
+      column.set(item, random.nextLong());
+      assertThat(columns.bytes() - empty - before).isLessThanOrEqualTo(48 + before / 4);
+    }
+    assertThat(columns.bytes() - empty).isLessThanOrEqualTo((long) Long.BYTES * items);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 200, 50_000, 1 << 20})
+  void snapshotsAndCheckpointsHoldWhileOutliersComeAndGo(int spread) throws IOException {
+    int items = 6000;
+    IntStream.range(0, items).forEach(_ -> columns.addItem());
+    Random random = new Random(6);
+    long[] model = random.longs(items, 1000, 1000 + spread).toArray();
+    IntStream.range(0, items).forEach(item -> column.set(item, model[item]));
+    for (double share : new double[] {0.001, 0.01, 0.01, 0, 0.05, 0.002, 0.2, 0.6, 0}) {
+      long[] before = model.clone();
+      Snapshot snapshot = columns.snapshot();
+      IOConsumer<DataOutput> saver = ColumnFormat.saver(columns, snapshot);
+      for (int change = 0; change < 3 * items; change++) {
+        int item = random.nextInt(items);
+        long usual = change % 9 == 0 ? 0 : 1000 + random.nextInt(spread);
+        model[item] = random.nextDouble() < share ? random.nextLong() >> random.nextInt(64) : usual;
+        column.set(item, model[item]);
+      }
+      assertThat(values(columns, "a")).isEqualTo(model);
+      assertThat(IntStream.range(0, items).mapToLong(column.at(snapshot)::get).toArray())
+          .isEqualTo(before);
+      ByteBuffersDataOutput out = new ByteBuffersDataOutput();
+      saver.accept(out);
+      assertThat(values(ColumnFormat.read(out.toDataInput()), "a")).isEqualTo(before);
+      snapshot.release();
+      columns.forgetReleased();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {0, 1000, -40, Long.MIN_VALUE, Long.MAX_VALUE - 70, 1L << 32})
   void closeValuesTakeFewBitsAndAPageWidensForAnyOther(long from) {
     int items = 4096;

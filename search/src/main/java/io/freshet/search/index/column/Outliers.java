@@ -1,0 +1,87 @@
+package io.freshet.search.index.column;
+
+/**
+ * The values for which a {@link NarrowPage} has no code. They are kept apart while that is smaller
+ * than widening the page, so that its heap grows with each edit, and not by 64 times with one.
+ *
+ * <p>They follow the page's codes in its array: a table like a {@link SparsePage}, its count of
+ * keys, and the page's width. Between changes, an item has a code or a value here, but not both.
+ */
+final class Outliers {
+  private static final int TRAILER = 2;
+
+  /** So many keys take an eighth of what the codes do. */
+  private static final int KEYS_PER_BIT_OF_WIDTH = 3;
+
+  private Outliers() {}
+
+  /** Whether a narrow page has such a table, which its length tells. */
+  static boolean follow(long[] page) {
+    return !NarrowPage.isBare(page.length);
+  }
+
+  static int widthOf(long[] page) {
+    return (int) page[page.length - 1];
+  }
+
+  static long get(long[] page, int index) {
+    int at = placeOf(page, index);
+    return page[at] == index + 1 ? page[at + 1] : 0;
+  }
+
+  static boolean take(long[] page, int index) {
+    return follow(page) && (page[end(page)] < room(page) || page[placeOf(page, index)] != 0);
+  }
+
+  /** The value is 0, or the table {@link #take}s it. */
+  static void put(long[] page, int index, long value) {
+    int at = placeOf(page, index);
+    boolean isNew = page[at] == 0;
+    if (value != 0 || !isNew) {
+      page[end(page)] += isNew ? 1 : 0;
+      SparsePage.putAt(page, at, index, value);
+    }
+  }
+
+  static void forEach(long[] page, Page.Values values) {
+    if (follow(page)) {
+      SparsePage.forEach(page, start(page), end(page), values);
+    }
+  }
+
+  /** The length of a narrow page with room for more outliers, which is about an eighth longer. */
+  static int nextLength(long[] page) {
+    int[] held = {0};
+    forEach(page, (_, _) -> held[0]++);
+    int step = KEYS_PER_BIT_OF_WIDTH * NarrowPage.widthOf(page);
+    int keys = Math.min(held[0] + held[0] / 4, follow(page) ? room(page) : 0) + step;
+    int length = start(page) + SparsePage.lengthFor(keys) + TRAILER;
+    return NarrowPage.isBare(length) ? length + 2 : length;
+  }
+
+  /** A copy of a narrow page, of its {@link #nextLength}. */
+  static long[] grown(long[] page, int length) {
+    long[] copy = new long[length];
+    System.arraycopy(page, 0, copy, 0, start(page));
+    copy[length - 1] = NarrowPage.widthOf(page);
+    forEach(page, (index, value) -> put(copy, index, value));
+    return copy;
+  }
+
+  private static int placeOf(long[] page, int index) {
+    return SparsePage.placeOf(page, start(page), end(page), index);
+  }
+
+  private static int room(long[] page) {
+    return SparsePage.room(end(page) - start(page));
+  }
+
+  /** Where the codes end. */
+  static int start(long[] page) {
+    return NarrowPage.lengthFor(NarrowPage.widthOf(page));
+  }
+
+  private static int end(long[] page) {
+    return page.length - TRAILER;
+  }
+}
