@@ -1,9 +1,9 @@
 # inherited-release-passes-edit
 
-Status: open
+Status: fixed
 Rank: 2
 
-If a PostgreSQL table is replaced or rewritten, and a takedown is lifted before the connector has begun the new snapshot, the item's old text is served until the snapshot reaches it.
+If a PostgreSQL table was replaced or rewritten, and a takedown was lifted before the connector had begun the new snapshot, the item's old text was served until the snapshot reached it.
 
 ## Who found it, and how it showed
 
@@ -11,18 +11,25 @@ An independent tester, a model that wrote none of the code, on real processes. W
 
 ## The cause
 
-A gap in the fix of [failover-release-passes-edit](failover-release-passes-edit.md). The release is in the old epoch's log, and the edit is in no log. A running connector stages the release before its check, every 3 s, notices the new table.
-After a stop the release is inherited, and `EarlyReleases.mayRelease` leaves inherited changes alone.
+A gap in the fix of [failover-release-passes-edit](failover-release-passes-edit.md). The release is in the old epoch's log, and the edit is in no log. A running connector staged the release before its check, every 3 s, noticed the new table.
+After a stop the release is inherited, and `EarlyReleases` left inherited changes alone.
 
-## The attempt
+## The fix
 
-Only on paper. Announcing the other groups at the snapshot's version would make later inherited changes lose to the announcement, takedowns among them. Leaving an inherited release to the snapshot would mend only the case after a stop.
-A running connector would have to check the catalog before each release. Neither was built.
+- An inherited release announces the item's other groups too, at a version just above its own transaction. The snapshot's version, which was considered first, would have beaten later inherited changes, takedowns among them.
+  A takedown in the same batch counts as one that is staged, and an inherited value in that batch does not spare its group the reading.
+- Before a batch that may lift a takedown, `Session.requireSameTables` compares the tables' oids and files with those of the last check, in one query on the watch's connection. If they differ, the whole check runs at once.
+  If that fails, the session ends, and the next epoch inherits the release.
 
 ## The test
 
-`testbed/open-bugs/inherited-release-passes-edit`
+`PostgresSnapshotTest.releaseDoesNotShowTheTitleOfAnEarlierTable` and `inheritedReleaseShowsNoInheritedTitleAndBeatsNoLaterTakedown`. `vacuumBeforeAReleaseStartsNoEpoch` guards the other side.
 
 ## The cost
 
-None.
+In a source with several tables of items, a batch that changes a group with a say in hiding waits for one round trip to the server. Batches that wait together share it. If the server freezes just then, they wait until the query times out.
+
+## What remains
+
+These were reasoned, not reproduced. If that query fails, the batch is staged unchecked, since a dying server's last takedowns and deletes may be in no other log.
+If one transaction both replaces the table and lifts the takedown, the log may deliver it before the catalog shows it, above all behind a synchronous standby.

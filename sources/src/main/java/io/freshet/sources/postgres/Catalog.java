@@ -10,6 +10,7 @@ import io.freshet.sources.stream.Source;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,6 +49,16 @@ final class Catalog {
       from tree t join pg_class c on c.oid = t.relid where c.relkind <> 'p' order by c.oid
       """;
 
+  /** The files of the tables that have some names, and of their partitions. */
+  private static final String FILES =
+      """
+      with recursive tree(relid) as (select to_regclass(name)::oid from unnest(array[%s]::text[]) name
+        union all select inhrelid from pg_inherits join tree on inhparent = relid)
+      select md5(coalesce(string_agg(
+        concat(relid, ':', (select relfilenode from pg_class where oid = relid)), ',' order by relid), ''))
+      from tree
+      """;
+
   private record Partition(long oid, String name, String identity, boolean logged) {}
 
   private record Relation(
@@ -69,6 +80,8 @@ final class Catalog {
   private final List<Object> identities = new ArrayList<>();
   private final List<Storage> storage = new ArrayList<>();
   private final Set<Long> partitions = new HashSet<>();
+  private final List<TableMapping> mappings;
+  private final String files;
   private final String role;
   private final ServerText text;
   private boolean logHasGaps;
@@ -79,6 +92,9 @@ final class Catalog {
   Catalog(Connection connection, List<TableMapping> mappings, String publication, boolean managed)
       throws SQLException {
     this.connection = connection;
+    this.mappings = mappings;
+    // Read first, so that the rest is no older.
+    files = readFiles(connection);
     role = value("select quote_ident(current_user)");
     text = ServerText.of(value("show server_encoding"));
     checkServer();
@@ -122,6 +138,17 @@ final class Catalog {
   /** Changes whenever rows that staging holds may differ from what a snapshot would now give. */
   String fingerprint() {
     return Hashing.farmHashFingerprint64().hashString(identities.toString(), UTF_8).toString();
+  }
+
+  /** Whether no table has been replaced or has another file since. It takes one short query. */
+  boolean hasSameFiles(Connection now) throws SQLException {
+    return files.equals(readFiles(now));
+  }
+
+  private String readFiles(Connection from) throws SQLException {
+    String[] names = mappings.stream().map(TableMapping::table).toArray(String[]::new);
+    String places = String.join(", ", Collections.nCopies(names.length, "?"));
+    return Database.column(from, FILES.replace("%s", places), names).getFirst();
   }
 
   /** The oids of the tables' partitions. */

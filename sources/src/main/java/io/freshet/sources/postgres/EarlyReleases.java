@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a release from showing what an earlier epoch left in its item's other groups. The edit that
  * earned the release may be in no log, and the snapshot or the sweep may bring it much later. So
- * those groups are announced first, and {@link RowFetcher} reads them.
+ * those groups are announced first, and {@link RowFetcher} reads them. A release that follows a
+ * table's replacement is left to the next epoch, so that this holds for it too.
  *
  * @param tables those of items
  * @param deciding the groups among them that can hide an item, also through a link or a derivation
@@ -47,7 +48,7 @@ record EarlyReleases(Context context, Session session, List<Table> tables, Set<I
         }
       }
     }
-    return session.epoch.number() == 1 || tables.size() < 2 || deciding.isEmpty()
+    return tables.size() < 2 || deciding.isEmpty()
         ? context
         : new EarlyReleases(context, session, tables, deciding).before(context);
   }
@@ -55,11 +56,15 @@ record EarlyReleases(Context context, Session session, List<Table> tables, Set<I
   @Override
   public List<WriteResult> write(Origin origin, List<? extends Change> changes)
       throws InterruptedException {
-    if (session.hasSwept()) {
+    if (!origin.bulk() && changes.stream().anyMatch(this::mayRelease)) {
+      session.requireSameTables();
+    }
+    if (session.epoch.number() == 1 || session.hasSwept()) {
       return Task.await(WriteStep.send(context, origin, changes));
     }
-    List<Target> releases = changes.stream().filter(this::mayRelease).map(Target::of).toList();
-    Set<ItemId> ids = new HashSet<>(releases.stream().map(Target::id).toList());
+    List<Change.Versioned> releases =
+        changes.stream().filter(this::mayRelease).map(Change.Versioned.class::cast).toList();
+    Set<ItemId> ids = new HashSet<>(releases.stream().map(Change::id).toList());
     // The others may be takedowns, and must not wait for the read.
     CompletableFuture<List<WriteResult>> others =
         WriteStep.send(
@@ -81,31 +86,61 @@ record EarlyReleases(Context context, Session session, List<Table> tables, Set<I
     return results;
   }
 
-  /** An inherited change is left alone: later ones like it would lose to the announcement. */
   private boolean mayRelease(Change change) {
     return deciding.contains(change.group())
         && !change.deletes()
-        && change instanceof Change.Versioned named
-        && !session.epoch.snapshotVersion().isAfter(named.version())
-        && !(change instanceof Change.Valued value
-            && session.tableOf(change.group()).group().hides(value.fields()));
+        && change instanceof Change.Versioned
+        && !isTakedown(change);
+  }
+
+  private boolean isTakedown(Change change) {
+    return deciding.contains(change.group())
+        && change instanceof Change.Valued value
+        && session.tableOf(change.group()).group().hides(value.fields());
+  }
+
+  private boolean isInherited(Change.Versioned change) {
+    return session.epoch.snapshotVersion().isAfter(change.version());
+  }
+
+  /** Above what came before the release, and below the inherited changes that follow it. */
+  private Version askingFor(Change.Versioned release) {
+    return ReusedIds.askingAfter(
+        isInherited(release) ? release.version() : session.epoch.snapshotVersion());
   }
 
   /** Gives the items whose changes must come again, since an announcement must. */
   private Map<ItemId, WriteResult> announce(
-      Origin origin, List<Target> releases, List<? extends Change> changes)
+      Origin origin, List<Change.Versioned> releases, List<? extends Change> changes)
       throws InterruptedException {
-    Map<Target, Row> rows = Target.read(context, releases, this::onlyItsVerdict);
-    Set<Target> coming = new HashSet<>(changes.stream().map(Target::of).toList());
-    Version asked = ReusedIds.askingAfter(session.epoch.snapshotVersion());
+    Map<Target, Row> rows =
+        Target.read(context, releases.stream().map(Target::of).toList(), this::onlyItsVerdict);
+    Set<Target> takedowns = new HashSet<>();
+    Set<Target> oldValues = new HashSet<>();
+    Set<Target> coming = new HashSet<>();
+    for (Change change : changes) {
+      if (isTakedown(change)) {
+        takedowns.add(Target.of(change));
+      }
+      // An inherited value may be as outdated as the one that it replaces.
+      boolean isOld =
+          (change instanceof Change.Put || change instanceof Change.Amend)
+              && isInherited((Change.Versioned) change)
+              && !isTakedown(change);
+      (isOld ? oldValues : coming).add(Target.of(change));
+    }
     List<Change> announcements = new ArrayList<>();
-    for (Target release : releases) {
-      Row row = requireNonNull(rows.get(release));
-      if (!row.isDeleted() && hides(session.tableOf(release.group()), row)) {
+    for (Change.Versioned release : releases.reversed()) {
+      Row row = requireNonNull(rows.get(Target.of(release)));
+      boolean wasHidden =
+          takedowns.contains(Target.of(release)) || hides(session.tableOf(release.group()), row);
+      if (!row.isDeleted() && wasHidden) {
         for (Table table : tables) {
-          int group = table.group().id();
-          if (mayBeOutdated(table, row) && coming.add(new Target(release.id(), group))) {
-            announcements.add(new Change.Announce(release.id(), group, asked));
+          Target other = new Target(release.id(), table.group().id());
+          if (other.group() != release.group()
+              && mayBeOutdated(table, row, oldValues.contains(other))
+              && coming.add(other)) {
+            announcements.add(new Change.Announce(other.id(), other.group(), askingFor(release)));
           }
         }
       }
@@ -127,10 +162,10 @@ record EarlyReleases(Context context, Session session, List<Table> tables, Set<I
   }
 
   /** A group that hides the item is left as it is, since no missing row may end a takedown. */
-  private boolean mayBeOutdated(Table table, Row row) {
+  private boolean mayBeOutdated(Table table, Row row, boolean getsOldValue) {
     Cell cell = row.cell(table.group().id());
-    return (cell.hasRow() || (table.group().canHide() && !table.mapping().owns()))
-        && cell.owed() == null
+    boolean mayHaveRow = cell.hasRow() || (table.group().canHide() && !table.mapping().owns());
+    return (getsOldValue || (mayHaveRow && cell.owed() == null))
         && session.epoch.snapshotVersion().isAfter(cell.latest())
         && !hides(table, row);
   }

@@ -1,5 +1,7 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Change;
 import io.freshet.model.Version;
 import io.freshet.runtime.UnavailableException;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /** One connection to an epoch's slot, and the work that goes on beside it. */
@@ -28,6 +31,22 @@ final class Session {
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
   private static final int HEARTBEATS_PER_LOOK = 3;
   private static final Duration FETCH_PATIENCE = Duration.ofSeconds(30);
+
+  /** Fails a batch for good, and so the session. The next one reads its changes again. */
+  private static final class Ended extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Ended(String why) {
+      super(why);
+    }
+  }
+
+  /**
+   * The connection that looks at the catalog. Threads share it, so it holds no transaction.
+   *
+   * @param reader the backend that reads the slot
+   */
+  private record Lookout(Connection connection, int reader) {}
 
   final Context context;
   final Activity activity;
@@ -45,7 +64,11 @@ final class Session {
   private final Continuity continuity;
   private final Lag<Long> lag;
   private final Semaphore phaseChanges = new Semaphore(0);
+  private final Object looking = new Object();
+  private long lookedAt = System.nanoTime();
   private volatile Epoch.Phase phase;
+  private volatile Catalog lastSound;
+  private volatile @Nullable Lookout lookout;
   private volatile boolean outdated;
   private volatile long firstHeartbeat = Long.MAX_VALUE;
 
@@ -59,6 +82,7 @@ final class Session {
     activity = connector.activity;
     tables = catalog.tables();
     this.catalog = catalog;
+    lastSound = catalog;
     rivals = new Rivals(context, epoch);
     scout = new Scout(this, connector);
   }
@@ -108,6 +132,39 @@ final class Session {
     return new SQLException("the tables have changed");
   }
 
+  /**
+   * Ends the session if a table has been replaced or rewritten, of which the log says nothing. One
+   * look serves all who asked before it began.
+   */
+  void requireSameTables() throws InterruptedException {
+    Lookout look = requireNonNull(lookout);
+    long asked = System.nanoTime();
+    synchronized (looking) {
+      long began = System.nanoTime();
+      if (lookedAt - asked > 0) {
+        return;
+      }
+      try {
+        if (hasOtherFiles(look) && !isSound(look)) {
+          outdated = true;
+          throw new Ended("the tables have changed");
+        }
+      } catch (SQLException e) {
+        throw new Ended("cannot look at the tables: " + Activity.describe(e));
+      }
+      lookedAt = began;
+    }
+  }
+
+  private boolean hasOtherFiles(Lookout look) {
+    try {
+      return !lastSound.hasSameFiles(look.connection());
+    } catch (SQLException e) {
+      // The watch ends the session. What a dying server has sent may be in no other log.
+      return false;
+    }
+  }
+
   /** Gives the epoch up if it has met a {@linkplain Rivals rival}. */
   void outbid() throws InterruptedException {
     Version rival = rivals.highest();
@@ -125,7 +182,8 @@ final class Session {
       return;
     }
     recentCommits.begin(replication, tables);
-    int reader = replication.unwrap(PGConnection.class).getBackendPID();
+    Lookout look = new Lookout(connect(), replication.unwrap(PGConnection.class).getBackendPID());
+    lookout = look;
     LogStream stream =
         new LogStream(
             replication,
@@ -136,7 +194,7 @@ final class Session {
     saveTrail(false);
     List<Running> helpers = startFetchers();
     helpers.add(Task.light("postgres-status", activity, stream::keepAlive));
-    helpers.add(Task.light("postgres-watch", activity, () -> watch(replication, stream, reader)));
+    helpers.add(Task.light("postgres-watch", activity, () -> watch(replication, stream, look)));
     helpers.add(Task.heavy("postgres-snapshot", activity, () -> new Snapshot(this).run()));
     helpers.add(Task.heavy("postgres-scout", activity, scout::run));
     try (LogReader log = new LogReader(this, continuity)) {
@@ -144,6 +202,10 @@ final class Session {
     } catch (SQLException e) {
       if (!outdated) {
         throw e;
+      }
+    } catch (Ended e) {
+      if (!outdated) {
+        throw new SQLException(e.getMessage());
       }
     } finally {
       watermark.end();
@@ -205,10 +267,11 @@ final class Session {
    * that was replaced or rewritten, or one that left the publication. The slot passes only what the
    * epoch has recorded, so that one which is further on was moved by another program.
    */
-  private void watch(Connection replication, LogStream stream, int reader)
+  private void watch(Connection replication, LogStream stream, Lookout look)
       throws SQLException, InterruptedException {
-    try (Connection connection = connect()) {
-      for (int beat = 0; beat % HEARTBEATS_PER_LOOK > 0 || isSound(connection, reader); beat++) {
+    Connection connection = look.connection();
+    try {
+      for (int beat = 0; beat % HEARTBEATS_PER_LOOK > 0 || isSound(look); beat++) {
         long now = System.nanoTime();
         long end = Watermark.mark(connection);
         firstHeartbeat = Math.min(firstHeartbeat, end);
@@ -225,15 +288,18 @@ final class Session {
     Database.abort(replication);
   }
 
-  private boolean isSound(Connection connection, int reader)
-      throws SQLException, InterruptedException {
-    if (phase == Epoch.Phase.VOID || !holdsSlot(connection, reader)) {
+  private boolean isSound(Lookout look) throws SQLException, InterruptedException {
+    if (phase == Epoch.Phase.VOID || !holdsSlot(look.connection(), look.reader())) {
       return false;
     }
-    Catalog now = connector.catalog(connection);
-    return now.isSound()
-        && now.fingerprint().equals(catalog.fingerprint())
-        && !wasRewritten(now.storage());
+    Catalog now = connector.catalog(look.connection());
+    if (!now.isSound()
+        || !now.fingerprint().equals(catalog.fingerprint())
+        || wasRewritten(now.storage())) {
+      return false;
+    }
+    lastSound = now;
+    return true;
   }
 
   private boolean wasRewritten(List<Storage> now) throws InterruptedException {

@@ -19,11 +19,21 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresSnapshotTest extends PostgresFixture {
   private static final String THOUSAND_ROWS =
       "insert into videos select lpad(n::text, 4, '0'), 'old' from generate_series(1, 1000) n";
+  private static final String MEND_BY_A_COPY =
+      """
+      create table fresh (like videos including all);
+      insert into fresh select id, 'mended' from videos;
+      drop table videos;
+      alter table fresh rename to videos
+      """;
+  private static final String MEND_BY_A_REWRITE =
+      "alter table videos alter name type text using 'mended'";
 
   @Test
   void liveEditsDoNotWaitForTheSnapshotAndAreNotOverwrittenByIt() {
@@ -62,6 +72,65 @@ class PostgresSnapshotTest extends PostgresFixture {
 
     expectTitle("a", "mended");
     assertThat(rig.appliedTo("a").getFirst().group()).isEqualTo(rig.group("catalog"));
+  }
+
+  /** The edit is in no log, and the release is in that of the epoch which the edit ends. */
+  @ParameterizedTest
+  @CsvSource({"replaced, running", "rewritten, running", "replaced, stopped", "rewritten, stopped"})
+  void releaseDoesNotShowTheTitleOfAnEarlierTable(String change, String connector) {
+    String yaml = yamlWithVerdicts();
+    sql("insert into videos values ('a', 'slur'); insert into verdicts values ('a', 'banned')");
+    startWithoutAudit(yaml);
+    if (connector.equals("stopped")) {
+      rig.stop();
+    }
+    rig.throttle = Origin::bulk;
+    sql(change.equals("replaced") ? MEND_BY_A_COPY : MEND_BY_A_REWRITE);
+    sql("update verdicts set state = 'fine'");
+    if (connector.equals("stopped")) {
+      rig.start();
+    }
+
+    rig.expect("a", "verdict", "{'state':'fine'}");
+    assertThat(rig.shown("a", "catalog")).doesNotContain("slur");
+    expectTitle("a", "mended");
+    releaseSnapshot();
+    expectTitle("a", "mended");
+  }
+
+  @Test
+  void inheritedReleaseShowsNoInheritedTitleAndBeatsNoLaterTakedown() {
+    String yaml = yamlWithVerdicts();
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    sql("insert into verdicts values ('b', 'banned')");
+    startWithoutAudit(yaml);
+    rig.stop();
+    sql("insert into verdicts values ('a', 'banned')");
+    sql("update videos set name = 'slur'");
+    sql(MEND_BY_A_REWRITE);
+    sql("delete from verdicts");
+    sql("insert into verdicts values ('b', 'banned')");
+    sql("delete from videos where id = 'b'");
+    startWithSnapshotHeld();
+
+    rig.expect("b", "catalog", "deleted");
+    assertThat(rig.shown("a", "catalog")).doesNotContain("slur");
+    expectTitle("a", "mended");
+    releaseSnapshot();
+    rig.expect("b", "catalog", "deleted");
+  }
+
+  @Test
+  void vacuumBeforeAReleaseStartsNoEpoch() {
+    String yaml = yamlWithVerdicts();
+    sql("insert into videos values ('a', 'old'); insert into verdicts values ('a', 'banned')");
+    startWithoutAudit(yaml);
+    sql("vacuum full videos");
+    sql("update verdicts set state = 'fine'");
+    rig.expect("a", "verdict", "{'state':'fine'}");
+    catchUp();
+    assertThat(rig.cell("a", "verdict").version().size()).isEqualTo(3);
+    assertThat(epochOf("a")).isOne();
   }
 
   @Test
