@@ -42,9 +42,10 @@ public final class RecordBuilder {
       return new ItemRecord(id, Visibility.DELETED, row.bare());
     }
     Row converted = converted(row);
-    Row served = withoutKeptInputs(converted);
+    Row stored = withoutKeptBans(converted);
+    Row served = withoutKeptInputs(stored);
     for (GroupSpec group : dependents) {
-      served = followingInput(served, converted, group);
+      served = followingInput(served, stored, group);
     }
     for (Cell cell : row.owedCells()) {
       served = served.with(asPending(served.cell(cell.group())));
@@ -77,6 +78,22 @@ public final class RecordBuilder {
         : row.cellsWithLargeValues().stream()
             .filter(cell -> requireNonNull(cell.fields()).bytes().length > MAX_GROUP_BYTES)
             .toList();
+  }
+
+  /** A deleted parent may have kept a ban whose rule this configuration no longer has. */
+  private Row withoutKeptBans(Row row) {
+    Row served = row;
+    for (GroupSpec group : dependents) {
+      Cell cell = group.link() == null ? null : row.cell(group.id());
+      if (cell != null
+          && cell.version() != null
+          && cell.marks().gone()
+          && !Fields.EMPTY.equals(cell.fields())
+          && !matches(group, cell)) {
+        served = served.with(cell.withFields(Fields.EMPTY));
+      }
+    }
+    return served;
   }
 
   /** A withdrawal may have kept inputs for a group that this configuration no longer has. */

@@ -146,6 +146,21 @@ class RecordBuilderTest {
   }
 
   @Test
+  void banOfADeletedParentIsNotServedWhileItsRuleIsAway() {
+    String yaml =
+        "{owner: a, groups: {a: {fields: {p: keyword}}, b: {link: a.p, fields: {f: keyword}%s}}}";
+    RecordBuilder ruled =
+        new RecordBuilder(Configuration.parse(yaml.formatted(", hide_when: {f: [banned]}")));
+    RecordBuilder unruled = new RecordBuilder(Configuration.parse(yaml.formatted("")));
+    Row living = Row.EMPTY.with(cell(0, "p", null)).with(cell(1, "banned", null));
+    Row deleted = living.with(living.cell(1).withMarks(Marks.NONE.withGone(true)));
+
+    assertThat(unruled.build(ID, living).row().cell(1).fields()).isEqualTo(Fields.of("banned"));
+    assertThat(unruled.build(ID, deleted).row().cell(1).fields()).isEqualTo(Fields.EMPTY);
+    assertThat(ruled.build(ID, deleted).visibility()).isEqualTo(Visibility.HIDDEN);
+  }
+
+  @Test
   void anItemWhoseFirstLinkIsOwedIsHiddenIfItsParentCouldHideIt() {
     RecordBuilder linked =
         new RecordBuilder(

@@ -11,6 +11,7 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Conversions;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.Objects;
 import java.util.Set;
@@ -97,9 +98,9 @@ record Absences(Step step, Cell cell) {
     SourceRules source = new SourceRules(step, cell);
     GroupSpec group = step.groupOf(cell);
     Version version = removal.version();
-    boolean keepsBan = group.keepsBans() && !removal.pardons();
+    boolean keepsBan = keepsBans() && !removal.pardons();
     Fields stored = step.valueOf(cell);
-    Fields left = keepsBan && group.hides(stored) ? stored : Fields.EMPTY;
+    Fields left = keepsBan && isBan(stored) ? stored : Fields.EMPTY;
     if (!winsTie && source.revealsAtStoredVersion(version, left)) {
       return source.conflictWithTakedown(version);
     }
@@ -113,10 +114,10 @@ record Absences(Step step, Cell cell) {
     }
     Cell after = row.cell(cell.group());
     Marks marks = after.marks().withGone(true);
-    if (group.keepsBans()) {
+    if (keepsBans()) {
       marks = marks.withStreamed(keepsBan ? lastValue() : version, false);
     }
-    if (keepsBan && after.owed() == null && mayBeOwedABan(group)) {
+    if (keepsBan && group.keepsBans() && after.owed() == null && mayBeOwedABan(group)) {
       after =
           after.withOwed(
               Version.max(
@@ -124,6 +125,23 @@ record Absences(Step step, Cell cell) {
     }
     return step.changed(
         Outcome.APPLIED, requireNonNull(removed.version()), row.with(after.withMarks(marks)));
+  }
+
+  private boolean keepsBans() {
+    return step.groupOf(cell).keepsBans() || keepingBansAfterRollback() != null;
+  }
+
+  private boolean isBan(Fields value) {
+    GroupSpec was = keepingBansAfterRollback();
+    return step.groupOf(cell).hides(value)
+        || (was != null && was.hides(Conversions.convert(was, value)));
+  }
+
+  /** The group as a rollback would bring it back, if its bans would then outlast their parents. */
+  private @Nullable GroupSpec keepingBansAfterRollback() {
+    GroupSpec was =
+        step.edition().keepsBansForRollbacks() ? step.hidingAtLastChange(cell.group()) : null;
+    return (was != null && was.keepsBans() && !step.groupOf(cell).deletePardons()) ? was : null;
   }
 
   /** Only a lookup can say of an announced version that it was no ban. */
@@ -138,7 +156,7 @@ record Absences(Step step, Cell cell) {
   /** Whether a value that lost to a parent's removal is the last that the parent had before it. */
   boolean isLastValue(Version version) {
     return cell.marks().gone()
-        && step.groupOf(cell).keepsBans()
+        && keepsBans()
         && version.isAfter(lastValue())
         && requireNonNull(cell.sourceVersion()).isAfter(version);
   }
@@ -147,7 +165,7 @@ record Absences(Step step, Cell cell) {
   Decision keepLastValue(Version version, Fields fields) {
     SourceRules source = new SourceRules(step, cell);
     Version removedAt = requireNonNull(cell.sourceVersion());
-    Fields left = step.groupOf(cell).hides(fields) ? fields : Fields.EMPTY;
+    Fields left = isBan(fields) ? fields : Fields.EMPTY;
     Marks marks = cell.marks().withStreamed(version, false);
     Cell after =
         left.equals(step.valueOf(cell))

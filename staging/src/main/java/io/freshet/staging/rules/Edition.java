@@ -15,9 +15,11 @@ public enum Edition {
   /** From release 0.4.0. */
   WITH_PLACES,
   /** As that, but a withdrawal also keeps the inputs by which a rollback would hide its item. */
-  WITH_INPUTS_FOR_ROLLBACKS;
+  WITH_INPUTS_FOR_ROLLBACKS,
+  /** As that, but a parent's removal also keeps a ban that a rollback would bring back. */
+  WITH_BANS_FOR_ROLLBACKS;
 
-  public static final Edition CURRENT = WITH_INPUTS_FOR_ROLLBACKS;
+  public static final Edition CURRENT = WITH_BANS_FOR_ROLLBACKS;
 
   public boolean keepsMarks() {
     return this != WITHOUT_MARKS;
@@ -30,5 +32,9 @@ public enum Edition {
 
   boolean keepsInputsForRollbacks() {
     return compareTo(WITH_INPUTS_FOR_ROLLBACKS) >= 0;
+  }
+
+  boolean keepsBansForRollbacks() {
+    return compareTo(WITH_BANS_FOR_ROLLBACKS) >= 0;
   }
 }

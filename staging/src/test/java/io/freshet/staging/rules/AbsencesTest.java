@@ -226,6 +226,40 @@ class AbsencesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", hide_when: {state: [suspended]}"})
+  void banOutlastsAParentThatIsDeletedWhileItsRuleIsAway(String rule) {
+    item.live(put(CREATOR, 2, "banned"));
+    change(YAML.replace(", hide_when: {state: [banned]}", rule));
+    assertThat(remove(CREATOR, 3)).isEqualTo(APPLIED);
+    assertThat(remove(CREATOR, 3)).isEqualTo(DUPLICATE);
+
+    change(YAML);
+    item.live(put(CREATOR, 1, "ok"));
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.of("banned"));
+    assertThat(item.cell(CREATOR).hasRow()).isFalse();
+  }
+
+  @Test
+  void lastValueOfAParentDecidesWhileItsRuleIsAway() {
+    item.live(put(CREATOR, 1, "ok"));
+    change(without(", hide_when: .state: .banned.."));
+    remove(CREATOR, 4);
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.EMPTY);
+    item.live(put(CREATOR, 2, "banned"));
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.of("banned"));
+    item.live(put(CREATOR, 3, "ok"));
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.EMPTY);
+  }
+
+  @Test
+  void pardonStandsWhileTheRuleIsAway() {
+    item.live(put(CREATOR, 1, "banned"));
+    change(without(", hide_when: .state: .banned.."));
+    item.live(new Change.Remove(A, CREATOR, Version.of(2), true));
+    assertThat(item.cell(CREATOR).fields()).isEqualTo(Fields.EMPTY);
+  }
+
   @Test
   void withdrawalKeepsTheLinkOfARemovedGroupWhoseCopyMayBeOutOfDate() {
     item.live(put(OWNERSHIP, 1, "c"));
