@@ -24,6 +24,8 @@ A shard counted as ready only once the check had passed every row that its assem
 showed the bug, at its 9th trial, so the change was dropped. Writes go on from the last answer of an assembler until the shard's log holds the switch,
 and a fence taken before the switch would leave the same gap.
 
+Asking for a yes whenever a change loosens a rule, whatever the count, would close the gap. It was considered and not built, since it would refuse the documented way to rename a group.
+
 ## The design to follow
 
 No check before the switch can be whole while such writes are taken, so a build without a yes needs one more step:
