@@ -16,7 +16,7 @@ If `node/` was kept and the other files were moved away, the command made a new 
 
 ## The fix
 
-It writes each that is missing, from `ca.pem` and `admin.key`. It makes an authority only in a folder with no trace of one, and otherwise names the missing file before it changes anything.
+It writes each that is missing, from `ca.pem` and `admin.sha256` ([at first from `admin.key`](renewal-makes-revoked-key-first-admin.md)). It makes an authority only in a folder with no trace of one, and otherwise names the missing file before it changes anything.
 
 ## The test
 

@@ -62,12 +62,18 @@ class MainTest {
   void renewalMakesANodeFolderWholeThatWasMovedAway(@TempDir Path dir) throws IOException {
     assertThat(credentials(dir)).isZero();
     Path moved = Files.move(dir.resolve("node"), dir.resolve("moved"));
-    Path key = Files.move(dir.resolve("admin.key"), moved.resolve("admin.key"));
+    Files.writeString(dir.resolve("admin.key"), "a key that was made later\n");
+    assertThat(credentials(dir)).isZero();
+    assertThat(dir.resolve("node/admin.sha256"))
+        .hasSameBinaryContentAs(moved.resolve("admin.sha256"));
+
+    Files.move(dir.resolve("node"), dir.resolve("moved again"));
+    Files.delete(dir.resolve("admin.sha256"));
     assertThat(credentials(dir)).isEqualTo(2);
-    assertThat(err.toString()).contains("admin.key");
+    assertThat(err.toString()).contains("admin.sha256");
     assertThat(dir.resolve("node")).doesNotExist();
 
-    Files.move(key, dir.resolve("admin.key"));
+    Files.copy(moved.resolve("admin.sha256"), dir.resolve("admin.sha256"));
     assertThat(credentials(dir)).isZero();
     for (String name : new String[] {"ca.pem", "admin.sha256"}) {
       assertThat(dir.resolve("node").resolve(name)).hasSameBinaryContentAs(moved.resolve(name));

@@ -56,22 +56,34 @@ public final class CredentialsCommand implements Subcommand {
     Path authorityKey = dir.resolve("ca.key");
     Path authorityCertificate = dir.resolve("ca.pem");
     Path adminKey = dir.resolve("admin.key");
+    // The operator may have put any other key in admin.key, so a renewal never reads that.
+    Path adminDigest = dir.resolve("admin.sha256");
     if (Stream.of(
-            authorityCertificate, authorityKey, adminKey, node.authority(), node.adminDigest())
+            authorityCertificate,
+            authorityKey,
+            adminKey,
+            adminDigest,
+            node.authority(),
+            node.adminDigest())
         .allMatch(Files::notExists)) {
       Files.createDirectories(dir);
       Authority.Pem authority = Authority.create().toPem();
       writeSecret(authorityKey, authority.key());
-      writeSecret(adminKey, Secrets.newKey() + "\n");
+      String key = Secrets.newKey();
+      writeSecret(adminKey, key + "\n");
+      Files.writeString(adminDigest, Secrets.digest(key) + "\n");
       Files.writeString(authorityCertificate, authority.certificate());
     }
     Authority.Pem authority =
         new Authority.Pem(readKept(authorityCertificate), readKept(authorityKey));
     Authority.Pem issued = Authority.fromPem(authority).issue(hosts);
     if (Files.notExists(node.adminDigest())) {
-      String digest = Secrets.digest(readKept(adminKey).strip());
+      if (Files.notExists(adminDigest)) {
+        throw new InvalidInputException(
+            adminDigest + " is missing. To renew, copy it from the credentials of any node");
+      }
       Files.createDirectories(node.folder());
-      Files.writeString(node.adminDigest(), digest + "\n");
+      Files.copy(adminDigest, node.adminDigest());
     }
     if (Files.notExists(node.authority())) {
       Files.writeString(node.authority(), authority.certificate());
@@ -92,7 +104,7 @@ public final class CredentialsCommand implements Subcommand {
     return 0;
   }
 
-  /** A new authority or admin key would not fit the cluster that has the earlier one. */
+  /** A new authority would not fit the cluster that has the earlier one. */
   private static String readKept(Path file) throws IOException {
     if (Files.notExists(file)) {
       throw new InvalidInputException(

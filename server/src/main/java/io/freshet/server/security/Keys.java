@@ -249,12 +249,19 @@ public final class Keys {
 
   private CompletableFuture<Optional<List<NodeId>>> remove(Stored key) {
     String name = key.grant().name();
-    // The first key lives in each node's files, so its revocation has to be remembered.
-    Stored remembered = new Stored(firstAdmin.grant(), firstAdmin.digest(), true);
+    // The digest in each node's files outlasts a stored key, so its revocation has to be
+    // remembered.
+    Stored mark = new Stored(firstAdmin.grant(), firstAdmin.digest(), true);
+    CompletableFuture<Void> remembered =
+        name.equals(FIRST_ADMIN) || key.digest().equals(mark.digest())
+            ? metadata.put(placeOf(mark), encode(mark))
+            : CompletableFuture.allOf();
     CompletableFuture<Void> revoked =
         name.equals(FIRST_ADMIN)
-            ? metadata.put(placeOf(remembered), encode(remembered))
-            : barFromRestore(key).thenCompose(_ -> metadata.delete(PREFIX + name));
+            ? remembered
+            : remembered
+                .thenCompose(_ -> barFromRestore(key))
+                .thenCompose(_ -> metadata.delete(PREFIX + name));
     return revoked.thenCompose(_ -> revocations.announce(key.digest())).thenApply(Optional::of);
   }
 

@@ -101,6 +101,17 @@ class KeysTest {
   }
 
   @Test
+  void aRevokedKeyWhoseDigestIsInTheNodesFilesDoesNotComeBackAsTheFirst() {
+    String secret = here.create(READER).join();
+    here.create(OPERATOR).join();
+    Keys renewed = start("renewed", secret);
+    world.await(renewed.revoke("site"));
+    world.runFor(Keys.MAX_AGE);
+    assertThat(world.await(renewed.check(secret))).isEmpty();
+    assertThat(renewed.list().join()).containsExactly(OPERATOR);
+  }
+
+  @Test
   void aFirstAdminKeyStaysRevokedWhenThatOfNewCredentialsIsRevokedToo() {
     here.create(OPERATOR).join();
     here.revoke("admin").join();
