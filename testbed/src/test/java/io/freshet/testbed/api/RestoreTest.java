@@ -153,6 +153,57 @@ class RestoreTest {
   }
 
   @Test
+  void restoreWaitsUntilARequiredGroupIsDerivedAgainButNotForAnInputThatFails() throws Exception {
+    Path backup = dir.resolve("backup");
+    AtomicBoolean works = new AtomicBoolean(false);
+    Object tagged =
+        Map.of(
+            "items",
+            List.of(
+                Map.of("id", "a", "fields", Map.of("tag", "x")),
+                Map.of("id", "b", "fields", Map.of("tag", "x"))));
+    try (JsonServer tagger =
+        new JsonServer(_ -> new JsonServer.Reply(works.get() ? 200 : 503, tagged))) {
+      String yaml =
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {title: text}}
+            tags:
+              derive: {from: [catalog.title], url: "%s"}
+              fields: {tag: keyword}
+              required: true
+              serve_stale: true
+          """
+              .formatted(tagger.url());
+      try (LocalCluster old = start("old", yaml)) {
+        Caller node = new Caller(old.url(0));
+        for (String id : List.of("a", "b", "untagged")) {
+          node.write(put(id, "catalog", 1, "{'title':'Rye'}"));
+        }
+        node.command("backup", backup);
+      }
+      try (LocalCluster fresh = start("new", yaml)) {
+        Caller node = new Caller(fresh.url(0));
+        CompletableFuture<Caller.Run> restore =
+            CompletableFuture.supplyAsync(
+                () -> node.command("restore", backup), Thread::startVirtualThread);
+        await()
+            .atMost(Duration.ofSeconds(90))
+            .until(() ->
+                restore.isDone()
+                    || node.get("/v1/backup/restore").json().path("loaded").asBoolean(false));
+        assertThat(node.get("/v1/backup/restore/catch-up").body()).contains("group tags");
+        assertClosed(node);
+        works.set(true);
+        assertThat(restore.get(120, TimeUnit.SECONDS).exitCode()).isZero();
+        assertThat(node.send("POST", "/v1/search", "{'fields':[]}").json().findValuesAsString("id"))
+            .containsExactlyInAnyOrder("a", "b");
+      }
+    }
+  }
+
+  @Test
   void restoreWaitsForStaleVerdictsButNotForAParentThatStaysOwed() throws Exception {
     Path backup = dir.resolve("backup");
     AtomicBoolean works = new AtomicBoolean(false);

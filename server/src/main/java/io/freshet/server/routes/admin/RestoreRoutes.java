@@ -174,10 +174,13 @@ public final class RestoreRoutes {
               && configuration.groups().stream()
                   .anyMatch(other -> other.canHide() && other.dependsOn(group.id()));
       boolean servesUnjudged =
-          holdsInputs || (group.serveStale() && (group.derive() != null || group.lookup() != null));
-      if ((holdsInputs || group.canHide())
-          && (servesUnjudged || !group.inputs().isEmpty())
-          && isOwedFromBefore(age, group, shards)) {
+          holdsInputs
+              || (group.canHide()
+                  && group.serveStale()
+                  && (group.derive() != null || group.lookup() != null));
+      // A backup has no derived or linked values, so such a group hides items until it is remade.
+      boolean hidesUntilRemade = (group.canHide() || group.required()) && !group.inputs().isEmpty();
+      if ((servesUnjudged || hidesUntilRemade) && isOwedFromBefore(age, group, shards)) {
         long owed =
             shards.stream().mapToLong(shard -> shard.owed().getOrDefault(group.id(), 0L)).sum();
         waits.put("group " + group.name(), "it can hide items, and " + owed + " are still owed it");
