@@ -6,6 +6,7 @@ import static io.freshet.cli.backup.ShardCopier.TRIES;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.client.FreshetClient;
+import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
@@ -86,6 +87,12 @@ public final class BackupCommand extends RemoteCommand {
               .println(
                   "The cluster's history is not known to lead through the last point, as after a data folder was put back. This run copies everything again.");
           whole = Optional.empty();
+        } catch (FreshetException e) {
+          // A cluster that was upgraded meanwhile refuses the rest, so the run starts again.
+          if (!e.code().equals("invalid")
+              || Manifest.formatOf(patient.call(START)) == Manifest.formatOf(start)) {
+            throw e;
+          }
         }
       }
       throw new CommandException("the configuration keeps changing; run the backup again");
@@ -140,6 +147,7 @@ public final class BackupCommand extends RemoteCommand {
    */
   private boolean canAddTo(Manifest last, JsonNode start) {
     return last.format() == Manifest.FORMAT
+        && Manifest.formatOf(start) == Manifest.FORMAT
         && last.cursors() != null
         && last.yaml().equals(start.get("yaml").asString())
         && last.configuration() == start.get("configuration").asLong()
@@ -170,7 +178,7 @@ public final class BackupCommand extends RemoteCommand {
     runs.add(parts);
     return Optional.of(
         new Manifest(
-            Manifest.FORMAT,
+            Manifest.formatOf(start),
             start.get("cluster").asString(),
             start.get("configuration").asLong(),
             start.get("yaml").asString(),

@@ -70,6 +70,11 @@ record Manifest(
     private static final long serialVersionUID = 1;
   }
 
+  /** That of the lines which a cluster gives. Up to 0.3.0 its start named none. */
+  static int formatOf(JsonNode start) {
+    return start.has("format") ? FORMAT : 3;
+  }
+
   static Path fileIn(Path folder) {
     return folder.resolve(FILE);
   }

@@ -175,6 +175,28 @@ class BackupFolderTest {
     }
   }
 
+  @Test
+  void clusterOfAnEarlierReleaseIsCopiedWholeAndARunOutlastsItsUpgrade() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (LocalCluster cluster = start("cluster");
+        EarlierGateway earlier = new EarlierGateway(cluster.url(0))) {
+      Caller node = new Caller(cluster.url(0));
+      Caller old = new Caller(earlier.url());
+      node.write(put("a", "catalog", 1, "{'title':'Rye'}"));
+      for (int run = 0; run < 2; run++) {
+        Caller.Run taken = old.command("backup", backup);
+        assertThat(taken.out()).as(taken.err()).contains("A full backup");
+      }
+      assertThat(Json.MAPPER.readTree(backup.resolve("manifest.json")).get("format").asInt())
+          .isEqualTo(3);
+
+      earlier.upgradeBeforeTheNextRows();
+      Caller.Run across = old.command("backup", backup);
+      assertThat(across.out()).as(across.err()).contains("A full backup");
+      assertThat(node.command("backup", backup).out()).contains("incremental");
+    }
+  }
+
   private static void copyThirdReleasesBackup(Path to, String cluster, String takenAt)
       throws IOException {
     for (Path file : MoreFiles.listFiles(Path.of("src/test/resources/backups/0.3.0"))) {
