@@ -101,6 +101,13 @@ class SpellingsTest {
   }
 
   @Test
+  void unwantedJoinedWordsAreFoundBeforeAPossessive() {
+    titles("@john_doe's video", "@the_real_bob’s", "wi-fi's range", "John-Doe's", "@john_does");
+    assertThat(leftOut("@john_doe @the_real_bob wi-fi"))
+        .containsOnly("@john_doe's video", "@the_real_bob’s", "wi-fi's range");
+  }
+
+  @Test
   void unwantedJoinedWordsNeedTheirLastSymbol() {
     titles("C/C++ guide", "CC guide", "C/C guide", "ISO-C/C++ guide", "C/C++入門", "CC入門");
     assertThat(leftOut("C/C++")).containsOnly("C/C++ guide", "ISO-C/C++ guide", "C/C++入門");

@@ -134,11 +134,21 @@ final class TypedText {
           List<Token> whole = List.of(word);
           Clause.Builder clause =
               outerSymbols(word).isEmpty() ? stemmedWithSymbols(whole) : keepingSymbols(whole);
+          if (word.kind() == TermKind.JOINED && !parts.getLast().hasSymbol()) {
+            clause.addVariants(possessive(word, parts.getLast()));
+          }
           clauses.add(orInPairs(clause, parts).build());
         }
       }
     }
     return clauses;
+  }
+
+  /** Before {@code 's} a joined form ends in s, and only its last part has a form without. */
+  private Clause.Builder possessive(Token whole, Token lastPart) {
+    Token owning =
+        new Token(whole.term() + "s", whole.kind(), whole.position(), whole.start(), whole.end());
+    return oneWord(symbolsOnParts(List.of(owning, lastPart.at(whole.position()))));
   }
 
   private Clause.Builder keepingSymbols(List<Token> run) {
