@@ -89,6 +89,13 @@ public sealed interface Change {
           && (sourceMillis > other.sourceMillis || sourcePosition > other.sourcePosition);
     }
 
+    /** Two databases, and a snapshot and the log, have only the time in common. */
+    public boolean followsInLogOrTime(@Nullable Place other) {
+      return other != null
+          && (wasMadeAfter(other)
+              || (other.sourceMillis != 0 && sourceMillis > other.sourceMillis));
+    }
+
     public boolean isCopyOf(@Nullable Place other) {
       return other != null
           && sourcePosition != 0

@@ -40,7 +40,7 @@ final class Delivery {
     List<Change> sent =
         entries.stream().map(entry -> entry.event().placed(entry.change())).toList();
     List<WriteResult> answers =
-        DroppedAmendments.asConflicts(context, sent, context.deliver(origin, sent, activity));
+        DroppedAmendments.judge(context, sent, context.deliver(origin, sent, activity));
     List<WriteResult> results =
         repeatedDeletes == null ? answers : repeatedDeletes.settle(entries, answers);
     Map<Event, Rejection> rejections = new LinkedHashMap<>(wave.rejections());

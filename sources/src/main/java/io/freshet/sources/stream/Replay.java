@@ -148,8 +148,7 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
       }
     }
     Iterator<WriteResult> answers =
-        DroppedAmendments.asConflicts(context, changes, context.writeOrFail(origin, changes))
-            .iterator();
+        DroppedAmendments.judge(context, changes, context.writeOrFail(origin, changes)).iterator();
     Map<Event, Rejection> refused = new LinkedHashMap<>();
     for (Attempt attempt : sent) {
       Event event = attempt.reading().event();
@@ -174,10 +173,7 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
     withhold(failed, rows, result);
   }
 
-  /**
-   * Whether the database made the row before it deleted the item, and the group has had nothing
-   * since. The tombstone may have dropped the row's own delete, so nothing else would overtake it.
-   */
+  /** The tombstone may have dropped the row's own delete, so nothing else would overtake it. */
   private boolean wentWithItsItem(Attempt attempt, Map<Target, Row> rows) {
     Target target = attempt.reading().target();
     int owner = context.configuration().owner();
@@ -187,15 +183,11 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
         || !target.equals(attempt.letter().target())) {
       return false;
     }
-    Row row = requireNonNull(rows.get(target));
-    Cell cell = row.cell(target.group());
-    Change.Place delete = row.cell(owner).marks().lastDelete();
-    // A truncation sets that mark too, but only a delete leaves a cell that has nothing.
-    return cell.changedAt() != 0
-        && cell.latest() == null
-        && delete != null
-        && delete.wasMadeAfter(attempt.reading().event().inStream())
-        && !requireNonNull(context.configuration().group(target.group())).canHide();
+    return DroppedAmendments.wentWithItsItem(
+        context,
+        requireNonNull(rows.get(target)),
+        target.group(),
+        attempt.reading().event().inStream());
   }
 
   private static boolean isOfARowThatIsGone(Attempt attempt, Change change) {

@@ -56,12 +56,8 @@ record EarlyRows(Step step) {
         && isStated(cell);
   }
 
-  /** Two databases, and a snapshot and the log, have only the time in common. */
   private static boolean follows(Change.@Nullable Place event, Change.@Nullable Place delete) {
-    return event != null
-        && delete != null
-        && (event.wasMadeAfter(delete)
-            || (delete.sourceMillis() != 0 && event.sourceMillis() > delete.sourceMillis()));
+    return event != null && event.followsInLogOrTime(delete);
   }
 
   private Change.@Nullable Place lastDelete() {

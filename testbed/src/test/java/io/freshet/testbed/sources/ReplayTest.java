@@ -10,6 +10,7 @@ import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An event has one effect, whether it is read first, read again or replayed from a letter. */
@@ -288,6 +289,30 @@ class ReplayTest extends KafkaFixture {
 
     assertThat(rig.shown("a", "tags")).isEqualTo("absent");
     assertThat(replay.remaining()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15,false", "15,true", "30,false", "30,true"})
+  void placeholderIsALetterOnlyIfItWasMadeAfterItsItemsDelete(int madeAt, boolean readLate) {
+    String yaml = yaml(DEBEZIUM.replace("catalog", "tags"));
+    ItemId id = ItemId.of("a");
+    rig = new Rig(yaml.replace("tags: keyword", "tags: keyword, body: text"), folder).start();
+    Change creation = new Change.Create(id, rig.group("catalog"), Version.of(2), Fields.EMPTY);
+    rig.write(new Change.Create(id, rig.group("catalog"), Version.of(1), Fields.EMPTY));
+    change(0, "c", 10, "a", "'rev':1,'tags':'one','body':'long'");
+    settle();
+    rig.write(new Change.DeleteLatest(id, rig.group("catalog"), new Change.Place(1, 1, 20, 20)));
+    if (readLate) {
+      rig.write(creation);
+    }
+    change(0, "u", madeAt, "a", "'rev':2,'tags':'two'," + SAME_BODY);
+    settle();
+    if (!readLate) {
+      rig.write(creation);
+    }
+
+    assertThat(rig.letters("events")).hasSize(madeAt > 20 ? 1 : 0);
+    assertThat(rig.shown("a", "tags")).isEqualTo(madeAt > 20 ? "pending" : "absent");
   }
 
   @Test
