@@ -78,7 +78,8 @@ final class LogReader implements AutoCloseable {
     Context context =
         ReusedIds.watch(
             HarmlessDebts.watch(
-                EarlyReleases.watch(session.rivals.before(session.context), session),
+                EarlyReleases.watch(
+                    ReplayedRows.watch(session.rivals.before(session.context), session), session),
                 session.tables),
             session.tables,
             change -> change instanceof Change.Create || change instanceof Change.AnnounceCreation);

@@ -115,6 +115,11 @@ final class Session {
     lag.pass(end -> end <= position);
   }
 
+  /** Whether an earlier session may have staged the commit at this position. */
+  boolean mayHaveBeenRead(long commit) {
+    return commit < firstHeartbeat;
+  }
+
   /** Whether every row that staging holds for the tables is from this epoch, and so current. */
   boolean holdsOnlyThisEpoch() {
     return phase != Epoch.Phase.SNAPSHOT && phase != Epoch.Phase.VOID;

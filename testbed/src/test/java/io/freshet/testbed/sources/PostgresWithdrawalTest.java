@@ -8,7 +8,10 @@ import io.freshet.model.Change;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that leave a table with no DELETE in the log. */
 class PostgresWithdrawalTest extends PostgresFixture {
@@ -194,6 +197,36 @@ class PostgresWithdrawalTest extends PostgresFixture {
     rig.sources.resume("db").join();
     rig.expect("a", "verdict", "{}");
     assertThat(rig.cell("a", "verdict").hasRow()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"required: true", "serve_stale: true"})
+  void replayGivesANewItemNoRowThatWasGoneBeforeIt(String setting) {
+    String yaml = yamlWithVerdicts().replace("hide_when: {state: [banned]}", setting);
+    rig.close();
+    rig = new Rig(yaml, folder);
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    startWithoutAudit(yaml);
+    sql("delete from videos");
+    rig.expect("a", "catalog", "deleted");
+    // While this change waits, none after it is acknowledged.
+    AtomicBoolean waits = new AtomicBoolean();
+    var _ =
+        rig.holdBack(change -> change.id().toString().equals("stuck") && !waits.getAndSet(true));
+    sql("insert into videos values ('stuck', 'x')");
+    Rig.eventually(() -> assertThat(waits).isTrue());
+    sql("insert into verdicts values ('a', 'fine'), ('b', 'fine')");
+    sql("delete from verdicts where id = 'a'");
+    sql("insert into videos values ('a', 'new'), ('b', 'new')");
+    expectTitle("a", "new");
+    rig.expect("a", "verdict", "pending");
+    rig.stop();
+    rig.applied.clear();
+
+    startStreaming();
+    catchUp();
+    rig.expect("b", "verdict", "{'state':'fine'}");
+    assertThat(rig.appliedTo("a")).noneMatch(Change.Put.class::isInstance);
   }
 
   @Test
