@@ -25,4 +25,4 @@ Reading every enclosed string like a cell was weighed and dropped: a separator f
 
 ## The cost
 
-Under `--list-separator ,` the string `[2024]` is now a list, as in CSV. `--list-separator 'FIELD='` keeps it as written.
+Under `--list-separator ,` the string `[2024]` is now a list, as in CSV, unless its column has bare keywords. `--list-separator 'FIELD='` keeps it as written.

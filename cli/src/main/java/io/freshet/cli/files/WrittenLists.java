@@ -105,8 +105,14 @@ final class WrittenLists {
       return null;
     }
     if (commasSeparate) {
-      boolean wouldBeCut = text.contains(",") && ENCLOSED.matcher(text).matches();
-      return wouldBeCut || parse(text) != null ? read(text) : null;
+      boolean enclosed = ENCLOSED.matcher(text).matches();
+      if ((enclosed && text.contains(",")) || isJson(text) || spellsQuotedWords(text)) {
+        return read(text);
+      }
+      if (!enclosed) {
+        evidence.show(Holds.KEYWORDS);
+      }
+      return null;
     }
     if (!spellsQuotedWords(text)) {
       return null;
@@ -118,9 +124,12 @@ final class WrittenLists {
   }
 
   private static boolean spellsQuotedWords(String text) {
+    return WORDS.matcher(text).matches() || (OF_QUOTED.matcher(text).lookingAt() && isJson(text));
+  }
+
+  private static boolean isJson(String text) {
     try {
-      return WORDS.matcher(text).matches()
-          || (OF_QUOTED.matcher(text).lookingAt() && JSON.readTree(text).isArray());
+      return text.startsWith("[") && JSON.readTree(text).isArray();
     } catch (JacksonException notAList) {
       return false;
     }

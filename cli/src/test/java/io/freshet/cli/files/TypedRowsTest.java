@@ -840,6 +840,15 @@ class TypedRowsTest {
     assertThat(read(file, "k:keyword")).containsExactly("[\"a\", \"" + text + "\"]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[1923]", "[1.5]", "[true]", "['90s' hits]"})
+  void bracketedStringAmongBareOnesStaysAKeywordUnderASeparator(String text) throws IOException {
+    new CommandLine(options).parseArgs("--list-separator", ",");
+    String row = "{\"id\":\"a\",\"k\":\"%s\"}\n";
+    Path file = write("a.jsonl", row.formatted(text) + row.formatted("1924"));
+    assertThat(read(file, "k:keyword")).startsWith("[\"a\", \"" + text + "\"]");
+  }
+
   private Path write(String name, String text) throws IOException {
     return Files.writeString(folder.resolve(name), text);
   }
