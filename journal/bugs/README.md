@@ -7,23 +7,14 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happened |
 |---|---|---|
-| 2 | [advance-ignores-rows-without-owner](advance-ignores-rows-without-owner.md) | While a shard's search replicas are all away, rows with no owner's value do not count towards how full it is, so it takes more than they have room for. |
 | 2 | [compacted-reinsert-keeps-old-groups](compacted-reinsert-keeps-old-groups.md) | If compaction takes an item's unread delete, and leaves the next insert or an update with a higher version, the new item keeps the old one's other groups. |
 | 2 | [cut-off-node-acts-on-revoked-key](cut-off-node-acts-on-revoked-key.md) | A gateway that is cut off from the control group, and from every staging node that has heard of a revocation, goes on taking the revoked key. |
 | 2 | [dropped-events-leave-takedown-served](dropped-events-leave-takedown-served.md) | When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again. |
-| 2 | [edits-widen-columns-past-heap](edits-widen-columns-past-heap.md) | Where many numeric fields hold nearly equal values, a few edits to very different ones can run a search node out of heap. |
-| 2 | [examined-table-renamed-keeps-truncated-rows](examined-table-renamed-keeps-truncated-rows.md) | If a table shares a Kafka topic with one that is truncated, then gets that one's name and is truncated too, the rows that it got before the first truncation stay served, and nothing is asked. |
-| 2 | [inherited-release-passes-edit](inherited-release-passes-edit.md) | If a PostgreSQL table is replaced or rewritten, and a takedown is lifted before the connector has begun the new snapshot, the item's old text is served until the snapshot reaches it. |
+| 2 | [examined-table-renamed-keeps-truncated-rows](examined-table-renamed-keeps-truncated-rows.md) | If a table shares a Kafka topic with one that is truncated, then gets that one's name and is truncated too, the rows that it got before the first truncation stay served until an operator acts on a dead letter. |
 | 2 | [joined-csv-header-among-word-ids](joined-csv-header-among-word-ids.md) | In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread. |
 | 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
-| 2 | [late-delete-ends-later-takedowns-hold](late-delete-ends-later-takedowns-hold.md) | If Debezium's delete of an earlier row was read after a later row's garbled takedown, and the rows' versions start again, the item was served. |
 | 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
-| 2 | [left-out-copy-never-comes-after-split](left-out-copy-never-comes-after-split.md) | An item that had been too large for its parent's copy stays hidden after it shrinks, if a split has moved the parent meanwhile. |
-| 2 | [left-out-copy-starved](left-out-copy-starved.md) | Where several items are too large for the copies of large parents, one of them can stay hidden after it shrinks. |
-| 2 | [stopped-merge-forgets-own-spelling](stopped-merge-forgets-own-spelling.md) | If a merge of PostgreSQL sources stopped one with the question about spelling, and a change of its tables then respelled its own groups, it ran on unasked, and takedowns were lost. |
-| 2 | [table-renamed-back-keeps-truncated-rows](table-renamed-back-keeps-truncated-rows.md) | If a table keeps its Debezium topic, is renamed and gets its name back, a truncation may leave the rows that were inserted meanwhile served, with no dead letter. |
-| 2 | [without-joined-word-loses-symbol](without-joined-word-loses-symbol.md) | `without` joined words that have a symbol also leaves out the items that lack the symbol: `@john_doe` leaves out `John-Doe`, and `C/C++` leaves out `CC`. |
-| 3 | [edits-spend-advance](edits-spend-advance.md) | While a shard's search replicas are all away, edits that add nothing spend up to half of the room for new values, so new items are throttled early. |
+| 2 | [table-renamed-back-keeps-truncated-rows](table-renamed-back-keeps-truncated-rows.md) | If a table keeps its Debezium topic, is renamed and gets its name back, a truncation may leave the rows that were inserted meanwhile served until an operator acts on a dead letter. |
 | 3 | [large-transaction-delays-takedowns](large-transaction-delays-takedowns.md) | A takedown that is committed just after a transaction of millions of rows takes longer than 5 s. |
 | 3 | [slow-connector-takeover](slow-connector-takeover.md) | Once, with 0.3.0, no Kafka event arrived for 10.1 s while the connector's node was frozen; it has not shown again, and its cause is not known. |
 | 3 | [takedown-at-switch-revealed-without-yes](takedown-at-switch-revealed-without-yes.md) | A takedown that is acknowledged just before the switch of a change that removes its `hide_when` is served after the switch, though nobody said yes. |
@@ -141,6 +132,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [writer-windows-exhaust-heap](writer-windows-exhaust-heap.md) | Some hundred busy writers of `add`s ran every replica of a shard out of heap, again at each restart. |
 | 2 | [add-across-type-change-is-dropped](add-across-type-change-is-dropped.md) | An `add` that was on its way during a change from `double` to `long` was answered `applied` and added nothing. |
 | 2 | [adding-a-field-hides-kafka-items](adding-a-field-hides-kafka-items.md) | Adding a field to a group that Kafka fills turned good events into dead letters, and hid their items. |
+| 2 | [advance-ignores-rows-without-owner](advance-ignores-rows-without-owner.md) | While a shard's search replicas were all away, rows with no owner's value did not count towards how full it was, so it took more than they had room for. |
 | 2 | [announce-swallows-takedown-before-creation](announce-swallows-takedown-before-creation.md) | In one request for a deleted id, a takedown between an announcement of its version and the id's creation was acknowledged and dropped. |
 | 2 | [announced-input-serves-old-derivation](announced-input-serves-old-derivation.md) | While an input or link group was pending, the tokens and the parent of its older version were still served and matched. |
 | 2 | [announcement-ignores-create](announcement-ignores-create.md) | With `format: announcements`, `create` was ignored, so a new item under a used id was never served. |
@@ -153,6 +145,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [backup-of-half-restored-cluster](backup-of-half-restored-cluster.md) | `backup` succeeded on a cluster that a restore was still loading, and that point restored items without their takedowns. |
 | 2 | [block-in-same-transaction](block-in-same-transaction.md) | Items and their region blocks committed in one transaction, yet the items were served without the blocks for a while. |
 | 2 | [bracketed-keyword-changes-unannounced](bracketed-keyword-changes-unannounced.md) | CSV keywords such as `[2024]`, which 0.3.0 stored as written, became lists or bad rows even with `--list-separator ''`, and no upgrade step said so. |
+| 2 | [bracketed-string-becomes-list](bracketed-string-becomes-list.md) | Under `--list-separator ,`, the string `[1923]` among bare keywords of JSON Lines or Parquet became the list of `1923`. |
 | 2 | [bulk-update-empties-index](bulk-update-empties-index.md) | One UPDATE of a whole table with a generated column took 99% of the items out of search. |
 | 2 | [bytea-output-renames-items](bytea-output-renames-items.md) | A change of the server's `bytea_output` gave every item another id, so deletes were missed and takedowns lifted. |
 | 2 | [cli-without-locale-garbles-words](cli-without-locale-garbles-words.md) | With no LANG, the command garbled non-ASCII arguments and answered for other words. |
@@ -167,6 +160,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [corrupt-kafka-record-stops-source](corrupt-kafka-record-stops-source.md) | A record that failed its checksum stopped its source, and made no letter. |
 | 2 | [creation-reuses-served-version](creation-reuses-served-version.md) | After a corrected import, a new item could be served at the very version at which the deleted one had shown other content. |
 | 2 | [csv-array-of-one-stored-literally](csv-array-of-one-stored-literally.md) | In CSV, PostgreSQL's array `{taken_down}` and Spark's `[taken_down]` were stored as those very keywords with exit 0, so `hide_when` missed them. |
+| 2 | [csv-header-quote-swallows-rows](csv-header-quote-swallows-rows.md) | An unclosed quote in a CSV header swallowed the rows up to a later quote, and the import exited with 0. |
 | 2 | [csv-joined-files-misread](csv-joined-files-misread.md) | In joined CSV files, a repeated header that differed at all became an item, and the rows after it were misread. |
 | 2 | [csv-one-cell-multiplies-by-1000](csv-one-cell-multiplies-by-1000.md) | One cell with a decimal comma made a comma-separated file's `4.125` mean 4125. |
 | 2 | [csv-utf16-without-mark-imported-as-garbage](csv-utf16-without-mark-imported-as-garbage.md) | A UTF-16 CSV without a byte-order mark was imported under garbled ids, with exit 0. |
@@ -187,12 +181,15 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [delta-added-column-cannot-be-imported](delta-added-column-cannot-be-imported.md) | A Delta table or folder that had gained a column was refused, and the flag that the refusal advised erased that column in all files, which lifted takedowns. |
 | 2 | [deriver-gets-input-of-old-type](deriver-gets-input-of-old-type.md) | A derived group that was added after its input changed type was computed from values of the old type. |
 | 2 | [discard-cancels-approved-sweep](discard-cancels-approved-sweep.md) | If a Kafka sweep's letter was discarded within 2 s of `sources resume`, in the order that the letter asks for, the sweep was never made: deleted items stayed served, and the cluster was healthy. |
+| 2 | [discard-cancels-approved-truncation](discard-cancels-approved-truncation.md) | If an operator resumed a Kafka source and discarded its truncation's letter within 2 s, the truncated rows stayed served, and the cluster was healthy. |
 | 2 | [draft-creation-overtakes-old-writes](draft-creation-overtakes-old-writes.md) | Under throttling, the creation of a hidden item passed the old item's lines, whose resend then landed on the new item. |
 | 2 | [drain-counts-dead-nodes-status-healthy](drain-counts-dead-nodes-status-healthy.md) | `drain` counted dead nodes as room, and `status` then said Healthy while every shard had a dead copy. |
 | 2 | [drain-of-last-assembler](drain-of-last-assembler.md) | The last assembler could be drained, and once it was stopped no change became searchable. |
 | 2 | [drained-seed-captures-new-cluster](drained-seed-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if a former founder's emptied machine was a seed of the new one. |
 | 2 | [early-insert-of-reused-id-dropped](early-insert-of-reused-id-dropped.md) | If an id is used again, and Kafka delivers its row of a group that cannot hide before the item's creation, that row is dropped with no dead letter. |
+| 2 | [early-placeholder-dropped-without-letter](early-placeholder-dropped-without-letter.md) | Debezium's update with a placeholder was dropped with no letter, if it was made after its item's delete and read before the id's next creation. |
 | 2 | [edits-spend-takedown-reserve](edits-spend-takedown-reserve.md) | Edits that widened the index's columns spent the reserve, and from then on every takedown that added a value was `throttled`. |
+| 2 | [edits-widen-columns-past-heap](edits-widen-columns-past-heap.md) | Where many numeric fields held nearly equal values, a few edits to very different ones could run a search node out of heap. |
 | 2 | [expect-duplicate-names-anothers-version](expect-duplicate-names-anothers-version.md) | A resent `expect` was answered with another writer's version, so the next `expect` overwrote that writer unseen. |
 | 2 | [expect-takedown-after-delete-is-lost](expect-takedown-after-delete-is-lost.md) | A takedown that was sent with `expect` after the delete was acknowledged and dropped, so the reused id was served. |
 | 2 | [failover-release-passes-edit](failover-release-passes-edit.md) | After a failover or a lost slot, a takedown's release was served before the edit that had earned it, so the taken-down text showed until the snapshot reached the item. |
@@ -223,8 +220,10 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [import-reads-parts-that-spark-disowns](import-reads-parts-that-spark-disowns.md) | An import of a folder from a Spark stream or a Databricks job also read the parts that were replaced or never committed, so an outdated row could lift a takedown. |
 | 2 | [import-resumes-into-a-new-group](import-resumes-into-a-new-group.md) | An import that was run again after its group was made anew skipped the earlier run's rows, and said that all were applied. |
 | 2 | [incremental-backup-after-folder-put-back](incremental-backup-after-folder-put-back.md) | After a data folder was put back from an older copy, `backup` built on points that held the lost writes, and left out the new ones. |
+| 2 | [inherited-release-passes-edit](inherited-release-passes-edit.md) | If a PostgreSQL table was replaced or rewritten, and a takedown was lifted before the connector had begun the new snapshot, the item's old text was served until the snapshot reached it. |
 | 2 | [inheriting-table-missed-while-running](inheriting-table-missed-while-running.md) | A table that got an inheritance child while the source ran missed the child's rows, and the source stayed `running`. |
 | 2 | [item-without-inputs-never-derived](item-without-inputs-never-derived.md) | An item that was created without a derivation's inputs was never derived; with `required` it was hidden for good. Also found as `restore-skips-derivation-without-input`. |
+| 2 | [joined-csv-header-above-codes](joined-csv-header-above-codes.md) | In joined CSV files with numbered ids, a later header `rank,name,ID` above `1,Germany,DE` was imported as a row, and the rows below it were misread. |
 | 2 | [joined-csv-header-in-other-case](joined-csv-header-in-other-case.md) | In joined CSV files, a later header that shared only the id's name, and spelt it `ID` or moved it, was stored as a row, and its rows lifted takedowns. |
 | 2 | [joined-csv-other-header-lifts-takedown](joined-csv-other-header-lifts-takedown.md) | In joined CSV files, a later header that shared only `id` with the first was stored as a row, and its rows were read under the first header's columns. |
 | 2 | [jsonl-null-takes-other-keys-value](jsonl-null-takes-other-keys-value.md) | In JSON Lines, a `null` field was imported with the value of another key that differs only in punctuation. |
@@ -238,8 +237,11 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [large-delete-loses-to-import](large-delete-loses-to-import.md) | A `DELETE` of 20,000 rows or more left the items served that an import had written at a higher version. |
 | 2 | [large-transaction-empties-reused-id](large-transaction-empties-reused-id.md) | A transaction that inserted an item under a deleted id, and reloaded a second table of over 20,000 rows, left the item without its row there. |
 | 2 | [late-after-first-load](late-after-first-load.md) | On a new cluster under heavy traffic, a get of an acknowledged item took over 5 s, while hardly any request was refused. |
+| 2 | [late-delete-ends-later-takedowns-hold](late-delete-ends-later-takedowns-hold.md) | If Debezium's delete of an earlier row was read after a later row's garbled takedown, and the rows' versions start again, the item was served. |
 | 2 | [late-delete-spares-twice-announced-value](late-delete-spares-twice-announced-value.md) | When an import overtook a delete, a group that was owed then, and was announced again before the delete, kept the deleted item's value. |
 | 2 | [later-transaction-overtakes-in-batch](later-transaction-overtakes-in-batch.md) | When two transactions on one item reached the connector together, the later one's release or text could land first, so text that was only ever committed under a takedown was served for a moment. |
+| 2 | [left-out-copy-never-comes-after-split](left-out-copy-never-comes-after-split.md) | An item that had been too large for its parent's copy stayed hidden after it shrank, if a split had moved the parent meanwhile. |
+| 2 | [left-out-copy-starved](left-out-copy-starved.md) | Where several items are too large for the copies of large parents, one of them could stay hidden after it shrank. |
 | 2 | [linked-version-grows-for-ever](linked-version-grows-for-ever.md) | After a field was filled or corrected, a linked group's version gained a part with every change of the parent. |
 | 2 | [list-in-a-string-becomes-one-keyword](list-in-a-string-becomes-one-keyword.md) | In Parquet or JSON Lines, a plain string such as `["blocked"]` was imported as one keyword, so it hid nothing, and lifted a takedown. |
 | 2 | [local-node-start-waits-for-ever](local-node-start-waits-for-ever.md) | Starting a local node waited for ever if its JVM ran below a wrapper that does not `exec`, or under another name than `java`. |
@@ -263,6 +265,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [new-link-token-misses-items](new-link-token-misses-items.md) | After a linked group was added, a ban's token was satisfied while nearly all the creator's items were still served. |
 | 2 | [new-snapshot-loses-lower-takedown](new-snapshot-loses-lower-takedown.md) | If a row was deleted and inserted again while Debezium had no slot, the new snapshot's row had a lower version and was dropped in silence, even a takedown. |
 | 2 | [notices-miss-takedown-of-reused-id](notices-miss-takedown-of-reused-id.md) | `/v1/feed/notices` never named a takedown that arrived between an id's delete and its new creation, although it hid the new item. |
+| 2 | [old-backup-command-spoils-way-back](old-backup-command-spoils-way-back.md) | One more run of an earlier release's `freshet backup`, after the cluster was upgraded, left a folder that that release could no longer restore. |
 | 2 | [old-backup-revives-lifted-takedown](old-backup-revives-lifted-takedown.md) | Restoring an incremental backup of 0.2.0 put a long-lifted takedown on a tombstone, where it hid the id's next item. |
 | 2 | [old-export-fills-new-item](old-export-fills-new-item.md) | An old export put a deleted item's value on the new item, below a version that had been served. |
 | 2 | [one-bad-result-fails-whole-batch](one-bad-result-fails-whole-batch.md) | One `NaN` in a deriver's reply failed its whole batch, so good inputs stayed pending for minutes. |
@@ -271,19 +274,22 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [oversized-group-after-upgrade](oversized-group-after-upgrade.md) | A group that 0.3.0 had grown past its limit failed every read of its item at 32 MiB, and stalled a split in silence at 8 MiB. |
 | 2 | [owed-parents-never-looked-up](owed-parents-never-looked-up.md) | Past 10,000 unpaid parents, a newly announced parent was never looked up, and its items stayed hidden. |
 | 2 | [pardon-overtakes-takedowns](pardon-overtakes-takedowns.md) | A large transaction that took a banned creator's videos down, and then lifted his ban, served hundreds of them for a moment. |
+| 2 | [parent-deleted-while-rule-is-away-loses-ban](parent-deleted-while-rule-is-away-loses-ban.md) | After `config rollback` of a linked group's `hide_when`, a banned parent's items were served for good if its row had been deleted while the rule was away. |
 | 2 | [parent-token-returns-early](parent-token-returns-early.md) | `wait_for` with a parent's token succeeded while many of its items lacked the write. |
 | 2 | [parents-outgrow-item-limit](parents-outgrow-item-limit.md) | The copies of large parents took an item past its limit of size, which ran its search node out of heap, again at each restart. |
+| 2 | [parquet-json-number-follows-decimal-flag](parquet-json-number-follows-decimal-flag.md) | The number `1.234` in a Parquet column of the JSON type was stored as 1234 under `--decimal comma`. |
 | 2 | [parquet-null-in-nested-map-gets-other-value](parquet-null-in-nested-map-gets-other-value.md) | In a Parquet map of nested lists, a null value was imported as a number from another row. |
 | 2 | [partial-empties-slow-search](partial-empties-slow-search.md) | With `"partial": true`, a search that needed over a quarter of its timeout returned no hits from a healthy cluster. |
 | 2 | [partition-came-and-went](partition-came-and-went.md) | Rows of a partition that was added and dropped between two looks were served, though the table had none of them. |
 | 2 | [passing-name-deletes-live-items](passing-name-deletes-live-items.md) | If a table was renamed and renamed back, the statements under its passing name were dropped, so a reload in between deleted every item. |
 | 2 | [paused-hides-dead-source](paused-hides-dead-source.md) | A paused source that had since stopped still said "live changes go on", and never showed the reason. |
+| 2 | [pending-verdict-skips-the-yes](pending-verdict-skips-the-yes.md) | A change that dropped a takedown needed no yes while the item also waited for another group, and the item was served once that group came. |
 | 2 | [phrase-misses-joined-word](phrase-misses-joined-word.md) | The phrase `"wifi setup"` missed `Wi-Fi setup`. |
 | 2 | [phrase-misses-stemmed-joined-word](phrase-misses-stemmed-joined-word.md) | In a field with a language the phrase `"email arrive"` missed `e-mails arrive`, and any phrase missed a word written in more than eight joined parts. |
 | 2 | [placeholder-letter-never-replays](placeholder-letter-never-replays.md) | A Debezium update with a placeholder could never be replayed, and its item stayed pending through all later updates. |
 | 2 | [prefix-completes-bare-word](prefix-completes-bare-word.md) | With `prefix`, a query that ended in `C++` matched every word that starts with `c`, and `it's` every word that starts with `it`. |
 | 2 | [prefix-lost-after-punctuation](prefix-lost-after-punctuation.md) | Search as one types lost the item at each apostrophe or decimal point, and within Thai words. |
-| 2 | [qualified-list-separator-lifts-takedown](qualified-list-separator-lifts-takedown.md) | An import with `--list-separator 'mod.labels=|'` split no list, so `blocked|spam` was stored as one keyword and lifted a takedown. |
+| 2 | [qualified-list-separator-lifts-takedown](qualified-list-separator-lifts-takedown.md) | An import with `--list-separator 'mod.labels=\|'` split no list, so `blocked\|spam` was stored as one keyword and lifted a takedown. |
 | 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut was cut failed its queries for that shard. |
 | 2 | [refused-creation-stays-deleted](refused-creation-stays-deleted.md) | If staging refused an `INSERT` under a deleted id, as for its size, correcting the row did not bring the item back. |
 | 2 | [reinsert-overtakes-nameless-delete](reinsert-overtakes-nameless-delete.md) | If a new row took an id before the old row's delete had been staged, the new item kept the old one's other groups, such as its approval. |
@@ -291,11 +297,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [release-leaves-without-its-mended-title](release-leaves-without-its-mended-title.md) | A transaction that lifted a takedown and then mended the title could serve the old title for a moment, if the title's group had a `hide_when` or a link of its own. |
 | 2 | [release-overtakes-mended-title](release-overtakes-mended-title.md) | A transaction that mended a title, lifted its takedown, and touched the row again could serve the old title without the takedown. |
 | 2 | [renamed-source-respells-ids](renamed-source-respells-ids.md) | If a PostgreSQL source got a new name together with a second `citext` table, its items were renamed with no question asked, which lifts their takedowns. |
+| 2 | [renewal-makes-revoked-key-first-admin](renewal-makes-revoked-key-first-admin.md) | After a renewal of the certificate without `node/`, whatever key `admin.key` held became the first admin's, and went on working once it was revoked. |
 | 2 | [replaced-table-misses-events](replaced-table-misses-events.md) | When a table was replaced, the DELETEs and INSERTs that the slot still held for the old one were thrown away. |
 | 2 | [replay-drops-updates-of-reused-id](replay-drops-updates-of-reused-id.md) | A plain replay threw away the updates of a reused id, so `--as-new` served the row as it was inserted. |
 | 2 | [replay-revives-row-deleted-with-item](replay-revives-row-deleted-with-item.md) | If a row and its delete were read between their item's delete and the id's next creation, a replay of the row's letter put it on the new item. |
 | 2 | [replay-revives-swept-row](replay-revives-swept-row.md) | A dead letter's replay served a row again whose delete compaction had taken, or, in a group that can hide, one that was truncated while the letter named no item. |
 | 2 | [replay-revives-truncated-row](replay-revives-truncated-row.md) | Replaying the dead letter of an insert, after its table was truncated, served the row for good. |
+| 2 | [replay-serves-item-without-approval](replay-serves-item-without-approval.md) | When PostgreSQL's log was read again after a reconnect, a deleted row of a `required` group landed on the next item with its id, which was briefly served though it never had such a row. |
 | 2 | [reread-after-as-new-serves-deleted-item](reread-after-as-new-serves-deleted-item.md) | After `--as-new`, reading the topic again put the deleted item's values on the new item. |
 | 2 | [reread-hides-item-by-discarded-letter](reread-hides-item-by-discarded-letter.md) | When a topic was read again, a garbled event that was long overtaken and discarded hid its item anew. |
 | 2 | [reread-of-lone-tombstone-kills-newer-item](reread-of-lone-tombstone-kills-newer-item.md) | Reading a compacted Debezium topic again let an old tombstone delete the newer item. |
@@ -307,9 +315,11 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [restore-forgets-id-spelling](restore-forgets-id-spelling.md) | After a restore, a PostgreSQL source took a new spelling of its `citext` ids unasked, so a taken-down item was served under its new id. |
 | 2 | [restore-keys-says-admin-revoked-but-it-works](restore-keys-says-admin-revoked-but-it-works.md) | `restore --keys` said that the key admin "is revoked here too", and it went on working. |
 | 2 | [restore-loses-sweep-question](restore-loses-sweep-question.md) | A Kafka source that waited for `sources resume` refused it after a restore, so truncated or deleted rows stayed served. |
+| 2 | [restore-misses-gap-in-new-partition](restore-misses-gap-in-new-partition.md) | If Kafka dropped a takedown in a partition that was added after the backup, or while the connector was away, no letter said so, and a restore opened with the item served. |
 | 2 | [restore-never-opens-for-old-lookup-debt](restore-never-opens-for-old-lookup-debt.md) | One announced id whose lookup never answered kept a restored cluster closed, if the group held a link that could hide. |
 | 2 | [restore-opens-before-paused-sweep](restore-opens-before-paused-sweep.md) | If a Kafka source was `paused` for a gap, `restore` opened the cluster during that source's sweep, and items that had been deleted since the backup were served until it ended. |
 | 2 | [restore-opens-before-renamed-source](restore-opens-before-renamed-source.md) | A source that was renamed or added while `restore` waited was not waited for, so the cluster opened and served items that had been taken down since the backup. |
+| 2 | [restore-opens-before-required-group](restore-opens-before-required-group.md) | `restore` opened the cluster before a `required` derived group was made again, so it exited with 0 and the cluster answered without its items. |
 | 2 | [restore-opens-despite-missed-events](restore-opens-despite-missed-events.md) | If Kafka had dropped events since the backup, `restore` opened the cluster and exited 0 without a word, and items that those events had taken down or deleted were served again. |
 | 2 | [restore-rerun-revives-revoked-key](restore-rerun-revives-revoked-key.md) | A second `restore --keys`, as to open the cluster, brought back a key that the operator had just revoked in the restored cluster. |
 | 2 | [restore-serves-items-hidden-by-derived-group](restore-serves-items-hidden-by-derived-group.md) | After a restore, items that a derived group had hidden were served, while `restore` and `status --check` both exited 0. |
@@ -348,7 +358,9 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [staging-read-keeps-old-type](staging-read-keeps-old-type.md) | After a change of type, `GET /v1/staging` gave values of the old type, and read-modify-write was refused for good. |
 | 2 | [staging-reads-exhaust-heap](staging-reads-exhaust-heap.md) | A burst of `GET /v1/staging`, or of the feed, for large items killed the shard's leader, and then the next. |
 | 2 | [stale-link-shows-former-parent](stale-link-shows-former-parent.md) | With `serve_stale`, an item showed its former parent's value, and a banned creator's new items were served. |
+| 2 | [stopped-merge-forgets-own-spelling](stopped-merge-forgets-own-spelling.md) | If a merge of PostgreSQL sources stopped one with the question about spelling, and a change of its tables then respelled its own groups, it ran on unasked, and takedowns were lost. |
 | 2 | [stopped-node-address-captures-new-cluster](stopped-node-address-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if the emptied machine of a node that was stopped without a drain was a seed of the new one. |
+| 2 | [string-lists-cut-at-commas](string-lists-cut-at-commas.md) | Under `--list-separator 'FIELD=,'`, a string of JSON Lines or Parquet such as `[451,7]` was cut at its commas with its brackets on, and `[]` became a keyword. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
 | 2 | [tag-after-text](tag-after-text.md) | `without` a tag served items whose tag had no space before or after it, such as `感想#ネタバレ` and `#PR#広告`. |
 | 2 | [takedown-after-lone-tombstone-dropped](takedown-after-lone-tombstone-dropped.md) | If compaction had left only the tombstone of a row's delete, and later only an update of the row that was inserted again, that update was dropped in silence, even a takedown. |
@@ -385,9 +397,11 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [withdrawal-from-removed-group-stops-replicas](withdrawal-from-removed-group-stops-replicas.md) | A withdrawal with a place, for a group that had just been removed, was a log entry that every replica would throw on. |
 | 2 | [withdrawn-link-served-after-pardon](withdrawn-link-served-after-pardon.md) | A link that a withdrawal had kept for a ban's sake was served after the ban had ended. |
 | 2 | [without-cjk-drops-others](without-cjk-drops-others.md) | `without` with a Japanese, Korean or Chinese word also dropped items that lack the word. |
+| 2 | [without-joined-word-loses-symbol](without-joined-word-loses-symbol.md) | `without` joined words that have a symbol also left out the items that lack the symbol: `@john_doe` left out `John-Doe`, and `C/C++` left out `CC`. |
 | 2 | [without-misreads-words-beside-cjk](without-misreads-words-beside-cjk.md) | `without` loses the symbol or the hyphen of a word that Japanese, Chinese or Korean follows with no space, as in `C++入門`, and so leaves out the wrong items. |
 | 2 | [without-misses-joined-words-among-more](without-misses-joined-words-among-more.md) | `without` three or more joined words served the items that join still more to them: `example.co.jp` left `www.example.co.jp` in. |
 | 2 | [without-misses-mention-with-possessive](without-misses-mention-with-possessive.md) | `without` a word with a symbol served the items where `'s` follows it: `@bob` left `@bob's video` in. |
+| 2 | [without-misses-possessive-of-joined-name](without-misses-possessive-of-joined-name.md) | `without: @john_doe` did not leave out `@john_doe's video`. |
 | 2 | [without-misses-symbol-inside-text](without-misses-symbol-inside-text.md) | `without` a word with a symbol served the items where no space stands before it, or where it is of full width: `#ad` left `#new#ad` and `＃ad` in, and `.NET` left `ASP.NET` in. |
 | 2 | [without-mixed-cjk-drops-others](without-mixed-cjk-drops-others.md) | `without` with a Japanese or Korean word that holds a digit or a Latin letter, or with a Thai word, dropped items that have only a piece of it. |
 | 2 | [without-sharp-before-cjk-matches-nothing](without-sharp-before-cjk-matches-nothing.md) | `without` a word with `♯` before Japanese or Chinese, such as `F♯短調`, left out nothing. |
@@ -409,7 +423,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
 | 3 | [correction-across-split](correction-across-split.md) | A live correction of an owed or withdrawn group was refused under a fence from before a split. |
 | 3 | [credentials-renewal-makes-unusable-folder](credentials-renewal-makes-unusable-folder.md) | Renewing the certificate after `node/` was moved to the nodes reported success, and made a folder that no node starts with. |
-| 3 | [csv-braces-no-flag](csv-braces-no-flag.md) | A CSV file with keywords such as `{GUID}` beside a column of `a|b` lists is refused under every flag that reads those lists, though 0.3.0 imports it. |
+| 3 | [csv-braces-no-flag](csv-braces-no-flag.md) | A CSV file with keywords such as `{GUID}` beside a column of `a\|b` lists is refused under every flag that reads those lists, though 0.3.0 imports it. |
 | 3 | [csv-header-with-line-break-refused](csv-header-with-line-break-refused.md) | A CSV file whose header has a quoted cell with a line break, as a spreadsheet saves a wrapped heading, was refused as having no header. |
 | 3 | [csv-row-taken-for-header](csv-row-taken-for-header.md) | A CSV row such as `v4000,ID,country` under `id,country,genre` is taken for a changed header, and stops the import with exit 2. |
 | 3 | [csv-word-id-taken-for-header](csv-word-id-taken-for-header.md) | A CSV row with a word for an id, after numbered ids, stopped the import if another cell was `id`, such as a language. |
@@ -420,6 +434,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [delete-under-floor-is-false-letter](delete-under-floor-is-false-letter.md) | Under a reused id, a row's delete at revision 1 became a letter that asked for `REPLICA IDENTITY FULL`, which the table had, and left its group pending. |
 | 3 | [deleted-item-counts-as-lost-takedown](deleted-item-counts-as-lost-takedown.md) | After an id was deleted, inserted and soon deleted again, the next sweep paused a PostgreSQL source over a takedown that had never existed. |
 | 3 | [delta-protocol-not-read](delta-protocol-not-read.md) | `import` ignored a Delta table's reader features, and read a catalog-managed table at an old version. |
+| 3 | [edits-spend-advance](edits-spend-advance.md) | While a shard's search replicas were all away, edits that added nothing spent up to half of the room for new values, so new items were throttled early. |
 | 3 | [empty-gzip-part-stops-import](empty-gzip-part-stops-import.md) | One empty gzipped part stopped the import of a folder. |
 | 3 | [explain-blames-unread-parent](explain-blames-unread-parent.md) | For an item that was hidden because its parent's copy did not fit, `explain` said that the parent had not been read yet. |
 | 3 | [failing-ids-hold-up-lookups](failing-ids-hold-up-lookups.md) | A few hundred ids that the service answered with 403 held up every other lookup. |
@@ -441,11 +456,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [known-status-false-alarm-after-election](known-status-false-alarm-after-election.md) | After an election, `status` called a group far behind although everything was served. |
 | 3 | [late-delete-fails-the-simulator](late-delete-fails-the-simulator.md) | The simulator did not know that a delete which loses to a bulk row still ends the earlier item, and reported the ended values as lost. |
 | 3 | [late-findings-pass-for-none](late-findings-pass-for-none.md) | If an auditor did not answer within a second, `status` left out the damaged copies that it knew of. |
+| 3 | [late-placeholder-of-old-item-false-letter](late-placeholder-of-old-item-false-letter.md) | A deleted item's update with a placeholder became a dead letter, if the id's next creation was read first. |
 | 3 | [late-value-below-first-announcement-stored](late-value-below-first-announcement-stored.md) | Where an import had overtaken a delete, and a group was announced both before and after it, the deleted item's late value was stored for the new item. |
 | 3 | [late-verdict-condemns-new-replica](late-verdict-condemns-new-replica.md) | With two staging copies, a folder from before its node held a shard could be put back unnoticed, and a later restart then gave up the whole replica that had joined on it. |
 | 3 | [local-node-seems-stopped-at-start](local-node-seems-stopped-at-start.md) | A local cluster could fail to start with "node 0 has stopped" and an empty log, though the node ran. |
 | 3 | [losing-write-noticed-at-lower-version](losing-write-noticed-at-lower-version.md) | After a correction in bulk, a stream's write that lost to it gave a notice below the version that the feed had already named. |
 | 3 | [moving-letter-counted-as-none](moving-letter-counted-as-none.md) | While a dead letter of release 0.1.0 moved to staging, `status` could count none. |
+| 3 | [new-backup-command-fails-on-old-cluster](new-backup-command-fails-on-old-cluster.md) | Against a cluster that was not yet upgraded, each `freshet backup` after the first failed with `unknown parameter 'builds_on'`. |
 | 3 | [next-index-table-scores-old-index](next-index-table-scores-old-index.md) | While queries switched to a rebuilt index, two nodes could score an item differently at one cut, with no `provisional_scores`. |
 | 3 | [old-backup-takedown-lifted-at-same-version](old-backup-takedown-lifted-at-same-version.md) | After a restore of a backup of 0.2.0 or earlier, a put with other content at a takedown's own version lifted it, where the first cluster had answered `conflict`. |
 | 3 | [old-manifest-stops-new-points](old-manifest-stops-new-points.md) | Damage to the only manifest of 0.2.0's point made the sound points in `format-4/` be refused too. |
