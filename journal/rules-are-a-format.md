@@ -25,7 +25,7 @@ New marks are written after the old ones, so a cell of 0.3.0 keeps its bytes. Th
 | The fields that a batch's sender knew | A value that lacks a newer field has not left it empty |
 
 Format 5 differs from format 4 in one rule: [what a withdrawal keeps for a rollback](bugs/rollback-loses-ban-of-withdrawn-link.md).
-Format 6 adds [the ban that a parent's removal keeps for one](bugs/parent-deleted-while-rule-is-away-loses-ban.md).
+Format 6 adds [the ban that a parent's removal keeps for one](bugs/parent-deleted-while-rule-is-away-loses-ban.md), and a mark for [the write that a correction replaced](bugs/late-copy-undoes-correction.md).
 
 ## A wrong guess
 

@@ -2,6 +2,7 @@ package io.freshet.model;
 
 import io.freshet.model.Change.Place;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     since, the sequence of its last change in the old shard; else 0
  * @param inherited in an owner's cell whose value may be ahead of its stream, what other groups
  *     held before that value came
+ * @param replaced the last write that a correction to a lower version replaced, until the source
+ *     reaches its version
  */
 public record Marks(
     @Nullable Version given,
@@ -44,13 +47,20 @@ public record Marks(
     boolean streamedDelete,
     boolean fetched,
     long unsettledAt,
-    List<Inherited> inherited) {
+    List<Inherited> inherited,
+    @Nullable Replaced replaced) {
   /**
    * A group's value or debt, which a delete above {@code aliveAt} shows to be an earlier item's.
    *
    * @param aliveAt a version of the owner's at which the item that had it was not yet deleted
    */
   public record Inherited(int group, Version version, Version aliveAt) {}
+
+  /**
+   * @param digest a hash of its value; never negative
+   * @param place where it stood in its stream
+   */
+  public record Replaced(Version version, int digest, @Nullable Place place) {}
 
   public static final Marks NONE = new Draft().build();
 
@@ -70,6 +80,8 @@ public record Marks(
   private static final int HAS_GAPS = 8192;
   private static final int HAS_UNSETTLED_AT = 16384;
   private static final int HAS_INHERITED = 32768;
+  private static final int HAS_REPLACED = 65536;
+  private static final int HAS_REPLACED_AT = 131072;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     return with(draft -> {
@@ -128,11 +140,15 @@ public record Marks(
     return with(draft -> draft.inherited = values);
   }
 
+  public Marks withReplaced(@Nullable Replaced write) {
+    return Objects.equals(write, replaced) ? this : with(draft -> draft.replaced = write);
+  }
+
   /** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
-    return lastDelete == null && lastCreation == null
+    return lastDelete == null && lastCreation == null && replaced == null
         ? NONE
-        : NONE.withLastDelete(lastDelete).withLastCreation(lastCreation);
+        : NONE.withLastDelete(lastDelete).withLastCreation(lastCreation).withReplaced(replaced);
   }
 
   public boolean isEmpty() {
@@ -155,6 +171,8 @@ public record Marks(
         | (fetched ? FETCHED : 0)
         | (unsettledAt != 0 ? HAS_UNSETTLED_AT : 0)
         | (inherited.isEmpty() ? 0 : HAS_INHERITED)
+        | (replaced != null ? HAS_REPLACED : 0)
+        | (replaced != null && replaced.place() != null ? HAS_REPLACED_AT : 0)
         | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
@@ -192,6 +210,13 @@ public record Marks(
         value.aliveAt().writeTo(out);
       }
     }
+    if (replaced != null) {
+      replaced.version().writeTo(out);
+      out.varint(replaced.digest());
+      if (replaced.place() != null) {
+        replaced.place().writeTo(out);
+      }
+    }
   }
 
   /** How many bytes {@link #writeTo} writes. */
@@ -225,6 +250,13 @@ public record Marks(
               .limit(in.varint32())
               .toList();
     }
+    if ((flags & HAS_REPLACED) != 0) {
+      read.replaced =
+          new Replaced(
+              Version.readFrom(in),
+              in.varint32(),
+              (flags & HAS_REPLACED_AT) != 0 ? Place.readFrom(in) : null);
+    }
     read.known = new KnownFields(width, gaps);
     read.replayed = (flags & REPLAYED) != 0;
     read.gone = (flags & GONE) != 0;
@@ -250,6 +282,7 @@ public record Marks(
     draft.fetched = fetched;
     draft.unsettledAt = unsettledAt;
     draft.inherited = inherited;
+    draft.replaced = replaced;
     change.accept(draft);
     return draft.build();
   }
@@ -270,6 +303,7 @@ public record Marks(
     boolean fetched;
     long unsettledAt;
     List<Inherited> inherited = List.of();
+    @Nullable Replaced replaced;
 
     Marks build() {
       return new Marks(
@@ -287,7 +321,8 @@ public record Marks(
           streamedDelete,
           fetched,
           unsettledAt,
-          inherited);
+          inherited,
+          replaced);
     }
   }
 }

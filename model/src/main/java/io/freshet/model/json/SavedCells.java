@@ -68,6 +68,12 @@ public final class SavedCells {
     writePlace(out, "delete", marks.lastDelete());
     writePlace(out, "creation", marks.lastCreation());
     writePlace(out, "value", marks.valueAt());
+    Marks.Replaced replaced = marks.replaced();
+    if (replaced != null) {
+      RecordWriter.writeVersion(out, "replaced", replaced.version());
+      out.writeNumberProperty("replaced_digest", replaced.digest());
+      writePlace(out, "replaced", replaced.place());
+    }
   }
 
   /** Each is a list of the group's name, its version and the owner's. */
@@ -137,7 +143,7 @@ public final class SavedCells {
       switch (name) {
         case "id" -> id = ItemId.of(text(in));
         case "fields" -> fields = FieldsReader.readStored(in, group);
-        case "deleted", "version", "owed", "given", "shown", "streamed", "absent_at" ->
+        case "deleted", "version", "owed", "given", "shown", "streamed", "absent_at", "replaced" ->
             versions.put(name, VersionJson.read(in));
         case "unknown" -> known = readUnknownFields(in, group);
         case "inherited" -> inherited = readInherited(in, configuration);
@@ -154,6 +160,13 @@ public final class SavedCells {
             "creation_position",
             "creation_stream",
             "creation_offset",
+            "replaced_digest",
+            "replaced_epoch",
+            "replaced_table",
+            "replaced_millis",
+            "replaced_position",
+            "replaced_stream",
+            "replaced_offset",
             "value_epoch",
             "value_table",
             "value_millis",
@@ -190,7 +203,8 @@ public final class SavedCells {
             flags.contains("streamed_delete"),
             flags.contains("fetched"),
             0,
-            inherited);
+            inherited,
+            replaced(versions.get("replaced"), numbers));
     Cell cell =
         new Cell(
             group.id(),
@@ -240,6 +254,12 @@ public final class SavedCells {
 
   private static String text(JsonParser in) {
     return ValueReader.string(in, "a name", ValueReader.MAX_KEYWORD_BYTES);
+  }
+
+  private static Marks.@Nullable Replaced replaced(
+      @Nullable Version version, Map<String, Long> numbers) {
+    int digest = Math.clamp(numbers.getOrDefault("replaced_digest", 0L), 0, Integer.MAX_VALUE);
+    return version == null ? null : new Marks.Replaced(version, digest, place(numbers, "replaced"));
   }
 
   private static Change.@Nullable Place place(Map<String, Long> numbers, String name) {

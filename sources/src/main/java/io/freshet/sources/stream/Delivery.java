@@ -99,7 +99,9 @@ final class Delivery {
             change.id(),
             change.group(),
             version,
-            "it leaves out unchanged values, and there is no current value to take them from");
+            change instanceof Change.Amend
+                ? "it leaves out unchanged values, and there is no current value to take them from"
+                : reason);
   }
 
   private static boolean isReadAgain(Context context, Batch.Entry entry, WriteResult result) {

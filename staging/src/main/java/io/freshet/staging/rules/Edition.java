@@ -16,7 +16,10 @@ public enum Edition {
   WITH_PLACES,
   /** As that, but a withdrawal also keeps the inputs by which a rollback would hide its item. */
   WITH_INPUTS_FOR_ROLLBACKS,
-  /** As that, but a parent's removal also keeps a ban that a rollback would bring back. */
+  /**
+   * As that, but a parent's removal also keeps a ban that a rollback would bring back, and a
+   * correction remembers the write that it replaced.
+   */
   WITH_BANS_FOR_ROLLBACKS;
 
   public static final Edition CURRENT = WITH_BANS_FOR_ROLLBACKS;
@@ -32,6 +35,10 @@ public enum Edition {
 
   boolean keepsInputsForRollbacks() {
     return compareTo(WITH_INPUTS_FOR_ROLLBACKS) >= 0;
+  }
+
+  boolean remembersCorrections() {
+    return compareTo(WITH_BANS_FOR_ROLLBACKS) >= 0;
   }
 
   boolean keepsBansForRollbacks() {

@@ -193,6 +193,11 @@ record SourceRules(Step step, Cell cell) {
       long precedence,
       Marks marks) {
     Version served = servedVersion(version, owed);
+    Marks.Replaced replaced = marks.replaced();
+    Marks kept =
+        (replaced == null || replaced.version().isAfter(version))
+            ? marks
+            : marks.withReplaced(null);
     return new Cell(
         cell.group(),
         step.sequence(),
@@ -201,7 +206,7 @@ record SourceRules(Step step, Cell cell) {
         bulk,
         precedence,
         fields,
-        marks.withVersions(served.equals(version) ? null : version, null).withUnsettledAt(0));
+        kept.withVersions(served.equals(version) ? null : version, null).withUnsettledAt(0));
   }
 
   private Version servedVersion(Version version, @Nullable Version stillOwed) {
@@ -301,7 +306,8 @@ record SourceRules(Step step, Cell cell) {
     // What the wrong value kept out is gone, so the group owes it rather than serve an older one.
     Version streamed = step.bulk() ? highestStreamed() : null;
     Version owed = streamed != null && streamed.isAfter(version) ? streamed : null;
-    Marks marks = marksFor(correct.fields());
+    Marks marks =
+        marksFor(correct.fields()).withReplaced(new Corrections(step, cell).replacedBy(version));
     return step.store(
         valued(version, correct.fields(), owed, step.bulk(), correct.fence() + 1, marks));
   }

@@ -143,7 +143,11 @@ public final class WriteRules {
       return tombstones.deleteAgain(delete.version(), deletedAt);
     }
     if (toOwner && change instanceof Change.Create create) {
-      return tombstones.create(create, create.over(), deletedAt);
+      Decision refusal =
+          create.version().isAfter(deletedAt)
+              ? new Corrections(step, step.row().cell(create.group())).refusal(create)
+              : null;
+      return refusal != null ? refusal : tombstones.create(create, create.over(), deletedAt);
     }
     if (toOwner && change instanceof Change.AnnounceCreation create) {
       return tombstones.create(create, create.over(), deletedAt);
@@ -199,6 +203,10 @@ public final class WriteRules {
       return Decision.invalid("group '" + group.name() + "' " + mismatch);
     }
     Cell cell = step.row().cell(group.id());
+    Decision refusal = new Corrections(step, cell).refusal(change);
+    if (refusal != null) {
+      return refusal;
+    }
     SourceRules source = new SourceRules(step, cell);
     return switch (change) {
       case Change.Put put when group.derive() != null -> answerDerived(cell, put);

@@ -1,0 +1,78 @@
+package io.freshet.staging.rules;
+
+import com.google.common.hash.Hashing;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import io.freshet.staging.rules.WriteRules.Decision;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a write whose version was corrected downwards from applying again. Only its place proves a
+ * change to be a copy. One that merely says the same may be its source's next, so it conflicts.
+ */
+record Corrections(Step step, Cell cell) {
+  /** What the cell must remember once it is corrected to this version. */
+  Marks.@Nullable Replaced replacedBy(Version corrected) {
+    // An event's correction is a row made anew, whose versions will come up again.
+    if (!step.edition().remembersCorrections() || step.place() != null) {
+      return null;
+    }
+    Version wrong = cell.sourceVersion();
+    return (wrong != null && wrong.isAfter(corrected))
+        ? new Marks.Replaced(wrong, digest(step.valueOf(cell)), cell.marks().valueAt())
+        : cell.marks().replaced();
+  }
+
+  /** The answer to what may be a copy of the replaced write; null for any other change. */
+  @Nullable Decision refusal(Change change) {
+    Marks.Replaced replaced = cell.marks().replaced();
+    if (replaced == null
+        || !(change instanceof Change.Versioned named)
+        || !named.version().equals(replaced.version())
+        || !mayBeACopy(change)) {
+      return null;
+    }
+    Version bar = new SourceRules(step, cell).bar();
+    // A source that has announced the version since then does have it.
+    if (!replaced.version().isAfter(Version.max(bar, cell.owed()))) {
+      return null;
+    }
+    Change.Place place = step.place();
+    if (place != null && (place.isAt(replaced.place()) || place.isCopyOf(replaced.place()))) {
+      return Decision.unchanged(Outcome.SUPERSEDED, bar);
+    }
+    if (!(change instanceof Change.Valued value)) {
+      return null;
+    }
+    Fields sent = step.asSent(cell.group(), value.fields());
+    boolean undoesNothing =
+        bar != null
+            && replaced.version().isNextAfter(bar)
+            && cell.hasRow()
+            && sent.equals(step.valueOf(cell));
+    return (digest(sent) != replaced.digest() || undoesNothing)
+        ? null
+        : step.conflict(
+            cell,
+            "a correction replaced this very value at version "
+                + replaced.version()
+                + "; if it is right now, send it as a correction with a new fence");
+  }
+
+  /** What was read from the source just now, or sent with a later fence, is no copy. */
+  private boolean mayBeACopy(Change change) {
+    return switch (change) {
+      case Change.Correct correct -> correct.fence() < cell.changedAt();
+      case Change.Put _, Change.Create _, Change.Amend _, Change.Announce _ -> true;
+      default -> false;
+    };
+  }
+
+  private static int digest(Fields value) {
+    return Hashing.murmur3_32_fixed().hashBytes(value.bytes()).asInt() >>> 1;
+  }
+}
