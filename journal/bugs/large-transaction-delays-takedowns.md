@@ -56,4 +56,4 @@ Only asking the database at each query, or serving nothing while a source is beh
 ## What else waits
 
 Other changes still wait for the whole transaction, and the source shows `behind`. A deleted item's owner group is only pending until then, so a filter on
-another group still finds it. A split still makes the connector read the transaction anew.
+another group still finds it.

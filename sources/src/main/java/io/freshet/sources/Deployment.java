@@ -31,12 +31,13 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What one node runs under one configuration. A new configuration gets a new deployment. The
- * supervisor's thread assigns and closes; any thread may read.
+ * What one node runs under one configuration and number of shards. A change of either gets a new
+ * deployment. The supervisor's thread assigns and closes; any thread may read.
  */
 final class Deployment implements Running {
   private static final Logger LOG = LoggerFactory.getLogger(Deployment.class);
@@ -44,19 +45,30 @@ final class Deployment implements Running {
   private record Connector(Activity activity, Running running) {}
 
   final Context context;
+  final int shards;
   final Blocks blocks;
   final SourceAudits audits;
   final Map<Integer, Lookup> lookups = new TreeMap<>();
 
   private final MeterRegistry meters;
   private final Map<Integer, Deriver> derivers = new TreeMap<>();
-  private final Map<String, Connector> connectors = new ConcurrentHashMap<>();
+  private final Map<String, Connector> connectors;
   private final Map<Integer, List<Running>> workByShard = new ConcurrentHashMap<>();
 
   private final Map<String, Thread> practices = new HashMap<>();
 
-  Deployment(Environment environment, Context context) {
+  /** Whether the next deployment has the connectors. */
+  private boolean handedOver;
+
+  /**
+   * @param beforeSplit one of the same configuration, whose connectors go on. To start them again
+   *     would hold their changes up for seconds
+   */
+  Deployment(
+      Environment environment, Context context, int shards, @Nullable Deployment beforeSplit) {
     this.context = context;
+    this.shards = shards;
+    connectors = beforeSplit == null ? new ConcurrentHashMap<>() : beforeSplit.handOverConnectors();
     meters = environment.meters();
     blocks = new Blocks(context.configuration());
     Function<LookupSettings, Budget> budgets =
@@ -71,6 +83,11 @@ final class Deployment implements Running {
                 meters,
                 environment.bytesFor(HeapShare.DERIVATION_INPUTS) / blocks.derivations.size())));
     audits = new SourceAudits(context, checks(), meters);
+  }
+
+  private Map<String, Connector> handOverConnectors() {
+    handedOver = true;
+    return connectors;
   }
 
   private Map<Integer, Check> checks() {
@@ -132,7 +149,7 @@ final class Deployment implements Running {
   }
 
   private double share() {
-    return (double) workByShard.size() / context.shards();
+    return (double) workByShard.size() / shards;
   }
 
   private Connector startConnector(String name) {
@@ -180,7 +197,8 @@ final class Deployment implements Running {
 
   @Override
   public void close() {
-    assign(new Assignment(Set.of(), Set.of(), false));
+    assign(
+        new Assignment(handedOver ? Set.copyOf(connectors.keySet()) : Set.of(), Set.of(), false));
     practices.values().forEach(Thread::interrupt);
     audits.close();
     lookups.values().forEach(Lookup::close);

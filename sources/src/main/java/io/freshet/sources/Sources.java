@@ -1,5 +1,6 @@
 package io.freshet.sources;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
@@ -224,23 +225,25 @@ public final class Sources implements AutoCloseable {
 
   private Deployment deploy(ClusterMap map, Configuration configuration) {
     Deployment current = deployment;
-    if (current != null
-        && current.context.configuration().version() == configuration.version()
-        && current.context.shards() == map.shards().size()) {
-      return current;
+    Deployment alike =
+        current != null && current.context.configuration().version() == configuration.version()
+            ? current
+            : null;
+    if (alike != null && alike.shards == map.shards().size()) {
+      return alike;
     }
     Context context =
         new Context(
             configuration,
             map.clusterId(),
-            map.shards().size(),
+            () -> requireNonNull(view.map()).shards().size(),
             staging,
             metadata,
             intake,
             intake.wakeUps,
             () -> environment.disk().folder("scratch"));
     foldedFields = new FoldedFields(metadata, configuration, foldedFields);
-    Deployment next = new Deployment(environment, context);
+    Deployment next = new Deployment(environment, context, map.shards().size(), alike);
     deployment = next;
     if (current != null) {
       current.close();

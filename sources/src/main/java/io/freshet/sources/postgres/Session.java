@@ -2,19 +2,14 @@ package io.freshet.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.model.Change;
 import io.freshet.model.Version;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.sources.resolve.Budget;
-import io.freshet.sources.resolve.Endpoint;
-import io.freshet.sources.resolve.Resolver;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Lag;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Task;
-import io.freshet.staging.Staging;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -30,7 +25,6 @@ import org.postgresql.PGConnection;
 final class Session {
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
   private static final int HEARTBEATS_PER_LOOK = 3;
-  private static final Duration FETCH_PATIENCE = Duration.ofSeconds(30);
 
   /** Fails a batch for good, and so the session. The next one reads its changes again. */
   private static final class Ended extends RuntimeException {
@@ -197,7 +191,8 @@ final class Session {
             connector.source.publication,
             catalog.text());
     saveTrail(false);
-    List<Running> helpers = startFetchers();
+    List<Running> helpers = new ArrayList<>();
+    helpers.add(new RowDebts(this));
     helpers.add(Task.light("postgres-status", activity, stream::keepAlive));
     helpers.add(Task.light("postgres-watch", activity, () -> watch(replication, stream, look)));
     helpers.add(Task.heavy("postgres-snapshot", activity, () -> new Snapshot(this).run()));
@@ -243,27 +238,6 @@ final class Session {
     if (interrupted) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private List<Running> startFetchers() {
-    // An operator's creation comes as a debt, from any node.
-    Context paying = ReusedIds.watch(context, tables, change -> change instanceof Change.Put);
-    List<Running> started = new ArrayList<>();
-    for (Table table : tables) {
-      Endpoint<Staging.Debt, Change> rows =
-          new Endpoint<>(
-              table.name(), new RowFetcher(this, table), RowFetcher.LIMITS, Budget.UNLIMITED);
-      started.add(rows);
-      for (int shard = 0; shard < context.shards(); shard++) {
-        started.add(
-            new Resolver(
-                paying,
-                new Resolver.Scope(table.group().id(), shard, Resolver.Lane.RARE),
-                claim -> rows.ask(claim.debt(), claim.priority(), FETCH_PATIENCE),
-                activity));
-      }
-    }
-    return started;
   }
 
   /**

@@ -37,7 +37,7 @@ interface WriteStep {
     return new Context(
         context.configuration(),
         context.clusterId(),
-        context.shards(),
+        context.shardCount(),
         context.staging(),
         context.metadata(),
         writer,

@@ -25,19 +25,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * The cluster as a source sees it, under one configuration.
  *
+ * @param shardCount as of now, since a connector reads on through a split
  * @param writer stages live changes, with their quick lookups, and wakes the resolvers
  * @param scratch a folder on the node's disk, for files that need not outlive it
  */
 public record Context(
     Configuration configuration,
     String clusterId,
-    int shards,
+    IntSupplier shardCount,
     Staging staging,
     Metadata metadata,
     Writer writer,
@@ -78,6 +80,10 @@ public record Context(
         .formatted(group.name(), Names.quote(parent.toString()));
   }
 
+  public int shards() {
+    return shardCount.getAsInt();
+  }
+
   /** The row that a write to this id and group goes to: an item's, or a parent's. */
   public CompletableFuture<Row> read(ItemId id, int group) {
     return isLinked(group) ? staging.readParent(group, id) : staging.read(id);
@@ -93,7 +99,7 @@ public record Context(
   public void scan(PageVisitor visitor) throws InterruptedException {
     // A split may move rows to a new shard meanwhile, so the shards are counted again at the end.
     for (int shard = 0;
-        shard < shards || shard < Task.await(staging.fence()).sequences().size();
+        shard < shards() || shard < Task.await(staging.fence()).sequences().size();
         shard++) {
       ItemId from = null;
       do {

@@ -47,7 +47,8 @@ class ReusedIdsTest {
         (_, _, changes) -> completedFuture(Collections.nCopies(changes.size(), applied));
     WakeUps wakeUps = new WakeUps();
     Semaphore bell = wakeUps.bell(verdict, 0);
-    Context context = new Context(configuration, "c", 1, staging, null, writer, wakeUps, null);
+    Context context =
+        new Context(configuration, "c", () -> 1, staging, null, writer, wakeUps, null);
 
     new ReusedIds(context, List.of(verdict), _ -> true, new RefusedPuts())
         .write(

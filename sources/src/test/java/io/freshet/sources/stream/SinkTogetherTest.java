@@ -46,7 +46,8 @@ class SinkTogetherTest {
   private final CompletableFuture<Boolean> gate = new CompletableFuture<>();
   private final Sink sink =
       new Sink(
-          new Context(CONFIGURATION, "c", 1, null, null, (_, _, all) -> write(all), null, null),
+          new Context(
+              CONFIGURATION, "c", () -> 1, null, null, (_, _, all) -> write(all), null, null),
           Origin.live("db"),
           new Activity("db", "test", new SimpleMeterRegistry()));
 

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
 /** The real sources module with no cluster behind it: one node, whose stores are in memory. */
@@ -40,6 +41,7 @@ public final class LoneSources implements ClusterView, AutoCloseable {
   private final Path folder;
   private final Set<Defence> defences;
   private volatile Configuration configuration;
+  private volatile int shards = 1;
 
   public LoneSources(String yaml, Path folder, Set<Defence> defences) {
     this.folder = folder;
@@ -86,6 +88,12 @@ public final class LoneSources implements ClusterView, AutoCloseable {
     }
   }
 
+  /** Tells the sources of one more shard, as a split does. */
+  public void addShard() {
+    shards = map().shards().size() + 1;
+    listeners.forEach(listener -> listener.accept(map()));
+  }
+
   @Override
   public ClusterMap map() {
     Configuration current = configuration;
@@ -96,7 +104,9 @@ public final class LoneSources implements ClusterView, AutoCloseable {
         current.version(),
         clusterId,
         new TreeMap<>(Map.of(self, node)),
-        List.of(new Placement(0, 0, List.of(self), List.of(), List.of())),
+        IntStream.range(0, shards)
+            .mapToObj(shard -> new Placement(shard, 0, List.of(self), List.of(), List.of()))
+            .toList(),
         current,
         connectors);
   }

@@ -137,7 +137,7 @@ class ManyDebtsTest {
             new Context(
                 configuration,
                 "test",
-                1,
+                () -> 1,
                 staging,
                 new MemoryMetadata(),
                 staging::write,

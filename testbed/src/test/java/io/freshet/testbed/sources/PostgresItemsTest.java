@@ -77,6 +77,26 @@ class PostgresItemsTest extends PostgresFixture {
   }
 
   @Test
+  void connectorReadsOnThroughASplitAndPaysTheNewShardsDebts() throws SQLException {
+    String yaml = yamlWithOffers();
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml);
+    String reader =
+        "select active_pid from pg_replication_slots where database = current_database()";
+    List<String> before = query(reader);
+    rig.shardOfDebts = 1;
+    sql("delete from videos");
+    sql("insert into offers values ('a', 1)");
+    sql("insert into videos values ('a', 'new')");
+    rig.expect("a", "offer", "pending");
+
+    rig.node.addShard();
+
+    rig.expect("a", "offer", "{'price':1}");
+    assertThat(query(reader)).hasSize(1).isEqualTo(before);
+  }
+
+  @Test
   void hidingGroupComesBeforeTheOwnerInTheLog() {
     startWithoutAudit(yamlWithAccess());
     sql("insert into videos (id, name, state) values ('a', 'secret', 'draft')");

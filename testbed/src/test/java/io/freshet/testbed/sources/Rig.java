@@ -44,6 +44,7 @@ final class Rig implements AutoCloseable {
   volatile Predicate<Origin> throttle = _ -> false;
   volatile Predicate<Change> tooLarge = _ -> false;
   volatile boolean roomForLetters = true;
+  volatile int shardOfDebts;
   Sources sources;
 
   private record Gate(Predicate<Change> which, CompletableFuture<Void> opened) {}
@@ -69,6 +70,14 @@ final class Rig implements AutoCloseable {
           @Override
           public LetterStore letters() {
             return letterStore;
+          }
+
+          @Override
+          public synchronized CompletableFuture<List<Debt>> debts(
+              int shard, int group, boolean bulk, ItemId after, int limit) {
+            return shard == shardOfDebts
+                ? super.debts(shard, group, bulk, after, limit)
+                : completedFuture(List.of());
           }
 
           @Override

@@ -1,0 +1,68 @@
+package io.freshet.sources.postgres;
+
+import io.freshet.model.Change;
+import io.freshet.sources.resolve.Budget;
+import io.freshet.sources.resolve.Endpoint;
+import io.freshet.sources.resolve.Resolver;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Running;
+import io.freshet.sources.support.Task;
+import io.freshet.staging.Staging;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Pays the debts of a session's groups from their tables, also in shards that splits add. */
+final class RowDebts implements Running {
+  private static final Duration FETCH_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration LOOK_PERIOD = Duration.ofMillis(100);
+
+  private final Session session;
+  private final Context paying;
+  private final Map<Integer, Endpoint<Staging.Debt, Change>> rowsByGroup = new HashMap<>();
+  private final List<Resolver> resolvers = new CopyOnWriteArrayList<>();
+  private final Task follower;
+  private int shardsCovered;
+
+  RowDebts(Session session) {
+    this.session = session;
+    // An operator's creation comes as a debt, from any node.
+    paying =
+        ReusedIds.watch(session.context, session.tables, change -> change instanceof Change.Put);
+    for (Table table : session.tables) {
+      rowsByGroup.put(
+          table.group().id(),
+          new Endpoint<>(
+              table.name(), new RowFetcher(session, table), RowFetcher.LIMITS, Budget.UNLIMITED));
+    }
+    follower = Task.light("postgres-debts", session.activity, this::followSplits);
+  }
+
+  private void followSplits() throws InterruptedException {
+    while (true) {
+      while (shardsCovered < paying.shards()) {
+        startResolvers(shardsCovered++);
+      }
+      Thread.sleep(LOOK_PERIOD);
+    }
+  }
+
+  private void startResolvers(int shard) {
+    rowsByGroup.forEach((group, rows) ->
+        resolvers.add(
+            new Resolver(
+                paying,
+                new Resolver.Scope(group, shard, Resolver.Lane.RARE),
+                claim -> rows.ask(claim.debt(), claim.priority(), FETCH_PATIENCE),
+                session.activity)));
+  }
+
+  @Override
+  public void close() {
+    follower.close();
+    rowsByGroup.values().forEach(Running::close);
+    resolvers.forEach(Running::close);
+  }
+}
