@@ -141,10 +141,12 @@ public final class RecordBuilder {
     return whyConvertedIsHidden(converted(row));
   }
 
-  /** Whether a stored value matches a {@code hide_when}, whatever else hides the item. */
-  boolean isTakenDown(Row row) {
+  /**
+   * The groups whose stored value matches their {@code hide_when}, whatever else hides the item.
+   */
+  List<GroupSpec> takingDown(Row row) {
     Row converted = converted(row);
-    return deciding.stream().anyMatch(group -> matches(group, converted.cell(group.id())));
+    return deciding.stream().filter(group -> matches(group, converted.cell(group.id()))).toList();
   }
 
   /** Whether a required group has no value, whatever else hides the item. */

@@ -6,6 +6,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -96,8 +98,36 @@ public final class Reveals {
 
   /** Whether the rule that hid an item is gone, and it is hidden only until other values come. */
   private static boolean onlyWaits(Row row, RecordBuilder before, RecordBuilder after) {
-    return !after.isTakenDown(row)
-        && (before.isTakenDown(row) || (before.isIncomplete(row) && !after.isIncomplete(row)));
+    List<GroupSpec> kept = after.takingDown(row);
+    return kept.stream().allMatch(group -> isOutdated(group, row))
+        && (before.takingDown(row).stream().anyMatch(was -> !isStoodInFor(was, kept, row))
+            || (before.isIncomplete(row) && !after.isIncomplete(row)));
+  }
+
+  /**
+   * An outdated takedown may be lifted by the value that is owed, so it stands in only for another
+   * outdated one, or for one that it will repeat. Both arise while a group is renamed.
+   */
+  private static boolean isStoodInFor(GroupSpec was, List<GroupSpec> outdated, Row row) {
+    return outdated.stream().anyMatch(group -> isOutdated(was, row) || repeats(group, was));
+  }
+
+  private static boolean isOutdated(GroupSpec group, Row row) {
+    return row.cell(group.id()).owed() != null
+        || group.inputs().stream().anyMatch(input -> row.cell(input.group()).owed() != null);
+  }
+
+  /** Whether a group is derived as another is, and hides whatever that one hides. */
+  private static boolean repeats(GroupSpec group, GroupSpec other) {
+    return group.derive() != null
+        && group.derive().equals(other.derive())
+        && other.fields().stream()
+            .allMatch(field ->
+                hiding(group, group.field(field.name())).containsAll(hiding(other, field)));
+  }
+
+  private static Set<Object> hiding(GroupSpec group, @Nullable FieldSpec field) {
+    return field == null ? Set.of() : group.hideWhen().getOrDefault(field.id(), Set.of());
   }
 
   /**

@@ -7,6 +7,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A change drops the rule that hides an item, while something else hides the item too. */
@@ -63,11 +64,67 @@ class RevealsTest {
     assertThat(reveals(UNMODERATED, Row.EMPTY.with(TAKEDOWN))).isFalse();
   }
 
+  @Test
+  void outdatedVerdictDoesNotStandInForADroppedRule() {
+    Cell gore = cell("safety", "gore");
+    Row down = UNJUDGED.with(TAKEDOWN).with(gore);
+
+    assertThat(reveals(UNMODERATED, down.with(outdated(gore)))).isTrue();
+    assertThat(reveals(UNMODERATED, down.with(outdated(cell("catalog", "rye"))))).isTrue();
+    assertThat(reveals(YAML.replace("required: true, ", ""), ITEM.with(outdated(gore)))).isTrue();
+    assertThat(reveals(UNMODERATED, UNJUDGED.with(outdated(gore)))).isFalse();
+  }
+
+  @Test
+  void renamedGroupNeedsNoYesWhileBothNamesAreOwed() {
+    String review = MODERATION.replace("moderation", "review");
+    Configuration both = Configuration.parse(YAML + review);
+    Predicate<Row> reveals = Reveals.between(both, both.next(UNMODERATED + review).target());
+    Cell old = cell(both, "moderation", "down");
+    Cell renamed = cell(both, "review", "down");
+    Row item = Row.EMPTY.with(cell(both, "catalog", "rye"));
+
+    assertThat(reveals.test(item.with(old).with(renamed))).isFalse();
+    assertThat(reveals.test(item.with(outdated(old)).with(outdated(renamed)))).isFalse();
+    assertThat(reveals.test(item.with(outdated(old)))).isTrue();
+  }
+
+  @Test
+  void renamedDerivedGroupNeedsNoYesThoughTheOldNameIsJudgedFirst() {
+    String safety = YAML.lines().filter(line -> line.contains("safety")).findAny().orElseThrow();
+    String renamed = safety.replace("safety", "review") + "\n";
+
+    assertThat(revealsWithoutSafety(safety, renamed)).isFalse();
+    assertThat(revealsWithoutSafety(safety, renamed.replace("[gore]", "[gore, spam]"))).isFalse();
+    assertThat(
+            revealsWithoutSafety(safety, renamed.replace("builtin: tokens", "url: 'http://other'")))
+        .isTrue();
+  }
+
+  private static boolean revealsWithoutSafety(String safety, String review) {
+    Configuration both = Configuration.parse(YAML + review);
+    Row row =
+        Row.EMPTY
+            .with(cell(both, "catalog", "gore"))
+            .with(cell(both, "safety", "gore"))
+            .with(outdated(cell(both, "review", "gore")));
+    return Reveals.between(both, both.next(YAML.replace(safety + "\n", "") + review).target())
+        .test(row);
+  }
+
+  private static Cell outdated(Cell cell) {
+    return cell.withOwed(Version.of(8));
+  }
+
   private static boolean reveals(String yaml, Row row) {
     return Reveals.between(PRESENT, PRESENT.next(yaml).target()).test(row);
   }
 
   private static Cell cell(String group, String value) {
-    return new Cell(PRESENT.group(group).id(), 1, Version.of(7), null, false, 0, Fields.of(value));
+    return cell(PRESENT, group, value);
+  }
+
+  private static Cell cell(Configuration in, String group, String value) {
+    return new Cell(in.group(group).id(), 1, Version.of(7), null, false, 0, Fields.of(value));
   }
 }
