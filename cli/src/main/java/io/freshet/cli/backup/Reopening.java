@@ -25,7 +25,7 @@ record Reopening(FreshetClient client, PrintWriter progress) {
   /** Debts that stand so long may never be paid, such as those under a parent's dead letter. */
   private static final long STALL_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** The fewest items that a group has kept hidden, and since when. */
+  /** The fewest items that have been owed a group, and since when. */
   private record Fewest(long items, long sinceNanos) {}
 
   /** The version of the cluster's configuration. */
@@ -66,9 +66,9 @@ record Reopening(FreshetClient client, PrintWriter progress) {
         stalled.forEach(name ->
             progress.println(
                 state.get("hidden").get(name)
-                    + " items stay hidden while they are owed "
+                    + " items are still owed "
                     + name
-                    + "; see `freshet status`."));
+                    + ", and may be hidden meanwhile; see `freshet status`."));
         client.awaitSearchable(state.get("token").asString());
         return configuration() == configuration;
       }

@@ -204,6 +204,38 @@ class RestoreTest {
   }
 
   @Test
+  void restoreEndsThoughMostItemsAreOwedANewerValueOfARequiredParent() throws Exception {
+    Path backup = dir.resolve("backup");
+    String yaml =
+        """
+        owner: catalog
+        groups:
+          catalog: {fields: {by: keyword}}
+          creator: {link: catalog.by, required: true, fields: {name: text}}
+        """;
+    try (LocalCluster old = start("old", yaml)) {
+      Caller node = new Caller(old.url(0));
+      node.write(
+          put("ada", "creator", 1, "{'name':'Ada'}"),
+          "{'id':'ada','group':'creator','announce':2}",
+          put("a", "catalog", 1, "{'by':'ada'}"),
+          put("b", "catalog", 1, "{'by':'ada'}"));
+      node.command("backup", backup);
+    }
+    try (LocalCluster fresh = start("new", yaml)) {
+      Caller node = new Caller(fresh.url(0));
+      Caller.Run restore =
+          CompletableFuture.supplyAsync(
+                  () -> node.command("restore", backup), Thread::startVirtualThread)
+              .get(90, TimeUnit.SECONDS);
+      assertThat(restore.exitCode()).as(restore.err()).isZero();
+      assertThat(restore.out() + restore.err()).doesNotContain("items stay hidden");
+      assertThat(node.send("POST", "/v1/search", "{'fields':[]}").json().findValuesAsString("id"))
+          .containsExactlyInAnyOrder("a", "b");
+    }
+  }
+
+  @Test
   void restoreWaitsForStaleVerdictsButNotForAParentThatStaysOwed() throws Exception {
     Path backup = dir.resolve("backup");
     AtomicBoolean works = new AtomicBoolean(false);

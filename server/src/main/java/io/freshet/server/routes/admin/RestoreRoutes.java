@@ -54,8 +54,8 @@ public final class RestoreRoutes {
 
   /**
    * @param waits by the name of a source or a group, why it is not up to date
-   * @param hidden for the groups among those that keep only a minority of the items hidden, and
-   *     serve nothing that may have been taken down: how many items
+   * @param hidden for the groups among those that keep only a minority of the items hidden, if any,
+   *     and serve nothing that may have been taken down: how many items are owed them
    * @param token covers every write so far, with its fan-out
    * @param configuration the version whose sources and groups these are
    */
@@ -184,7 +184,11 @@ public final class RestoreRoutes {
         long owed =
             shards.stream().mapToLong(shard -> shard.owed().getOrDefault(group.id(), 0L)).sum();
         waits.put("group " + group.name(), "it can hide items, and " + owed + " are still owed it");
-        if (owed <= items / 2 && (!servesUnjudged || isOwedOnlyByUnwritten(configuration, group))) {
+        // Such an item is served once it has read its parent, and the token covers that read.
+        boolean needsOnlyACopy = group.link() != null && !group.canHide();
+        if (needsOnlyACopy
+            || (owed <= items / 2
+                && (!servesUnjudged || isOwedOnlyByUnwritten(configuration, group)))) {
           hidden.put("group " + group.name(), owed);
         }
       }
