@@ -26,6 +26,9 @@ public final class Column {
   /** By sparse page, how many keys it has. A key stays when its value goes back to 0. */
   private short[] keyCounts = {};
 
+  /** By narrow page, how many {@link Outliers} have ended since it was made. Their keys stay. */
+  private short[] endedOutliers = {};
+
   private int pagesWithValues;
 
   /** Hears of a change before it is made. */
@@ -84,6 +87,14 @@ public final class Column {
     } else if (value == 0) {
       noteRemoval(number);
     }
+    long[] page = pages[number];
+    if (NarrowPage.is(page)
+        && !NarrowPage.takes(page, old)
+        && NarrowPage.takes(page, value)
+        && Outliers.follow(page)
+        && Outliers.areWorthShrinking(page, ++endedOutliers[number])) {
+      replace(number, Outliers.shrunk(page));
+    }
   }
 
   private long[] pageWithRoom(int number, int index, long value) {
@@ -123,6 +134,7 @@ public final class Column {
   private long[] replace(int number, long[] page) {
     owner.charge((long) Long.BYTES * (page.length - pages[number].length));
     keyCounts[number] = valueCounts[number];
+    endedOutliers[number] = 0;
     VarHandle.storeStoreFence();
     pages[number] = page;
     return page;
@@ -142,6 +154,7 @@ public final class Column {
     Arrays.fill(grown, pages.length, pageCount, SparsePage.EMPTY);
     valueCounts = Arrays.copyOf(valueCounts, pageCount);
     keyCounts = Arrays.copyOf(keyCounts, pageCount);
+    endedOutliers = Arrays.copyOf(endedOutliers, pageCount);
     owner.charge((long) Long.BYTES * (pageCount - pages.length));
     pages = grown;
   }

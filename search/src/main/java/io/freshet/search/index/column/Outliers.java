@@ -51,16 +51,37 @@ final class Outliers {
 
   /** The length of a narrow page with room for more outliers, which is about an eighth longer. */
   static int nextLength(long[] page) {
+    int held = held(page);
+    return lengthFor(page, Math.min(held + held / 4, follow(page) ? room(page) : 0) + step(page));
+  }
+
+  /** Whether so many have ended that a copy costs a constant for each. */
+  static boolean areWorthShrinking(long[] page, int ended) {
+    return ended > step(page) + room(page) / 8;
+  }
+
+  /** A copy of a narrow page that is no longer, and has no key of an outlier that has ended. */
+  static long[] shrunk(long[] page) {
+    return copy(page, Math.min(page.length, lengthFor(page, held(page) + step(page))));
+  }
+
+  private static int held(long[] page) {
     int[] held = {0};
     forEach(page, (_, _) -> held[0]++);
-    int step = KEYS_PER_BIT_OF_WIDTH * NarrowPage.widthOf(page);
-    int keys = Math.min(held[0] + held[0] / 4, follow(page) ? room(page) : 0) + step;
+    return held[0];
+  }
+
+  private static int step(long[] page) {
+    return KEYS_PER_BIT_OF_WIDTH * NarrowPage.widthOf(page);
+  }
+
+  private static int lengthFor(long[] page, int keys) {
     int length = start(page) + SparsePage.lengthFor(keys) + TRAILER;
     return NarrowPage.isBare(length) ? length + 2 : length;
   }
 
-  /** A copy of a narrow page, of its {@link #nextLength}. */
-  static long[] grown(long[] page, int length) {
+  /** A copy of a narrow page, of a length that has room for its outliers. */
+  static long[] copy(long[] page, int length) {
     long[] copy = new long[length];
     System.arraycopy(page, 0, copy, 0, start(page));
     copy[length - 1] = NarrowPage.widthOf(page);

@@ -79,7 +79,7 @@ final class Page {
     if (isOutlier) {
       int length = Outliers.nextLength(page);
       if (length < Math.min(SparsePage.lengthFor(values), widenedLength(page, coming))) {
-        return Outliers.grown(page, length);
+        return Outliers.copy(page, length);
       }
     }
 

@@ -114,6 +114,25 @@ class ColumnsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void outliersThatAreDeletedOrEditedBackGiveTheirHeapBack(long replacement) {
+    IntStream.range(0, 4096).forEach(_ -> columns.addItem());
+    IntStream.range(0, 4096).forEach(item -> column.set(item, 1));
+    long before = columns.bytes();
+    long[] far = new Random(7).longs(1000).toArray();
+    IntStream.range(0, 1000).forEach(item -> column.set(item, far[item]));
+    long taken = columns.bytes() - before;
+
+    IntStream.range(0, 500).forEach(item -> column.set(item, replacement));
+
+    assertThat(columns.bytes() - before).isLessThan(taken * 2 / 3);
+    for (int item = 0; item < 4096; item++) {
+      assertThat(column.get(item))
+          .isEqualTo(item < 500 ? replacement : item < 1000 ? far[item] : 1);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 3, 200, 50_000, 1 << 20})
   void snapshotsAndCheckpointsHoldWhileOutliersComeAndGo(int spread) throws IOException {
     int items = 6000;
