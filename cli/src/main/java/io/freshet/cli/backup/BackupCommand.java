@@ -65,15 +65,18 @@ public final class BackupCommand extends RemoteCommand {
       }
       BackupFolder backups = new BackupFolder(folder);
       backups.warnOfDamage(err());
-      ShardCopier copier = new ShardCopier(patient, Files.createDirectories(backups.partsOfNext()));
       Optional<Manifest> whole = lastIfWhole(backups);
       for (int tries = 0; tries < TRIES; tries++) {
         // The checkpoints come first, so that the rows hold every event that they have passed.
-        JsonNode configuration = patient.call(START).get("configuration");
+        JsonNode before = patient.call(START);
+        int format = Manifest.formatOf(before);
+        ShardCopier copier =
+            new ShardCopier(patient, Files.createDirectories(backups.partsOfNext(format)));
         List<Manifest.Part> state = copier.copyState();
         Instant takenAt = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         JsonNode start = patient.call(START);
-        if (!start.get("configuration").equals(configuration)) {
+        if (!start.get("configuration").equals(before.get("configuration"))
+            || Manifest.formatOf(start) != format) {
           continue;
         }
         Optional<Manifest> base = whole.filter(last -> canAddTo(last, start));
@@ -89,8 +92,7 @@ public final class BackupCommand extends RemoteCommand {
           whole = Optional.empty();
         } catch (FreshetException e) {
           // A cluster that was upgraded meanwhile refuses the rest, so the run starts again.
-          if (!e.code().equals("invalid")
-              || Manifest.formatOf(patient.call(START)) == Manifest.formatOf(start)) {
+          if (!e.code().equals("invalid") || Manifest.formatOf(patient.call(START)) == format) {
             throw e;
           }
         }
@@ -101,7 +103,7 @@ public final class BackupCommand extends RemoteCommand {
 
   /** The newest point, if a run may build on it. */
   private Optional<Manifest> lastIfWhole(BackupFolder backups) throws IOException {
-    Path parts = backups.partsOfNext();
+    Path parts = backups.partsOfNext(Manifest.FORMAT);
     Optional<Manifest> last =
         backups.newest().filter(point -> !full && backups.partsOf(point).equals(parts));
     Optional<Path> damaged =

@@ -103,20 +103,20 @@ final class BackupFolder {
     return new RestorePoints(partsOf(point)).groupsFile(point);
   }
 
-  /** Where the parts of the next point go. */
-  Path partsOfNext() {
-    boolean isOfEarlierRelease =
-        outer.newest().filter(point -> point.format() < Manifest.FORMAT).isPresent();
-    return isOfEarlierRelease || Files.isDirectory(innerFolder) ? innerFolder : folder;
+  /** Where the parts of the next point go, if it has this format. */
+  Path partsOfNext(int format) {
+    boolean isNewerThanOuter = outer.newest().filter(point -> point.format() < format).isPresent();
+    return isNewerThanOuter || Files.isDirectory(innerFolder) ? innerFolder : folder;
   }
 
   /** Adds a point, and drops those that are not needed to go back to any moment since then. */
   void add(Manifest taken, Instant keptSince) throws IOException {
-    RestorePoints points = new RestorePoints(partsOfNext());
+    Path parts = partsOfNext(taken.format());
+    RestorePoints points = new RestorePoints(parts);
     points.add(taken);
     DurableFiles.sync(folder);
     points.dropBefore(keptSince);
-    if (partsOfNext().equals(folder)) {
+    if (parts.equals(folder)) {
       return;
     }
     Instant lastOuter = outer.newest().map(Manifest::takenAt).orElse(Instant.MIN);

@@ -189,11 +189,14 @@ class BackupFolderTest {
       }
       assertThat(Json.MAPPER.readTree(backup.resolve("manifest.json")).get("format").asInt())
           .isEqualTo(3);
+      assertThat(backup.resolve("format-4")).as("which that release never reads").doesNotExist();
 
       earlier.upgradeBeforeTheNextRows();
       Caller.Run across = old.command("backup", backup);
       assertThat(across.out()).as(across.err()).contains("A full backup");
       assertThat(node.command("backup", backup).out()).contains("incremental");
+      assertThat(Json.MAPPER.readTree(backup.resolve("manifest.json")).get("format").asInt())
+          .isEqualTo(3);
     }
   }
 
