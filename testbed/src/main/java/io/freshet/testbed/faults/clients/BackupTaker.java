@@ -6,6 +6,7 @@ import io.freshet.testbed.faults.history.Change;
 import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.load.Http;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -57,12 +58,23 @@ final class BackupTaker implements Client {
             .nodes(1)
             .nodeFlags("--shards=2")
             .jvmOptions("-Xmx1g")
-            .config(backup.resolve("groups.yaml"))
+            .config(groupsWithoutAudit())
             .start()) {
       restore(new Access(cluster.urls(), null, null));
     } catch (IOException e) {
       throw new CommandException("there is no backup to restore: " + e);
     }
+  }
+
+  /**
+   * The lookups' server is ahead of the backup. Its audit would change items between the read of
+   * staging and the search that must agree with it, and could make up for what a restore lost.
+   */
+  private Path groupsWithoutAudit() throws IOException {
+    String groups = Files.readString(backup.resolve("groups.yaml"));
+    return Files.writeString(
+        restored.resolveSibling("restored.yaml"),
+        groups.replace("    lookup:\n", "    lookup:\n      audit_per_second: 0\n"));
   }
 
   /** The Java client's are left out, since it keeps its seqs to itself. */
