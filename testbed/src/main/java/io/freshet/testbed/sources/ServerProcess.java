@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.Ports;
 import io.freshet.testbed.load.Tasks;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,20 @@ final class ServerProcess implements AutoCloseable {
       }
     }
     throw new IOException("no free port was found from 2000 to 4999");
+  }
+
+  /** A JVM with this program's class path. */
+  static ProcessBuilder java(String... arguments) {
+    ProcessBuilder command =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx512m",
+            "-cp",
+            Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator)));
+    command.command().addAll(List.of(arguments));
+    return command;
   }
 
   Path log() {

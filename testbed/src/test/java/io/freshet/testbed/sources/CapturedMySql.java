@@ -1,0 +1,140 @@
+package io.freshet.testbed.sources;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * MySQL or MariaDB, whichever the first {@code mysqld} on the PATH is, with Debezium's connector
+ * for it.
+ */
+final class CapturedMySql implements CapturedDatabase {
+  private static final String DATABASE = "shop";
+  private static final String USER = "quillmarket";
+
+  /** Servers and the connectors that pose as their replicas each need an id of their own. */
+  private static final AtomicInteger SERVER_IDS = new AtomicInteger();
+
+  private final ServerProcess process = new ServerProcess("mysql");
+  private final int port = ServerProcess.freePort();
+  private final String password = UUID.randomUUID().toString();
+  private final boolean isMariaDb;
+
+  CapturedMySql() throws IOException {
+    String server = find("mysqld");
+    byte[] version =
+        new ProcessBuilder(server, "--version").start().getInputStream().readAllBytes();
+    isMariaDb = new String(version, UTF_8).contains("MariaDB");
+    process.run(
+        isMariaDb
+            ? command(find("mariadb-install-db"), "--skip-test-db")
+            : command(server, "--initialize"));
+    Path setUp =
+        Files.writeString(
+            process.folder.resolve("set-up.sql"),
+            """
+            create database %s character set utf8mb4;
+            create user %s identified by '%s';
+            grant all on *.* to %2$s;
+            """
+                .formatted(DATABASE, USER, password));
+    process.start(
+        command(
+            server,
+            "--bind-address=127.0.0.1",
+            "--port=" + port,
+            "--socket=socket",
+            "--loose-mysqlx=OFF",
+            "--init-file=" + setUp,
+            "--server-id=" + SERVER_IDS.incrementAndGet(),
+            "--log-bin=binlog",
+            "--binlog-format=ROW",
+            "--default-time-zone=+00:00"),
+        this::answers);
+  }
+
+  @Override
+  public Connection connect() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:%s://127.0.0.1:%d/%s?allowMultiQueries=true"
+            .formatted(isMariaDb ? "mariadb" : "mysql", port, DATABASE),
+        USER,
+        password);
+  }
+
+  @Override
+  public String qualified(String table) {
+    return DATABASE + "." + table;
+  }
+
+  @Override
+  public Map<String, String> connectorSettings(String connector, KafkaBroker broker) {
+    return Map.of(
+        "connector.class",
+        isMariaDb
+            ? "io.debezium.connector.mariadb.MariaDbConnector"
+            : "io.debezium.connector.mysql.MySqlConnector",
+        "database.hostname",
+        "127.0.0.1",
+        "database.port",
+        Integer.toString(port),
+        "database.user",
+        USER,
+        "database.password",
+        password,
+        "database.server.id",
+        Integer.toString(SERVER_IDS.incrementAndGet()),
+        "schema.history.internal.kafka.bootstrap.servers",
+        broker.address(),
+        "schema.history.internal.kafka.topic",
+        "history-" + connector);
+  }
+
+  private ProcessBuilder command(String program, String... options) {
+    ProcessBuilder command =
+        new ProcessBuilder(
+            program,
+            "--no-defaults",
+            "--datadir=" + process.folder.resolve("data"),
+            "--tmpdir=" + process.folder,
+            "--user=" + System.getProperty("user.name"),
+            "--skip-name-resolve");
+    command.command().addAll(List.of(options));
+    return command;
+  }
+
+  private boolean answers() {
+    try (Connection _ = connect()) {
+      return true;
+    } catch (SQLException e) {
+      return false;
+    }
+  }
+
+  /** On the PATH, or where Debian keeps the server. */
+  private static String find(String program) {
+    return Stream.concat(
+            Stream.of(System.getenv("PATH").split(File.pathSeparator)), Stream.of("/usr/sbin"))
+        .map(folder -> Path.of(folder, program))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException(program + " is not installed: run bin/test"))
+        .toString();
+  }
+
+  @Override
+  public void close() {
+    process.close();
+  }
+}
