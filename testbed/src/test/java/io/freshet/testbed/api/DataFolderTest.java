@@ -5,25 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import io.freshet.control.ClusterSettings;
-import io.freshet.control.NodeSettings;
-import io.freshet.control.Role;
-import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.server.Server;
-import io.freshet.server.ServerSettings;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +24,6 @@ import tools.jackson.databind.JsonNode;
 class DataFolderTest {
   private static final Path FIXTURES = Path.of("src/test/resources/data-folders");
 
-  /** A node keeps its name for its folder's life. A lone node never dials it. */
   private static final NodeId NAME = new NodeId("fixture.invalid:7500");
 
   private static final String ADD =
@@ -55,7 +41,7 @@ class DataFolderTest {
     List<Path> fixtures = MoreFiles.listFiles(FIXTURES);
     assertThat(fixtures).isNotEmpty();
     for (Path fixture : fixtures) {
-      try (Server _ = serve(unpack(fixture))) {
+      try (Server _ = serve(KeptFolders.unpack(fixture, dir))) {
         JsonNode hits =
             node.send("POST", "/v1/search", "{'q':'rye','timeout_ms':30000}").json().get("hits");
         assertThat(hits.findValuesAsString("id")).containsExactly("a");
@@ -98,53 +84,12 @@ class DataFolderTest {
               .token();
       assertThat(node.get("/v1/cut?wait_for=" + token).status()).isEqualTo(200);
     }
-    Files.createDirectories(FIXTURES);
-    try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(fixture));
-        Stream<Path> files = Files.walk(data)) {
-      // RocksDB's LOG files are only its diary.
-      for (Path file :
-          files
-              .filter(Files::isRegularFile)
-              .filter(file -> !file.getFileName().toString().startsWith("LOG"))
-              .sorted()
-              .toList()) {
-        zip.putNextEntry(new ZipEntry(data.relativize(file).toString()));
-        Files.copy(file, zip);
-      }
-    }
-  }
-
-  private Path unpack(Path fixture) throws IOException {
-    Path data = dir.resolve(fixture.getFileName());
-    try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(fixture))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        Path file = data.resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(zip, file);
-      }
-    }
-    return data;
+    KeptFolders.pack(data, fixture);
   }
 
   private Server serve(Path data) throws Exception {
-    int[] ports = SecureClusterTest.freePorts(2);
-    String url = "http://127.0.0.1:" + ports[1];
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    Server server =
-        Server.start(
-            new ServerSettings(
-                data,
-                NAME,
-                new InetSocketAddress(loopback, ports[0]),
-                new InetSocketAddress(loopback, ports[1]),
-                new NodeSettings(EnumSet.allOf(Role.class), "", url, List.of()),
-                ClusterSettings.of(1).withConfiguration(Configuration.parse(Caller.YAML)),
-                null,
-                Duration.ZERO));
-    node = new Caller(url);
-    while (node.send("POST", "/v1/search", "{}").status() != 200) {
-      Thread.sleep(50);
-    }
-    return server;
+    KeptFolders.Serving serving = KeptFolders.serve(data, NAME, Caller.YAML);
+    node = serving.caller();
+    return serving.server();
   }
 }
