@@ -79,14 +79,19 @@ class KilledReleaseTest {
 
   /** A restore makes derived and linked groups anew, from the present versions of their inputs. */
   private static List<String> withoutRemadeVersions(List<String> answers) {
-    return answers.stream().map(row -> row.replaceAll("(\"(tokens|creator)\":.\"version\":\\[)\\d+", "$1")).toList();
+    return answers.stream()
+        .map(row -> row.replaceAll("(\"(tokens|creator)\":.\"version\":\\[)\\d+", "$1"))
+        .toList();
   }
 
   private static void assertResendsChangeNothing(Path kept, Caller node) throws IOException {
     List<String> lines = Files.readAllLines(kept.resolve(APPLIED_LINES));
     assertThat(lines).hasSizeGreaterThan(4000);
-    lines.stream().collect(Collectors.groupingBy(EveryKindOfWrite::targetOf)).forEach((target, some) ->
-        assertThat(Set.copyOf(node.send("POST", target, String.join("\n", some)).outcomes())).isSubsetOf("duplicate", "superseded", "deleted"));
+    lines.stream()
+        .collect(Collectors.groupingBy(EveryKindOfWrite::targetOf))
+        .forEach((target, some) ->
+            assertThat(Set.copyOf(node.send("POST", target, String.join("\n", some)).outcomes()))
+                .isSubsetOf("duplicate", "superseded", "deleted"));
   }
 
   /** Every row, every record, and the hits of some searches. */
@@ -183,7 +188,7 @@ class KilledReleaseTest {
   }
 
   private void send(Caller node, List<String> lines) {
- String target = EveryKindOfWrite.targetOf(lines.getFirst());
+    String target = EveryKindOfWrite.targetOf(lines.getFirst());
     List<String> outcomes = node.send("POST", target, String.join("\n", lines)).outcomes();
     assertThat(outcomes).doesNotContain("invalid");
     for (int line = 0; line < lines.size(); line++) {
