@@ -1,22 +1,16 @@
 package io.freshet.sources.kafka;
 
 import static io.freshet.sources.kafka.Columns.text;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.freshet.model.Change;
-import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
-import io.freshet.model.json.ValueReader;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,12 +21,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.StringNode;
 
 /**
- * One change event of Debezium, with its schema or without. The schema says what a number counts
- * and which strings are encoded; without one, a value that could mean two things is refused. Its
+ * One change event of Debezium, with its schema or without. {@link RowValues} reads its row. Its
  * methods throw {@link InvalidInputException}.
  */
 final class Envelope {
@@ -45,21 +36,6 @@ final class Envelope {
           "io.debezium.data.Json",
           "io.debezium.data.Uuid",
           "io.debezium.time.Date");
-
-  private static final Map<String, ChronoUnit> TIME_UNITS =
-      Map.of(
-          "io.debezium.time.Date", ChronoUnit.DAYS,
-          "io.debezium.time.Timestamp", ChronoUnit.MILLIS,
-          "io.debezium.time.MicroTimestamp", ChronoUnit.MICROS,
-          "io.debezium.time.NanoTimestamp", ChronoUnit.NANOS,
-          "org.apache.kafka.connect.data.Date", ChronoUnit.DAYS,
-          "org.apache.kafka.connect.data.Timestamp", ChronoUnit.MILLIS);
-
-  /** Above the days of any date. */
-  private static final long FEWEST_PLAIN_MILLIS = 3_000_000;
-
-  /** The year 2286 in milliseconds, and four months after 1970 in microseconds. */
-  private static final long MOST_PLAIN_MILLIS = 10_000_000_000_000L;
 
   /**
    * What Debezium puts in a partial old row for a column that cannot be null, and has no default.
@@ -179,16 +155,6 @@ final class Envelope {
         || (schema != null && value.equals(schema.path("default")));
   }
 
-  /** The group's fields, with {@code KEEP} for each value that was left out as unchanged. */
-  Fields fields(JsonMapping mapping) {
-    return mapping.fieldsOf(
-        payload,
-        (value, field, place) ->
-            Columns.isPlaceholder(value)
-                ? Fields.Marker.KEEP
-                : read(value, field, schemaAt(mapping.container(), place)));
-  }
-
   /** The group's nulls that may stand for an array that the event's update left as it was. */
   UnsureNulls unsureNulls(JsonMapping mapping, boolean keyChanged) {
     if (!keyChanged && !is("u")) {
@@ -221,62 +187,5 @@ final class Envelope {
 
   private static String column(JsonPath container, JsonPath place) {
     return container.pointer().append(place.pointer()).toString().replaceFirst("^/after/", "");
-  }
-
-  private JsonNode schemaAt(JsonPath container, JsonPath place) {
-    return columnSchemas.getOrDefault(column(container, place), Json.MAPPER.missingNode());
-  }
-
-  private static Object read(JsonNode value, FieldSpec field, JsonNode schema) {
-    return ValueReader.read(asFor(field.type(), value, schema), field);
-  }
-
-  private static JsonNode asFor(FieldType field, JsonNode value, JsonNode schema) {
-    String type = text(schema.path("name"));
-    if (field == FieldType.TIMESTAMP) {
-      return time(value, type);
-    }
-    if (value.isArray() && schema.has("items")) {
-      ArrayNode items = Json.MAPPER.createArrayNode();
-      value.forEach(item -> items.add(asFor(field, item, schema.path("items"))));
-      return items;
-    }
-    if (field == FieldType.TEXT || field == FieldType.KEYWORD) {
-      boolean isDecimal =
-          value.isNumber()
-              && type.endsWith("Decimal")
-              && Math.abs((long) value.decimalValue().scale()) <= Columns.MAX_DECIMAL_SCALE;
-      return isDecimal ? StringNode.valueOf(value.decimalValue().toPlainString()) : value;
-    }
-    return type.equals("io.debezium.data.Json") && value.isString()
-        ? Json.readExactTree(value.stringValue().getBytes(UTF_8))
-        : value;
-  }
-
-  private static JsonNode time(JsonNode value, String type) {
-    if (value.isString()) {
-      // Debezium ends even a date with a zone.
-      return StringNode.valueOf(value.stringValue().replaceFirst("^([0-9-]+)Z$", "$1"));
-    }
-    if (!value.isIntegralNumber() || !value.canConvertToLong()) {
-      return value;
-    }
-    long count = value.longValue();
-    ChronoUnit unit = TIME_UNITS.get(type);
-    if (unit != null) {
-      try {
-        return StringNode.valueOf(Instant.EPOCH.plus(count, unit).toString());
-      } catch (DateTimeException | ArithmeticException e) {
-        throw new InvalidInputException("the time " + count + " is out of range");
-      }
-    }
-    if (count != 0
-        && (Math.abs(count) < FEWEST_PLAIN_MILLIS || Math.abs(count) > MOST_PLAIN_MILLIS)) {
-      throw new InvalidInputException(
-          count
-              + " may count days or microseconds; have Debezium send schemas, or set its"
-              + " time.precision.mode to isostring");
-    }
-    return value;
   }
 }

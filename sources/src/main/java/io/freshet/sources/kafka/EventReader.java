@@ -37,6 +37,7 @@ final class EventReader {
   private final Format format;
   private final JsonMapping mapping;
   private final RecordKeys keys;
+  private final RowValues values;
   private final int group;
   private final boolean owns;
 
@@ -45,6 +46,7 @@ final class EventReader {
     this.format = format;
     this.mapping = mapping;
     this.keys = keys;
+    values = new RowValues(configuration, mapping);
     group = mapping.group().id();
     owns = group == configuration.owner();
   }
@@ -107,6 +109,7 @@ final class EventReader {
     private final KafkaEvent event;
     private final Set<Trait> traits = EnumSet.noneOf(Trait.class);
     private JsonNode document = Json.MAPPER.missingNode();
+    private JsonNode schema = Json.MAPPER.missingNode();
     private Change.Place place;
     private UnsureNulls unsure = UnsureNulls.NONE;
     private long snapshot;
@@ -142,10 +145,11 @@ final class EventReader {
       if (!object.isObject()) {
         throw new InvalidInputException("the event is not a JSON object");
       }
+      schema = object.path("schema");
       if (format == Format.DEBEZIUM) {
         return debezium(new Envelope(object));
       }
-      document = object;
+      document = values.plainDocument(object);
       return plain();
     }
 
@@ -159,7 +163,7 @@ final class EventReader {
         return removal(id, version);
       }
       if (format == Format.VALUES) {
-        return value(id, version, mapping.fieldsOf(document));
+        return value(id, version, values.ofPlain(document, schema, event.fromDebezium()));
       }
       return traits.contains(Trait.CREATION)
           ? new Change.AnnounceCreation(id, group, required(version), null)
@@ -185,7 +189,7 @@ final class EventReader {
       if (mapping.isDeleted(document)) {
         return removal(id, version);
       }
-      Fields fields = envelope.fields(mapping);
+      Fields fields = values.ofEnvelope(document, schema);
       unsure = envelope.unsureNulls(mapping, event.keyChanged());
       if (Arrays.asList(fields.toArray(0)).contains(Fields.Marker.KEEP)) {
         return amendment(id, required(version), fields);

@@ -26,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param versionHeader the value of its {@code version} header, which a tombstone may have
  * @param value null in a tombstone
  * @param keyChanged whether Debezium made this insert from an update of a row's key
+ * @param fromDebezium whether it has Debezium's headers, which outlast the removal of its envelope
  */
 record KafkaEvent(
     String topic,
@@ -37,6 +38,7 @@ record KafkaEvent(
     byte @Nullable [] versionHeader,
     byte @Nullable [] value,
     boolean keyChanged,
+    boolean fromDebezium,
     boolean canBeReadAgain)
     implements Event {
   private static final Pattern POSITION =
@@ -72,6 +74,7 @@ record KafkaEvent(
         version == null ? null : version.value(),
         record.value(),
         record.headers().lastHeader("__debezium.oldkey") != null,
+        record.headers().lastHeader("__debezium.context.connectorName") != null,
         canBeReadAgain);
   }
 
@@ -107,6 +110,7 @@ record KafkaEvent(
         bytes(content, "version"),
         bytes(content, "value"),
         content.has("key_changed"),
+        content.has("from_debezium"),
         canBeReadAgain);
   }
 
@@ -121,6 +125,7 @@ record KafkaEvent(
         versionHeader,
         other,
         keyChanged,
+        fromDebezium,
         canBeReadAgain);
   }
 
@@ -136,6 +141,7 @@ record KafkaEvent(
         versionHeader,
         value,
         keyChanged,
+        fromDebezium,
         canBeReadAgain);
   }
 
@@ -183,6 +189,9 @@ record KafkaEvent(
     put(content, "value", value);
     if (keyChanged) {
       content.put("key_changed", true);
+    }
+    if (fromDebezium) {
+      content.put("from_debezium", true);
     }
     return content;
   }
