@@ -1,6 +1,6 @@
 # takedown-at-switch-revealed-without-yes
 
-Status: open
+Status: fixed
 Rank: 3
 
 A takedown that is acknowledged just before the switch of a change that removes its `hide_when` is served after the switch, though nobody said yes.
@@ -15,8 +15,8 @@ A script searched for the moment: under edits it met it at the 7th trial in both
 
 ## The cause
 
-`Rebuilds` switches once the second index holds the cut. Rows past the cut, and those written before the shard applies the switch, have not been
-through the check in `IndexLinks.build`, which ends with the build.
+`Rebuilds` switched once the second index held the cut. Rows past the cut, and those written before the shard applied the switch, had not been
+through the check in `IndexLinks.build`, which ended with the build.
 
 ## What was tried
 
@@ -24,16 +24,20 @@ A shard counted as ready only once the check had passed every row that its assem
 showed the bug, at its 9th trial, so the change was dropped. Writes go on from the last answer of an assembler until the shard's log holds the switch,
 and a fence taken before the switch would leave the same gap.
 
-Asking for a yes whenever a change loosens a rule, whatever the count, would close the gap. It was considered and not built, since it would refuse the documented way to rename a group.
+A sealed configuration was designed and not built. Under it, shards would have refused such takedowns for up to 2 s before the switch. That needed a new edition,
+and delayed takedowns, only to spare an operator one flag.
 
-## The design to follow
+## The fix
 
-No check before the switch can be whole while such writes are taken, so a build without a yes needs one more step:
+A change that loosens a rule always needs a yes, whatever the count. `Reveals.needsYes` compares two configurations and reads no row, so no write can race it.
+The check during the build is deleted, and so are the exceptions that kept the renaming of a group free of a yes. The count remains, as advice.
 
-1. Once the index is ready, install a configuration that is *sealed*.
-2. Under it, a shard applies no change that makes the old rules hide an item which the new ones serve, and asks for a resend. That includes
-   a parent's copy, a derived result, and a debt. It changes what logged commands do, so it needs a new edition.
-3. Take a fence once every shard holds the seal. Switch when the second index has passed it, or give the change up if the check objects.
-4. Give the change up if the seal lasts over about 2 s, since it delays takedowns.
+A build that 0.4.0 began without a yes, and that is unfinished at the upgrade, is given up with that reason.
 
-Until then, `config rollback` brings the takedown back, because staging keeps it. Stopping the group's writers before the change avoids the race.
+## The test
+
+`RebuildTest.revealingHiddenItemsNeedsAYesAndARollbackHidesThemAgain` asks for such a change while nothing is hidden. `RevealsTest` lists each way to loosen a rule.
+
+## The cost
+
+Scripts that remove or rename such a group need `--yes`.

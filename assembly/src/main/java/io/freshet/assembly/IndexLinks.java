@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,6 @@ final class IndexLinks {
   private final int shard;
   private final SortedMap<NodeId, ReplicaLink> links = new TreeMap<>();
   private List<String> misfits = List.of();
-  private boolean wouldReveal;
 
   IndexLinks(ClusterView cluster, int shard, long index) {
     this.cluster = cluster;
@@ -89,8 +87,7 @@ final class IndexLinks {
 
   /**
    * The records of a reply's rows. Null if the index cannot take them: then its replicas never get
-   * past those rows, so an index that is whole holds every value, and reveals nothing without a
-   * yes.
+   * past those rows, so an index that is whole holds every value.
    */
   Generation.@Nullable Builder build(long after, FetchReply reply) {
     Configuration configuration = configuration().ofIndex(index);
@@ -99,20 +96,12 @@ final class IndexLinks {
     }
     Misfits found = isBeingBuilt() ? new Misfits(configuration(), configuration) : null;
     RecordBuilder builder = new RecordBuilder(configuration);
-    Predicate<Row> isRevealed =
-        isBeingBuilt() && configuration().transition().mustNotReveal()
-            ? Reveals.between(configuration(), configuration)
-            : _ -> false;
     RecordBatch records = new RecordBatch(reply.getRows().size() * 33 / 32 + 16);
     for (ByteReader in = new ByteReader(reply.getRows()); in.hasMore(); ) {
       ItemId id = ItemId.fromUtf8(in.sized());
       Row row = Row.wrap(in.sized());
       if (found != null) {
         found.check(id, row);
-      }
-      if (isRevealed.test(row)) {
-        wouldReveal = true;
-        return null;
       }
       records.add(builder.build(id, row));
     }
@@ -142,7 +131,6 @@ final class IndexLinks {
         .setShare(share)
         .setReady(share == 1)
         .addAllMisfits(misfits)
-        .setWouldReveal(wouldReveal)
         .addAllOutOfHeap(
             Maps.filterValues(links, ReplicaLink::isOutOfHeap).keySet().stream()
                 .map(NodeId::address)

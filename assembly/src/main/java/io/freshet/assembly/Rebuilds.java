@@ -136,9 +136,6 @@ public final class Rebuilds {
     if (!misfits.isEmpty()) {
       return Misfits.describe(misfits);
     }
-    if (shards.stream().anyMatch(BuildStanding::getWouldReveal)) {
-      return "it would reveal an item that was hidden while its index was built. If that is meant, confirm it with --yes, or with ?reveal=true";
-    }
     return shards.stream()
         .flatMap(shard -> shard.getOutOfHeapList().stream())
         .findFirst()
@@ -151,13 +148,6 @@ public final class Rebuilds {
   /** Why a build was given up, without the ids and values that may follow the reason. */
   public static String withoutExamples(String why) {
     return why.split(": ", 2)[0];
-  }
-
-  /** The same plan, whose build is given up if it would serve an item that is hidden by then. */
-  public static Plan revealingNothing(Plan plan) {
-    return plan.next().building() != null && Reveals.loosens(plan.next(), plan.target())
-        ? new Plan(Transition.revealingNothing(plan.next()), plan.steps())
-        : plan;
   }
 
   private CompletableFuture<BuildStanding> ask(Placement placement, long index) {
@@ -233,6 +223,10 @@ public final class Rebuilds {
   }
 
   private CompletableFuture<Void> finishBuild(Configuration present, Configuration target) {
+    if (present.transition().unconfirmed()) {
+      return admin.install(
+          Transition.abandon(present, "it loosens a rule that hides items, which now needs --yes"));
+    }
     return standing(target.index())
         .thenCompose(standing -> {
           String why = standing.obstacle();

@@ -6,8 +6,8 @@ import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Plan;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.staging.Staging;
@@ -22,7 +22,11 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the items that one configuration hides and another would serve. Runs on the loop. */
+/**
+ * Counts the items that one configuration hides and another would serve. The count only informs:
+ * items go on being hidden until the switch, so {@link #needsYes} goes by the rules alone. Runs on
+ * the loop.
+ */
 public final class Reveals {
   private static final Duration TIME_TO_COUNT = Duration.ofSeconds(10);
   private static final int SHARDS_AT_ONCE = 4;
@@ -37,11 +41,10 @@ public final class Reveals {
     /** What the change would do, as a clause. */
     public String describe() {
       String hidden = "%,d hidden item%s".formatted(items, items == 1 ? "" : "s");
-      return exact
-          ? "the change would reveal " + hidden
-          : "the change would reveal "
-              + hidden
-              + " among those counted in time, and may reveal more";
+      return "the change loosens a rule that hides items: it would reveal "
+          + hidden
+          + (exact ? "" : " among those counted in time")
+          + ", and any that only this rule hides by the time of the switch";
     }
   }
 
@@ -100,34 +103,14 @@ public final class Reveals {
   private static boolean onlyWaits(Row row, RecordBuilder before, RecordBuilder after) {
     List<GroupSpec> kept = after.takingDown(row);
     return kept.stream().allMatch(group -> isOutdated(group, row))
-        && (before.takingDown(row).stream().anyMatch(was -> !isStoodInFor(was, kept, row))
+        && (before.takingDown(row).stream()
+                .anyMatch(was -> kept.stream().noneMatch(group -> group.id() == was.id()))
             || (before.isIncomplete(row) && !after.isIncomplete(row)));
-  }
-
-  /**
-   * An outdated takedown may be lifted by the value that is owed, so it stands in only for another
-   * outdated one, or for one that it will repeat. Both arise while a group is renamed.
-   */
-  private static boolean isStoodInFor(GroupSpec was, List<GroupSpec> outdated, Row row) {
-    return outdated.stream().anyMatch(group -> isOutdated(was, row) || repeats(group, was));
   }
 
   private static boolean isOutdated(GroupSpec group, Row row) {
     return row.cell(group.id()).owed() != null
         || group.inputs().stream().anyMatch(input -> row.cell(input.group()).owed() != null);
-  }
-
-  /** Whether a group is derived as another is, and hides whatever that one hides. */
-  private static boolean repeats(GroupSpec group, GroupSpec other) {
-    return group.derive() != null
-        && group.derive().equals(other.derive())
-        && other.fields().stream()
-            .allMatch(field ->
-                hiding(group, group.field(field.name())).containsAll(hiding(other, field)));
-  }
-
-  private static Set<Object> hiding(GroupSpec group, @Nullable FieldSpec field) {
-    return field == null ? Set.of() : group.hideWhen().getOrDefault(field.id(), Set.of());
   }
 
   /**
@@ -151,8 +134,12 @@ public final class Reveals {
             target.restoring()));
   }
 
-  /** Whether there could be an item that the one hides and the other serves. */
-  static boolean loosens(Configuration present, Configuration target) {
+  /** Whether a plan could serve an item that the rules in force hide, now or before its switch. */
+  public static boolean needsYes(Plan plan) {
+    return loosens(plan.next(), plan.target());
+  }
+
+  private static boolean loosens(Configuration present, Configuration target) {
     return present.groups().stream().anyMatch(was -> hidesLess(was, target.group(was.id())));
   }
 

@@ -7,6 +7,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -76,40 +77,36 @@ class RevealsTest {
   }
 
   @Test
-  void renamedGroupNeedsNoYesWhileBothNamesAreOwed() {
-    String review = MODERATION.replace("moderation", "review");
-    Configuration both = Configuration.parse(YAML + review);
-    Predicate<Row> reveals = Reveals.between(both, both.next(UNMODERATED + review).target());
-    Cell old = cell(both, "moderation", "down");
-    Cell renamed = cell(both, "review", "down");
-    Row item = Row.EMPTY.with(cell(both, "catalog", "rye"));
-
-    assertThat(reveals.test(item.with(old).with(renamed))).isFalse();
-    assertThat(reveals.test(item.with(outdated(old)).with(outdated(renamed)))).isFalse();
-    assertThat(reveals.test(item.with(outdated(old)))).isTrue();
+  void everyLooseningNeedsAYesAndNoOtherChangeDoes() {
+    assertThat(
+            List.of(
+                UNMODERATED,
+                YAML.replace("moderation", "review"),
+                YAML.replace("safety", "review"),
+                YAML.replace("[down]", "[gone]"),
+                YAML.replace(", hide_when: {state: [down]}", ""),
+                YAML.replace("state", "verdict"),
+                YAML.replace("[down]}", "[down]}, serve_stale: true"),
+                YAML.replace("required: true, ", "")))
+        .allMatch(yaml -> Reveals.needsYes(PRESENT.next(yaml)));
+    assertThat(
+            List.of(
+                YAML,
+                YAML.replace("[down]", "[down, gone]"),
+                YAML.replace("holder: keyword", "holder: text"),
+                YAML + MODERATION.replace("moderation", "review")))
+        .noneMatch(yaml -> Reveals.needsYes(PRESENT.next(yaml)));
   }
 
   @Test
-  void renamedDerivedGroupNeedsNoYesThoughTheOldNameIsJudgedFirst() {
-    String safety = YAML.lines().filter(line -> line.contains("safety")).findAny().orElseThrow();
-    String renamed = safety.replace("safety", "review") + "\n";
-
-    assertThat(revealsWithoutSafety(safety, renamed)).isFalse();
-    assertThat(revealsWithoutSafety(safety, renamed.replace("[gore]", "[gore, spam]"))).isFalse();
-    assertThat(
-            revealsWithoutSafety(safety, renamed.replace("builtin: tokens", "url: 'http://other'")))
-        .isTrue();
-  }
-
-  private static boolean revealsWithoutSafety(String safety, String review) {
+  void takedownThatARenamedGroupHoldsTooDoesNotCount() {
+    String review = MODERATION.replace("moderation", "review");
     Configuration both = Configuration.parse(YAML + review);
-    Row row =
-        Row.EMPTY
-            .with(cell(both, "catalog", "gore"))
-            .with(cell(both, "safety", "gore"))
-            .with(outdated(cell(both, "review", "gore")));
-    return Reveals.between(both, both.next(YAML.replace(safety + "\n", "") + review).target())
-        .test(row);
+    Predicate<Row> reveals = Reveals.between(both, both.next(UNMODERATED + review).target());
+    Row item = Row.EMPTY.with(cell(both, "catalog", "rye")).with(cell(both, "moderation", "down"));
+
+    assertThat(reveals.test(item)).isTrue();
+    assertThat(reveals.test(item.with(cell(both, "review", "down")))).isFalse();
   }
 
   private static Cell outdated(Cell cell) {

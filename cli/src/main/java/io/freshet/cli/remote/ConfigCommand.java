@@ -46,9 +46,13 @@ public final class ConfigCommand extends CommandGroup {
       if (plan.path("steps").isEmpty()) {
         say("Nothing changes.");
       }
-      if (!reveals(plan).equals(Reveals.Count.NONE)) {
+      if (needsYes(plan)) {
         say("Take care: " + reveals(plan).describe() + ".");
       }
+    }
+
+    static boolean needsYes(JsonNode plan) {
+      return plan.path("needs_yes").asBoolean(false);
     }
 
     static Reveals.Count reveals(JsonNode plan) {
@@ -91,17 +95,18 @@ public final class ConfigCommand extends CommandGroup {
     @Option(names = "--no-wait", description = "Returns once a new index has begun to be built.")
     private boolean noWait;
 
-    @Option(names = "--yes", description = "Goes ahead even if hidden items would be revealed.")
+    @Option(
+        names = "--yes",
+        description = "Confirms a change that loosens a rule that hides items.")
     private boolean yes;
 
     /** Shows the plan, asks for a yes if it needs one, and then makes the change. */
     final int apply(FreshetClient client, Request preview, Request change) throws IOException {
       JsonNode plan = client.call(preview);
       print(plan, this::saySteps);
-      Reveals.Count reveals = reveals(plan);
-      boolean revealing = !reveals.equals(Reveals.Count.NONE);
+      boolean revealing = needsYes(plan);
       if (revealing && !yes) {
-        requireYes(reveals);
+        requireYes(reveals(plan));
       }
       return follow(client.call(revealing || yes ? change.with("reveal", true) : change));
     }
@@ -110,7 +115,7 @@ public final class ConfigCommand extends CommandGroup {
       out().flush();
       if (Optional.ofNullable(System.console())
           .filter(Console::isTerminal)
-          .map(console -> console.readLine("Type yes to reveal them: "))
+          .map(console -> console.readLine("Type yes to go ahead: "))
           .filter("yes"::equals)
           .isEmpty()) {
         throw new CommandException(

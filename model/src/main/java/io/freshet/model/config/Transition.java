@@ -15,32 +15,23 @@ import org.jspecify.annotations.Nullable;
  * @param second that of the index being built, or of the one being retired
  * @param previous the one that a rollback returns to
  * @param abandoned why the last build was given up; empty if it was not
- * @param mustNotReveal nobody has confirmed that the index being built may serve a hidden item
+ * @param unconfirmed release 0.4.0 began the build without a yes, though it loosens a rule
  */
 public record Transition(
     @Nullable Configuration second,
     @Nullable Configuration previous,
     String abandoned,
-    boolean mustNotReveal) {
+    boolean unconfirmed) {
   static final Transition NONE = new Transition(null, null, "");
 
   // What is stored before a configuration that may be absent.
   private static final int ABSENT = 0;
   private static final int PRESENT = 1;
-  private static final int PRESENT_AND_MUST_NOT_REVEAL = 2;
+  private static final int PRESENT_AND_UNCONFIRMED = 2;
 
   private Transition(
       @Nullable Configuration second, @Nullable Configuration previous, String abandoned) {
     this(second, previous, abandoned, false);
-  }
-
-  /** The same beginning of a build, which is given up if its index would serve a hidden item. */
-  public static Configuration revealingNothing(Configuration begun) {
-    Transition build = begun.transition();
-    return begun.at(
-        begun.version(),
-        begun.indexing(),
-        new Transition(requireNonNull(begun.building()), build.previous, "", true));
   }
 
   /** The configuration that serves {@code present} while the index of {@code target} is built. */
@@ -93,11 +84,11 @@ public record Transition(
         readOptional(second, in, reader),
         readOptional(in.varint(), in, reader),
         in.string(),
-        second == PRESENT_AND_MUST_NOT_REVEAL);
+        second == PRESENT_AND_UNCONFIRMED);
   }
 
   void writeTo(ByteWriter out) {
-    writeOptional(out, second, mustNotReveal ? PRESENT_AND_MUST_NOT_REVEAL : PRESENT);
+    writeOptional(out, second, unconfirmed ? PRESENT_AND_UNCONFIRMED : PRESENT);
     writeOptional(out, previous, PRESENT);
     out.string(abandoned);
   }

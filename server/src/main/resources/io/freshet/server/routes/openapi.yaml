@@ -769,7 +769,7 @@ components:
     key: {type: http, scheme: bearer}
 
   parameters:
-    reveal: {name: reveal, in: query, schema: {type: boolean}, description: Confirms a change that would serve items that are hidden now.}
+    reveal: {name: reveal, in: query, schema: {type: boolean}, description: Confirms a change that loosens a rule that hides items.}
     id: {name: id, in: path, required: true, schema: {type: string}, description: Percent-encoded.}
     name: {name: name, in: path, required: true, schema: {type: string}}
     node: {name: node, in: path, required: true, schema: {type: string}, description: "Its address, as host:port."}
@@ -845,6 +845,9 @@ components:
                   type: object
                   required: [description, needs_rebuild]
                   properties: {description: {type: string}, needs_rebuild: {type: boolean}}
+              needs_yes:
+                type: boolean
+                description: In a preview, whether the change loosens a rule that hides items, and so needs `reveal=true` whatever the count.
               reveals:
                 type: object
                 description: In a preview, how many hidden items would be served. If the count is not exact, there may be more.

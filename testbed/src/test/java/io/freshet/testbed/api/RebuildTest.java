@@ -144,6 +144,11 @@ class RebuildTest {
   void revealingHiddenItemsNeedsAYesAndARollbackHidesThemAgain() throws IOException {
     String moderated = YAML + "  verdict: {fields: {state: keyword}, hide_when: {state: [down]}}\n";
     assertThat(apply(moderated).exitCode()).isZero();
+    // Nothing is hidden yet, but a takedown could come just before the switch.
+    assertThat(apply(YAML).err()).contains("would reveal 0 hidden items", "--yes");
+    assertThat(node.send("PUT", "/v1/config", YAML).status()).isEqualTo(409);
+    assertThat(node.send("POST", "/v1/config/rollback", "").status()).isEqualTo(409);
+    assertThat(node.send("POST", "/v1/config/plan", YAML).body()).contains("\"needs_yes\":true");
     for (String id : List.of("a", "b", "c")) {
       node.write(
           put(id, "catalog", 1, "{}"),
@@ -163,7 +168,8 @@ class RebuildTest {
     Path file = Files.writeString(folder.resolve("renamed.yaml"), renamed);
     assertThat(node.command("config", "apply", file, "--yes").exitCode()).isZero();
     assertThat(search("{'count':true}")).contains("\"total\":3");
-    assertThat(node.command("config", "rollback").out()).contains("restore group verdict");
+    assertThat(node.command("config", "rollback").err()).contains("would reveal 0 hidden items");
+    assertThat(node.command("config", "rollback", "--yes").out()).contains("restore group verdict");
     assertThat(search("{'count':true}")).contains("\"total\":1", "\"ok\"");
   }
 

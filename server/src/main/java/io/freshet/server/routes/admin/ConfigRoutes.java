@@ -35,6 +35,7 @@ public final class ConfigRoutes {
 
   /**
    * @param index the one that serves the planned configuration; a new one if a step needs that
+   * @param needsYes in a preview, whether the plan is refused unless it is confirmed
    * @param reveals in a preview, the hidden items that the plan would serve
    */
   private record Outline(
@@ -42,6 +43,7 @@ public final class ConfigRoutes {
       boolean applied,
       long index,
       List<Plan.Step> steps,
+      @Nullable Boolean needsYes,
       Reveals.@Nullable Count reveals) {}
 
   private final Backend backend;
@@ -92,20 +94,19 @@ public final class ConfigRoutes {
     return reveals(plan).thenApply(count -> outline(plan, false, count));
   }
 
-  /** A change that is under way already has had its yes. */
   private CompletableFuture<Reveals.Count> reveals(Plan plan) {
-    return isUnderWay(plan)
-        ? completedFuture(Reveals.Count.NONE)
-        : backend.rebuilds().reveals(plan);
+    return needsYes(plan) ? backend.rebuilds().reveals(plan) : completedFuture(Reveals.Count.NONE);
   }
 
-  private boolean isUnderWay(Plan plan) {
-    return plan.next().equals(backend.map().configuration());
+  /** A change that is under way already has had its yes. */
+  private boolean needsYes(Plan plan) {
+    return Reveals.needsYes(plan) && !plan.next().equals(backend.map().configuration());
   }
 
   private CompletableFuture<Plan> confirmed(Call call, CompletableFuture<Plan> planned) {
     boolean mayReveal = "true".equals(call.parameter("reveal"));
-    return planned.thenCompose(plan -> mayReveal ? completedFuture(plan) : requireNoReveals(plan));
+    return planned.thenCompose(
+        plan -> mayReveal || !needsYes(plan) ? completedFuture(plan) : refusal(plan));
   }
 
   private CompletableFuture<Reply> install(Plan plan) {
@@ -126,17 +127,14 @@ public final class ConfigRoutes {
     });
   }
 
-  private CompletableFuture<Plan> requireNoReveals(Plan plan) {
+  private CompletableFuture<Plan> refusal(Plan plan) {
     return reveals(plan)
         .thenApply(count -> {
-          if (!count.equals(Reveals.Count.NONE)) {
-            throw new Refusal(
-                ErrorCode.CONFLICT,
-                "nothing was applied, because "
-                    + count.describe()
-                    + ". If that is meant, confirm it with --yes, or with ?reveal=true");
-          }
-          return isUnderWay(plan) ? plan : Rebuilds.revealingNothing(plan);
+          throw new Refusal(
+              ErrorCode.CONFLICT,
+              "nothing was applied, because "
+                  + count.describe()
+                  + ". If that is meant, confirm it with --yes, or with ?reveal=true");
         });
   }
 
@@ -209,9 +207,15 @@ public final class ConfigRoutes {
         });
   }
 
-  private static Reply outline(Plan plan, boolean applied, Reveals.@Nullable Count reveals) {
+  private Reply outline(Plan plan, boolean applied, Reveals.@Nullable Count reveals) {
     return Reply.value(
-        new Outline(plan.next().version(), applied, plan.target().index(), plan.steps(), reveals));
+        new Outline(
+            plan.next().version(),
+            applied,
+            plan.target().index(),
+            plan.steps(),
+            reveals == null ? null : needsYes(plan),
+            reveals));
   }
 
   /** Groups and fields only: the settings of sources and lookups may hold secrets. */
