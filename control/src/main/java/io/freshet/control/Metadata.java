@@ -13,6 +13,9 @@ public interface Metadata {
   /** What is stored under this prefix has room of its own, which nothing else can fill. */
   String API_KEYS = "keys/";
 
+  /** The key of the sources' open gaps. */
+  String GAPS = "sources/gaps";
+
   /** A stored value. Its revision is above 0, and rises with each write. */
   record Entry(String key, ByteString value, long revision) {}
 

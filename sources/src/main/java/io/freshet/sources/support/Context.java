@@ -80,6 +80,10 @@ public record Context(
         .formatted(group.name(), Names.quote(parent.toString()));
   }
 
+  public SourceGaps gaps() {
+    return new SourceGaps(metadata);
+  }
+
   public int shards() {
     return shardCount.getAsInt();
   }

@@ -1,0 +1,49 @@
+package io.freshet.model;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Changes of one group that its source has lost unread.
+ *
+ * @param cause names this loss, and no other of the source and the group
+ * @param reason what happened, for an operator
+ * @param accepted whether viewers are served in spite of it
+ */
+public record Gap(
+    String source, int group, String cause, String reason, long openedAtMillis, boolean accepted) {
+  private static final int FORMAT = 1;
+
+  public Gap withAccepted(boolean isAccepted) {
+    return new Gap(source, group, cause, reason, openedAtMillis, isAccepted);
+  }
+
+  public static ByteString encode(List<Gap> gaps) {
+    ByteWriter out = new ByteWriter(256).varint(FORMAT).varint(gaps.size());
+    for (Gap gap : gaps) {
+      out.string(gap.source).varint(gap.group).string(gap.cause).string(gap.reason);
+      out.varint(gap.openedAtMillis).varint(gap.accepted ? 1 : 0);
+    }
+    return out.toByteString();
+  }
+
+  public static List<Gap> decode(ByteString encoded) {
+    if (encoded.isEmpty()) {
+      return List.of();
+    }
+    ByteReader in = new ByteReader(encoded);
+    long format = in.varint();
+    if (format != FORMAT) {
+      throw new IllegalStateException(
+          "the stored gaps have format " + format + ", but this release reads " + FORMAT);
+    }
+    List<Gap> gaps = new ArrayList<>();
+    for (int left = in.varint32(); left > 0; left--) {
+      gaps.add(
+          new Gap(
+              in.string(), in.varint32(), in.string(), in.string(), in.varint(), in.varint() != 0));
+    }
+    return List.copyOf(gaps);
+  }
+}
