@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     held before that value came
  * @param replaced the last write that a correction to a lower version replaced, until the source
  *     reaches its version
+ * @param seenAt the sequence at which a reload last found the row and left the value; else 0
  */
 public record Marks(
     @Nullable Version given,
@@ -48,7 +49,7 @@ public record Marks(
     boolean fetched,
     long unsettledAt,
     List<Inherited> inherited,
-    @Nullable Replaced replaced) {
+    @Nullable Replaced replaced, long seenAt) {
   /**
    * A group's value or debt, which a delete above {@code aliveAt} shows to be an earlier item's.
    *
@@ -82,6 +83,7 @@ public record Marks(
   private static final int HAS_INHERITED = 32768;
   private static final int HAS_REPLACED = 65536;
   private static final int HAS_REPLACED_AT = 131072;
+private static final int HAS_SEEN_AT = 262144;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     return with(draft -> {
@@ -144,7 +146,9 @@ public record Marks(
     return Objects.equals(write, replaced) ? this : with(draft -> draft.replaced = write);
   }
 
-  /** Only those that outlast the cell's value, and its item. */
+  public Marks withSeenAt(long sequence) { return with(draft -> draft.seenAt = sequence); }
+
+/** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
     return lastDelete == null && lastCreation == null && replaced == null
         ? NONE
@@ -173,7 +177,8 @@ public record Marks(
         | (inherited.isEmpty() ? 0 : HAS_INHERITED)
         | (replaced != null ? HAS_REPLACED : 0)
         | (replaced != null && replaced.place() != null ? HAS_REPLACED_AT : 0)
-        | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
+        | (seenAt != 0 ? HAS_SEEN_AT : 0)
+| (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
   /** A new mark is written last, so that earlier releases' marks keep their bytes. */
@@ -217,6 +222,7 @@ public record Marks(
         replaced.place().writeTo(out);
       }
     }
+if (seenAt != 0) { out.varint(seenAt); }
   }
 
   /** How many bytes {@link #writeTo} writes. */
@@ -257,7 +263,8 @@ public record Marks(
               in.varint32(),
               (flags & HAS_REPLACED_AT) != 0 ? Place.readFrom(in) : null);
     }
-    read.known = new KnownFields(width, gaps);
+    read.seenAt = (flags & HAS_SEEN_AT) != 0 ? in.varint() : 0;
+read.known = new KnownFields(width, gaps);
     read.replayed = (flags & REPLAYED) != 0;
     read.gone = (flags & GONE) != 0;
     read.streamedDelete = (flags & STREAMED_DELETE) != 0;
@@ -283,6 +290,7 @@ public record Marks(
     draft.unsettledAt = unsettledAt;
     draft.inherited = inherited;
     draft.replaced = replaced;
+draft.seenAt = seenAt;
     change.accept(draft);
     return draft.build();
   }
@@ -304,8 +312,9 @@ public record Marks(
     long unsettledAt;
     List<Inherited> inherited = List.of();
     @Nullable Replaced replaced;
+long seenAt;
 
-    Marks build() {
+Marks build() {
       return new Marks(
           given,
           shown,
@@ -321,8 +330,7 @@ public record Marks(
           streamedDelete,
           fetched,
           unsettledAt,
-          inherited,
-          replaced);
+          inherited, replaced, seenAt);
     }
   }
 }

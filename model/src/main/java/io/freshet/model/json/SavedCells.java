@@ -204,7 +204,7 @@ public final class SavedCells {
             flags.contains("fetched"),
             0,
             inherited,
-            replaced(versions.get("replaced"), numbers));
+            replaced(versions.get("replaced"), numbers), 0);
     Cell cell =
         new Cell(
             group.id(),

@@ -42,6 +42,7 @@ public final class ChangeCodec {
   private static final int PLACED = 20;
   private static final int REMOVE = 21;
   private static final int FETCHED = 22;
+private static final int SEEN = 23;
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -103,6 +104,7 @@ public final class ChangeCodec {
               out.varint(RESTORE_CELL).sized(Row.EMPTY.with(saved.cell()).bytes()),
               saved.deletedAt());
       case Change.Rederive _ -> out.varint(REDERIVE);
+case Change.Seen _ -> out.varint(SEEN);
     }
   }
 
@@ -157,6 +159,7 @@ public final class ChangeCodec {
       case RESTORE_CELL ->
           new Change.RestoreCell(id, Row.wrap(in.sized()).cell(group), optionalVersion(in));
       case REDERIVE -> new Change.Rederive(id, group);
+case SEEN -> new Change.Seen(id, group);
       default -> throw new IllegalStateException("unknown kind of change " + kind);
     };
   }

@@ -232,13 +232,9 @@ record SourceRules(Step step, Cell cell) {
         cell.version(),
         cell.owed(),
         cell.bulk(),
-        step.keepsMarks() ? writtenAt() : 0,
+        step.keepsMarks() ? cell.writtenAt() : 0,
         cell.fields(),
         cell.marks());
-  }
-
-  private long writtenAt() {
-    return cell.precedence() != 0 ? cell.precedence() : cell.changedAt();
   }
 
   Decision amend(Change.Amend amend) {
@@ -278,7 +274,7 @@ record SourceRules(Step step, Cell cell) {
     // A live correction also ends a debt or a withdrawal, so that must be older than the fence too.
     boolean onlyAValue = cell.owed() == null && !cell.isWithdrawn();
     long wrongSince =
-        step.bulk() || onlyAValue ? writtenAt() : Math.max(writtenAt(), cell.lastChangedAt());
+        step.bulk() || onlyAValue ? cell.writtenAt() : Math.max(cell.writtenAt(), cell.lastChangedAt());
     if (wrong == null
         || version.isAfter(wrong)
         || (step.bulk() && cell.isWithdrawn())
