@@ -84,14 +84,16 @@ public record Cell(
   }
 
   /** The sequence of its value's write, apart from any move by a split. */
-public long writtenAt() { return precedence != 0 ? precedence : changedAt; }
+  public long writtenAt() {
+    return precedence != 0 ? precedence : changedAt;
+  }
 
-/** The last sequence at which a write, a debt or a reload showed that its source has the row. */
-public long attestedAt() {
-return Math.max(marks.seenAt(), owed != null ? lastChangedAt() : writtenAt());
-}
+  /** The last sequence at which a write, a debt or a reload showed that its source has the row. */
+  public long attestedAt() {
+    return Math.max(marks.seenAt(), owed != null ? lastChangedAt() : writtenAt());
+  }
 
-/** Whether the cell has a value, of a row that its source still has. */
+  /** Whether the cell has a value, of a row that its source still has. */
   public boolean hasRow() {
     return version != null && !marks.gone() && !isWithdrawn();
   }

@@ -242,9 +242,9 @@ public sealed interface Change {
       implements Change {}
 
   /** Says that a reload has found the row at its source, so that the reload's sweep spares it. */
-record Seen(ItemId id, int group) implements Change {}
+  record Seen(ItemId id, int group) implements Change {}
 
-/**
+  /**
    * Makes a group owed because an event could not be used, until its source sends a version above
    * {@code version}, or the event is replayed or released.
    *

@@ -49,7 +49,8 @@ public record Marks(
     boolean fetched,
     long unsettledAt,
     List<Inherited> inherited,
-    @Nullable Replaced replaced, long seenAt) {
+    @Nullable Replaced replaced,
+    long seenAt) {
   /**
    * A group's value or debt, which a delete above {@code aliveAt} shows to be an earlier item's.
    *
@@ -83,7 +84,7 @@ public record Marks(
   private static final int HAS_INHERITED = 32768;
   private static final int HAS_REPLACED = 65536;
   private static final int HAS_REPLACED_AT = 131072;
-private static final int HAS_SEEN_AT = 262144;
+  private static final int HAS_SEEN_AT = 262144;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     return with(draft -> {
@@ -146,9 +147,11 @@ private static final int HAS_SEEN_AT = 262144;
     return Objects.equals(write, replaced) ? this : with(draft -> draft.replaced = write);
   }
 
-  public Marks withSeenAt(long sequence) { return with(draft -> draft.seenAt = sequence); }
+  public Marks withSeenAt(long sequence) {
+    return with(draft -> draft.seenAt = sequence);
+  }
 
-/** Only those that outlast the cell's value, and its item. */
+  /** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
     return lastDelete == null && lastCreation == null && replaced == null
         ? NONE
@@ -178,7 +181,7 @@ private static final int HAS_SEEN_AT = 262144;
         | (replaced != null ? HAS_REPLACED : 0)
         | (replaced != null && replaced.place() != null ? HAS_REPLACED_AT : 0)
         | (seenAt != 0 ? HAS_SEEN_AT : 0)
-| (known.gaps().isEmpty() ? 0 : HAS_GAPS);
+        | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
   /** A new mark is written last, so that earlier releases' marks keep their bytes. */
@@ -222,7 +225,9 @@ private static final int HAS_SEEN_AT = 262144;
         replaced.place().writeTo(out);
       }
     }
-if (seenAt != 0) { out.varint(seenAt); }
+    if (seenAt != 0) {
+      out.varint(seenAt);
+    }
   }
 
   /** How many bytes {@link #writeTo} writes. */
@@ -264,7 +269,7 @@ if (seenAt != 0) { out.varint(seenAt); }
               (flags & HAS_REPLACED_AT) != 0 ? Place.readFrom(in) : null);
     }
     read.seenAt = (flags & HAS_SEEN_AT) != 0 ? in.varint() : 0;
-read.known = new KnownFields(width, gaps);
+    read.known = new KnownFields(width, gaps);
     read.replayed = (flags & REPLAYED) != 0;
     read.gone = (flags & GONE) != 0;
     read.streamedDelete = (flags & STREAMED_DELETE) != 0;
@@ -290,7 +295,7 @@ read.known = new KnownFields(width, gaps);
     draft.unsettledAt = unsettledAt;
     draft.inherited = inherited;
     draft.replaced = replaced;
-draft.seenAt = seenAt;
+    draft.seenAt = seenAt;
     change.accept(draft);
     return draft.build();
   }
@@ -312,9 +317,9 @@ draft.seenAt = seenAt;
     long unsettledAt;
     List<Inherited> inherited = List.of();
     @Nullable Replaced replaced;
-long seenAt;
+    long seenAt;
 
-Marks build() {
+    Marks build() {
       return new Marks(
           given,
           shown,
@@ -330,7 +335,9 @@ Marks build() {
           streamedDelete,
           fetched,
           unsettledAt,
-          inherited, replaced, seenAt);
+          inherited,
+          replaced,
+          seenAt);
     }
   }
 }

@@ -144,6 +144,15 @@ public interface Staging {
       int shard, long changedAfter, @Nullable ItemId from, int limit);
 
   /**
+   * A scan of all rows, parents' included, that is sure to give only one group's versions and
+   * marks.
+   */
+  default CompletableFuture<Page> scanMarks(
+      int shard, int group, @Nullable ItemId from, int limit) {
+    return scanWithParents(shard, 0, from, limit);
+  }
+
+  /**
    * Up to {@code limit} live or bulk debts of a group, in id order, above {@code after}. Those of a
    * linked group name parents.
    */

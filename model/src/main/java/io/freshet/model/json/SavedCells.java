@@ -204,7 +204,8 @@ public final class SavedCells {
             flags.contains("fetched"),
             0,
             inherited,
-            replaced(versions.get("replaced"), numbers), 0);
+            replaced(versions.get("replaced"), numbers),
+            0);
     Cell cell =
         new Cell(
             group.id(),

@@ -204,6 +204,12 @@ public final class StagingClient implements Staging {
   }
 
   @Override
+  public CompletableFuture<Page> scanMarks(int shard, int group, @Nullable ItemId from, int limit) {
+    return ask(StagingMethods.SCAN, about(shard, from).setOnlyGroup(group).setLimit(limit))
+        .thenApply(ReadReplies::toPage);
+  }
+
+  @Override
   public CompletableFuture<List<Debt>> debts(
       int shard, int group, boolean bulk, @Nullable ItemId after, int limit) {
     return ask(

@@ -90,15 +90,14 @@ public final class LeaderReads {
 
   public static CompletableFuture<ReadReply> scan(
       RowFetcher fetcher, Shard shard, ReadRequest request) {
-    return fetcher
-        .scan(
-            shard,
-            request.getAfter(),
-            request.getId(),
-            Math.max(1, request.getLimit()),
-            request.getWithParents()
-                ? RowFetcher.Extent.WHOLE_ROWS_AND_PARENTS
-                : RowFetcher.Extent.WHOLE_ROWS)
+    int limit = Math.max(1, request.getLimit());
+    RowFetcher.Extent extent =
+        request.getWithParents()
+            ? RowFetcher.Extent.WHOLE_ROWS_AND_PARENTS
+            : RowFetcher.Extent.WHOLE_ROWS;
+    return (request.hasOnlyGroup()
+            ? fetcher.scanGroup(shard, request.getOnlyGroup(), request.getId(), limit)
+            : fetcher.scan(shard, request.getAfter(), request.getId(), limit, extent))
         .thenApply(page ->
             ReadReply.newBuilder()
                 .setSequence(page.getAsOf())

@@ -1,7 +1,7 @@
 package io.freshet.staging.rules;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
 import io.freshet.model.Cell;
@@ -24,14 +24,24 @@ import org.jspecify.annotations.Nullable;
  */
 record Absences(Step step, Cell cell) {
   Decision markSeen() {
-Version latest = cell.latest();
-if (latest == null) { return Decision.unchanged(Outcome.SUPERSEDED, null); }
-Cell touched = step.groupOf(cell).numberedByStaging() ? cell.at(step.sequence()) : new SourceRules(step, cell).touched();
-return step.set(Outcome.DUPLICATE, requireNonNullElse(step.row().deletedAt(), latest), touched.withMarks(cell.marks().withSeenAt(step.sequence())));
-}
+    Version latest = cell.latest();
+    if (latest == null) {
+      return Decision.unchanged(Outcome.SUPERSEDED, null);
+    }
+    Cell touched =
+        step.groupOf(cell).numberedByStaging()
+            ? cell.at(step.sequence())
+            : new SourceRules(step, cell).touched();
+    return step.set(
+        Outcome.DUPLICATE,
+        requireNonNullElse(step.row().deletedAt(), latest),
+        touched.withMarks(cell.marks().withSeenAt(step.sequence())));
+  }
 
-Decision withdraw(Change.Withdraw withdraw) {
-if (step.groupOf(cell).numberedByStaging()) { return withdrawAtNextVersion(withdraw); }
+  Decision withdraw(Change.Withdraw withdraw) {
+    if (step.groupOf(cell).numberedByStaging()) {
+      return withdrawAtNextVersion(withdraw);
+    }
     SourceRules source = new SourceRules(step, cell);
     Version bar = source.bar();
     boolean examinedDebt = cell.owed() != null && cell.owed().equals(withdraw.examined());
@@ -58,16 +68,24 @@ if (step.groupOf(cell).numberedByStaging()) { return withdrawAtNextVersion(withd
   }
 
   /** Any live write ends it, and so does a row under a later fence. */
-private Decision withdrawAtNextVersion(Change.Withdraw withdraw) {
-Version last = cell.highestShown();
-if (last == null || !cell.hasRow() || !Objects.equals(withdraw.examined(), cell.version())) {
-return Decision.unchanged(Outcome.SUPERSEDED, cell.version());
-}
-return step.store(new Cell(cell.group(), step.sequence(), Version.of(last.part(0) + 1), null, false, step.sequence(),
-isOwner() ? step.valueOf(cell) : withRemovedInputs(kept()), Marks.NONE.withdrawn(step.sequence(), null)));
-}
+  private Decision withdrawAtNextVersion(Change.Withdraw withdraw) {
+    Version last = cell.highestShown();
+    if (last == null || !cell.hasRow() || !Objects.equals(withdraw.examined(), cell.version())) {
+      return Decision.unchanged(Outcome.SUPERSEDED, cell.version());
+    }
+    return step.store(
+        new Cell(
+            cell.group(),
+            step.sequence(),
+            Version.of(last.part(0) + 1),
+            null,
+            false,
+            step.sequence(),
+            isOwner() ? step.valueOf(cell) : withRemovedInputs(kept()),
+            Marks.NONE.withdrawn(step.sequence(), null)));
+  }
 
-private boolean isOwner() {
+  private boolean isOwner() {
     return cell.group() == step.configuration().owner();
   }
 

@@ -42,7 +42,7 @@ public final class ChangeCodec {
   private static final int PLACED = 20;
   private static final int REMOVE = 21;
   private static final int FETCHED = 22;
-private static final int SEEN = 23;
+  private static final int SEEN = 23;
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -104,7 +104,7 @@ private static final int SEEN = 23;
               out.varint(RESTORE_CELL).sized(Row.EMPTY.with(saved.cell()).bytes()),
               saved.deletedAt());
       case Change.Rederive _ -> out.varint(REDERIVE);
-case Change.Seen _ -> out.varint(SEEN);
+      case Change.Seen _ -> out.varint(SEEN);
     }
   }
 
@@ -159,7 +159,7 @@ case Change.Seen _ -> out.varint(SEEN);
       case RESTORE_CELL ->
           new Change.RestoreCell(id, Row.wrap(in.sized()).cell(group), optionalVersion(in));
       case REDERIVE -> new Change.Rederive(id, group);
-case SEEN -> new Change.Seen(id, group);
+      case SEEN -> new Change.Seen(id, group);
       default -> throw new IllegalStateException("unknown kind of change " + kind);
     };
   }

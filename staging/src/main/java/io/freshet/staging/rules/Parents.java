@@ -112,7 +112,7 @@ public final class Parents {
           new Change.Remove(parent, remove.group(), remove.version(), remove.pardons());
       case Change.Release release -> new Change.Release(parent, release.group(), release.stamp());
       case Change.Seen seen -> new Change.Seen(parent, seen.group());
-case Change.RestoreCell saved -> new Change.RestoreCell(parent, saved.cell(), null);
+      case Change.RestoreCell saved -> new Change.RestoreCell(parent, saved.cell(), null);
       default -> change;
     };
   }

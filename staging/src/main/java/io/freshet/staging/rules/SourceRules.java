@@ -274,7 +274,9 @@ record SourceRules(Step step, Cell cell) {
     // A live correction also ends a debt or a withdrawal, so that must be older than the fence too.
     boolean onlyAValue = cell.owed() == null && !cell.isWithdrawn();
     long wrongSince =
-        step.bulk() || onlyAValue ? cell.writtenAt() : Math.max(cell.writtenAt(), cell.lastChangedAt());
+        step.bulk() || onlyAValue
+            ? cell.writtenAt()
+            : Math.max(cell.writtenAt(), cell.lastChangedAt());
     if (wrong == null
         || version.isAfter(wrong)
         || (step.bulk() && cell.isWithdrawn())

@@ -105,7 +105,8 @@ public final class WriteRules {
 
   Decision decideByVersions(Change change) {
     Version deletedAt = step.row().deletedAt();
-    if (deletedAt != null && !(change instanceof Change.RestoreCell || change instanceof Change.Seen)) {
+    if (deletedAt != null
+        && !(change instanceof Change.RestoreCell || change instanceof Change.Seen)) {
       return decideForTombstone(change, deletedAt);
     }
     Decision decision = notingStream(change, decideForGroup(change));
@@ -223,7 +224,7 @@ public final class WriteRules {
       case Change.DeleteLatest delete -> new Tombstones(step).deleteLatest(delete);
       case Change.Withdraw withdraw -> new Absences(step, cell).withdraw(withdraw);
       case Change.Seen _ -> new Absences(step, cell).markSeen();
-case Change.Withhold withhold -> new Holds(step, cell).withhold(withhold);
+      case Change.Withhold withhold -> new Holds(step, cell).withhold(withhold);
       case Change.Replay replay -> new Holds(step, cell).replay(replay);
       case Change.Release release -> new Holds(step, cell).release(release.stamp());
       case Change.Delete delete -> new Tombstones(step).delete(cell, delete.version());
@@ -256,8 +257,8 @@ case Change.Withhold withhold -> new Holds(step, cell).withhold(withhold);
       case Change.Put _ when derived -> null;
       case Change _ when derived -> "is derived, so it takes only a put at its pending version";
       case Change.RestoreCell _, Change.Seen _ -> null;
-case Change.Withdraw _ when step.edition().isSince05() -> null;
-case Change.Versioned _, Change.Withdraw _, Change.Replay _, Change.Release _ ->
+      case Change.Withdraw _ when step.edition().isSince05() -> null;
+      case Change.Versioned _, Change.Withdraw _, Change.Replay _, Change.Release _ ->
           group.numberedByStaging()
               ? "is numbered by staging: write it with expect, add or patch, or import it with an as-of fence"
               : null;

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows that changed after a sequence, as one fenced snapshot. */
@@ -125,6 +126,16 @@ public final class RowFetcher {
     return scan(shard, after, keyOf(from, firstHash), limit, Extent.FOR_A_CHILD);
   }
 
+  /** The same, of all rows and parents, with only one group's cell and without its large value. */
+  public CompletableFuture<FetchReply> scanGroup(
+      Shard shard, int group, ByteString from, int limit) {
+    Page page = new Page(0, Extent.WHOLE_ROWS_AND_PARENTS, new int[0], limit);
+    page.onlyGroups = id -> id == group;
+    return shard
+        .writeBack()
+        .thenCompose(_ -> read(shard, shard.store.snapshot(), keyOf(from, 0), page));
+  }
+
   private static byte[] keyOf(ByteString id, int firstHash) {
     return id.isEmpty()
         ? RowKeys.firstWithHash(RowKeys.firstRow(), firstHash)
@@ -156,7 +167,11 @@ public final class RowFetcher {
       byte[] from,
       int limit,
       Extent extent) {
-    Page page = new Page(after, extent, groupsSentWhole(shard), limit);
+    return read(shard, snapshot, from, new Page(after, extent, groupsSentWhole(shard), limit));
+  }
+
+  private CompletableFuture<FetchReply> read(
+      Shard shard, KeyValueStore.Snapshot snapshot, byte[] from, Page page) {
     return Futures.supply(env.loop(), scanner, () -> page.read(snapshot, from))
         .thenApply(read -> read.setConfiguration(shard.configurationVersion()).build());
   }
@@ -201,6 +216,7 @@ public final class RowFetcher {
     private final Extent extent;
     private final long valuesAfter;
     private final int[] sentWhole;
+    private @Nullable IntPredicate onlyGroups;
     private int room;
     private int seen;
 
@@ -231,7 +247,12 @@ public final class RowFetcher {
         return false;
       }
       ItemId id = row.sequence() > after ? RowKeys.idOfRow(key) : null;
-      if (id != null
+      if (id != null && onlyGroups != null) {
+        ByteWriter some = new ByteWriter(64);
+        var _ = row.writeSome(onlyGroups, some);
+        out.sized(id.utf8()).sized(some.toByteArray());
+        room--;
+      } else if (id != null
           && (extent == Extent.WHOLE_ROWS_AND_PARENTS
               || extent == Extent.FOR_A_CHILD
               || !Parents.isParent(id))) {
