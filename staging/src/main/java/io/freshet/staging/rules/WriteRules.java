@@ -256,9 +256,8 @@ public final class WriteRules {
       case Change.Placed _ -> null;
       case Change.Put _ when derived -> null;
       case Change _ when derived -> "is derived, so it takes only a put at its pending version";
-      case Change.RestoreCell _, Change.Seen _ -> null;
-      case Change.Withdraw _ when step.edition().isSince05() -> null;
-      case Change.Versioned _, Change.Withdraw _, Change.Replay _, Change.Release _ ->
+      case Change.RestoreCell _, Change.Seen _, Change.Withdraw _ -> null;
+      case Change.Versioned _, Change.Replay _, Change.Release _ ->
           group.numberedByStaging()
               ? "is numbered by staging: write it with expect, add or patch, or import it with an as-of fence"
               : null;
