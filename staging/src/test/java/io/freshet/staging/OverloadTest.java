@@ -15,12 +15,15 @@ import io.freshet.model.WriteResult;
 import io.freshet.staging.wire.Shortage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is throttled, and what is not, while a part of the cluster cannot keep up. */
@@ -110,6 +113,42 @@ class OverloadTest {
 
     assertThat(longestBacklog).as("changes, of a millisecond each").isLessThan(5000);
     assertThat(indexed.get()).as("the index is kept busy").isGreaterThan(50_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 0, 100", "400, 1500, 100", "4, 100000, 1", "20, 0, 0"})
+  void aLightSourcePassesAFlood(int offered, int bytes, int served) {
+    StagingCluster cluster = new StagingCluster(1, YAML);
+    cluster.world.runFor(Duration.ofSeconds(10));
+    if (served == 0) {
+      fallBehind(cluster);
+    }
+    cluster.indexAt(served);
+    ItemId edited = neighbourOfA(cluster);
+    Set<Outcome> ofFlood = new HashSet<>();
+
+    for (int step = 0; step < 100; step++) {
+      List<Change> lines =
+          IntStream.range(offered * step, offered * (step + 1))
+              .mapToObj(v -> title(A, v + 1, "x".repeat(bytes)))
+              .toList();
+      var _ =
+          cluster
+              .staging()
+              .write(cluster.configuration(), Origin.live("test"), lines)
+              .thenAccept(results -> ofFlood.add(results.getLast().outcome()));
+      var edit =
+          cluster
+              .staging()
+              .write(
+                  cluster.configuration(),
+                  Origin.live("editors"),
+                  List.of(title(edited, step + 1, "t")));
+      cluster.world.runFor(Duration.ofMillis(100));
+      assertThat(cluster.world.await(edit).getFirst().outcome()).isEqualTo(APPLIED);
+    }
+
+    assertThat(ofFlood).contains(THROTTLED);
   }
 
   @Test

@@ -212,12 +212,12 @@ class RemovedGroupsTest {
 
     cluster.splitInto(6);
 
-    assertThat(cluster.items()).hasSize(9000);
+    assertThat(cluster.items()).hasSize(51_000);
   }
 
-  /** The fan-out waits for cuts that do not come. */
+  /** The fan-out has more items than a ban may have unreleased, and no cut comes. */
   private void removeDuringABan(String yaml) {
-    cluster.settle(cluster.write(forItems(9000, item -> link(item, "ada"))));
+    cluster.settle(cluster.write(forItems(51_000, item -> link(item, "ada"))));
     cluster.releases = false;
     cluster.write(List.of(state("ada", "banned")));
     cluster.beginRebuild(yaml);

@@ -116,6 +116,23 @@ final class StagingCluster {
     return services[0].client();
   }
 
+  /** From now on, each shard's index serves so many changes in each 100 ms. */
+  void indexAt(int changes) {
+    long[] indexed = new long[map().shards().size()];
+    long[] steps = new long[indexed.length];
+    Arrays.setAll(indexed, shard -> releases ? machine(shard).sequence() : 0);
+    Arrays.fill(steps, world.now().toMillis() / 100);
+    index =
+        notice -> {
+          int shard = notice.getShard();
+          long step = world.now().toMillis() / 100;
+          indexed[shard] =
+              Math.min(notice.getSequence(), indexed[shard] + (step - steps[shard]) * changes);
+          steps[shard] = step;
+          return indexed[shard];
+        };
+  }
+
   StagingService service(int node) {
     return services[node];
   }

@@ -294,10 +294,26 @@ public final class StagingClient implements Staging {
    * @param pacedRows how many rows it may change, if it must be paced; else 0
    */
   public CompletableFuture<Optional<ByteString>> link(int shard, LinkBatch links, int pacedRows) {
+    return submit(shard, "links", batchOf(links, pacedRows));
+  }
+
+  /** The same for the fan-outs of bans, which go ahead of all other work but takedowns. */
+  public CompletableFuture<Optional<ByteString>> ban(int shard, LinkBatch spreads, int pacedRows) {
+    Batch.Builder batch = batchOf(spreads, pacedRows);
     return submit(
-        shard,
-        "links",
-        Batch.newBuilder().setBulk(pacedRows > 0).setCount(Math.max(1, pacedRows)).setLinks(links));
+        shard, WriteRequest.newBuilder().setSource("bans").setUrgent(batch.getCount()), batch);
+  }
+
+  private static Batch.Builder batchOf(LinkBatch links, int pacedRows) {
+    return Batch.newBuilder()
+        .setBulk(pacedRows > 0)
+        .setCount(Math.max(1, pacedRows))
+        .setLinks(links);
+  }
+
+  /** The sequence up to which every change of a shard's parents has reached all its items. */
+  public CompletableFuture<Long> spreadThrough(int shard) {
+    return call(StagingMethods.SPREAD, about(shard, null)).thenApply(ReadReply::getSequence);
   }
 
   /** Tells a shard how old a parent's change is that it has taken. Only its status needs that. */
@@ -309,11 +325,14 @@ public final class StagingClient implements Staging {
   /** Applies a batch that may be applied twice. The answer is absent if it must be sent again. */
   public CompletableFuture<Optional<ByteString>> submit(
       int shard, String source, Batch.Builder batch) {
+    return submit(shard, WriteRequest.newBuilder().setSource(source), batch);
+  }
+
+  private CompletableFuture<Optional<ByteString>> submit(
+      int shard, WriteRequest.Builder from, Batch.Builder batch) {
     long configuration = requireNonNull(requireNonNull(cluster.map()).configuration()).version();
     WriteRequest request =
-        WriteRequest.newBuilder()
-            .setShard(shard)
-            .setSource(source)
+        from.setShard(shard)
             .setConfiguration(configuration)
             .setBatch(batch.setSplits(splitsOf(shard)))
             .build();

@@ -10,7 +10,6 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.Parents;
 import java.time.Duration;
 import java.util.SortedMap;
@@ -71,9 +70,9 @@ final class TokenSettler {
 
   private CompletableFuture<Boolean> awaitSpread(int shard, long sequence, long deadlineNanos) {
     return client
-        .call(StagingMethods.SPREAD, StagingClient.about(shard, null))
-        .thenCompose(reply -> {
-          if (reply.getSequence() >= sequence) {
+        .spreadThrough(shard)
+        .thenCompose(spread -> {
+          if (spread >= sequence) {
             return completedFuture(true);
           }
           return loop.nanoTime() - deadlineNanos > 0

@@ -15,17 +15,20 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The writes that wait for a shard's log. Takedowns and deletes go first, then live writes, taking
- * turns between sources, then parents' fan-outs, then bulk rows. A write that finds no room, or
- * waits too long, is throttled: its sender keeps it, so nothing is lost.
+ * The writes that wait for a shard's log. Takedowns and deletes go first, then the fan-outs of
+ * bans, then live writes, taking turns between sources, then other fan-outs, then bulk rows. A
+ * write that finds no room, or waits too long, is throttled: its sender keeps it, so nothing is
+ * lost.
  *
- * <p>Past its {@link UrgentShares share} of the backlog, a queue of takedowns takes its turns with
- * the live writes.
+ * <p>Past its {@link BacklogShares share} of the backlog, a queue of takedowns takes its turns with
+ * the live writes. Within its share, a source's live writes pass while all others must wait.
  */
 final class Admission {
   /** A request and its reply. */
@@ -63,12 +66,16 @@ final class Admission {
   private enum Kind {
     ORDINARY,
     FEW_URGENT,
-    MANY_URGENT
+    MANY_URGENT,
+    BANS
   }
 
   private record Queue(String source, Kind kind) {
     static Queue of(WriteRequest request) {
       Batch batch = request.getBatch();
+      if (spreadsBans(request)) {
+        return new Queue(request.getSource(), Kind.BANS);
+      }
       boolean few = batch.getCount() <= FEW_CHANGES && batch.getChanges().size() <= FEW_BYTES;
       return new Queue(
           request.getSource(),
@@ -80,15 +87,29 @@ final class Admission {
     }
   }
 
+  /**
+   * What the shard can take now.
+   *
+   * @param live whether a live write may go in its turn
+   * @param early whether one that cannot may go all the same, if it is a ban's or within its share
+   * @param paced whether a fan-out or a bulk job may use the paced room
+   * @param pacedRoom how many rows of those may go; the last request may overshoot it
+   */
+  record Gates(
+      Predicate<WriteRequest> live,
+      Predicate<WriteRequest> early,
+      Predicate<WriteRequest> paced,
+      long pacedRoom) {}
+
   /** One queue, bounded in bytes. An empty one takes any write. */
   private static final class Lane {
     final Deque<Write> writes = new ArrayDeque<>();
     long bytes;
 
-    boolean mayGo(Predicate<WriteRequest> held, long freeBytes) {
+    boolean mayGo(Predicate<WriteRequest> gate, long freeBytes) {
       return !writes.isEmpty()
           && writes.element().bytes() <= freeBytes
-          && !held.test(writes.element().request());
+          && gate.test(writes.element().request());
     }
 
     Write take() {
@@ -99,7 +120,7 @@ final class Admission {
   }
 
   private final long laneBytes;
-  private final UrgentShares<Queue> shares = new UrgentShares<>();
+  private final BacklogShares<Queue> shares = new BacklogShares<>();
   private final Lane fanOut = new Lane();
   private final Lane bulk = new Lane();
 
@@ -120,7 +141,7 @@ final class Admission {
     }
     boolean allUrgent = isAllUrgent(request);
     Lane lane =
-        batch.getBulk()
+        batch.getBulk() && !spreadsBans(request)
             ? (batch.hasLinks() ? fanOut : bulk)
             : live.computeIfAbsent(Queue.of(request), _ -> new Lane());
     long share =
@@ -148,63 +169,92 @@ final class Admission {
   }
 
   /**
-   * The writes for the next entry.
+   * The writes for the next entry. One that must wait holds up those behind it in its queue.
    *
-   * @param liveOpen whether ordinary live writes may go
-   * @param pacedRoom how many rows of fan-outs and bulk jobs may go; the last request may overshoot
-   *     it
-   * @param bulkOpen whether bulk jobs may use that room
-   * @param held whether a write that has no precedence must wait, and those behind it in its queue
    * @param mostBytes what they may come to
    */
-  List<Write> take(
-      boolean liveOpen,
-      long pacedRoom,
-      boolean bulkOpen,
-      Predicate<WriteRequest> held,
-      long mostBytes) {
+  List<Write> take(Gates gates, long mostBytes) {
     takes++;
     List<Write> taken = new ArrayList<>();
-    long bytes =
+    long bytes = takeInTurns(taken, 0, mostBytes, request -> goesFirst(request, gates));
+    bytes =
         takeInTurns(
-            taken, 0, mostBytes, queue -> queue.isUrgent() && shares.hasRoom(queue), _ -> false);
-    bytes = takeInTurns(taken, bytes, mostBytes, _ -> liveOpen, held);
+            taken,
+            bytes,
+            mostBytes,
+            request -> Queue.of(request).kind() != Kind.BANS && gates.live().test(request));
+    for (Write light;
+        bytes < FULL_ENTRY_BYTES && (light = takeLight(gates, mostBytes - bytes)) != null; ) {
+      taken.add(light);
+      bytes += light.bytes();
+    }
     // One paced request may go even into a full entry, so that bulk keeps a small share.
-    long room = pacedRoom;
-    for (Lane lane : bulkOpen ? List.of(fanOut, bulk) : List.of(fanOut)) {
-      while (room > 0 && lane.mayGo(held, mostBytes - bytes)) {
-        bytes += move(lane, taken);
+    long room = gates.pacedRoom();
+    for (Lane lane : List.of(fanOut, bulk)) {
+      while (room > 0 && lane.mayGo(gates.paced(), mostBytes - bytes)) {
+        taken.add(lane.take());
+        bytes += taken.getLast().bytes();
         room = bytes < FULL_ENTRY_BYTES ? room - taken.getLast().batch().getCount() : 0;
       }
     }
     return taken;
   }
 
-  /** Gives the entry's bytes afterwards. A queue that is served goes to the end of the line. */
+  private boolean goesFirst(WriteRequest request, Gates gates) {
+    Queue queue = Queue.of(request);
+    return switch (queue.kind()) {
+      case ORDINARY -> false;
+      case FEW_URGENT, MANY_URGENT -> shares.hasUrgentRoom(queue);
+      case BANS -> shares.hasRoomForBans() && gates.early().test(request);
+    };
+  }
+
+  /** Gives the entry's bytes afterwards. */
   private long takeInTurns(
-      List<Write> taken,
-      long bytesBefore,
-      long mostBytes,
-      Predicate<Queue> open,
-      Predicate<WriteRequest> held) {
+      List<Write> taken, long bytesBefore, long mostBytes, Predicate<WriteRequest> gate) {
     long bytes = bytesBefore;
     Deque<Queue> turns = new ArrayDeque<>(live.keySet());
     while (!turns.isEmpty() && bytes < FULL_ENTRY_BYTES) {
       Queue queue = turns.remove();
-      Lane lane = requireNonNull(live.get(queue));
-      if (open.test(queue) && lane.mayGo(held, mostBytes - bytes)) {
-        bytes += move(lane, taken);
-        if (queue.isUrgent()) {
-          shares.took(queue, taken.getLast().batch());
-        }
-        live.remove(queue);
-        if (!lane.writes.isEmpty()) {
-          live.put(queue, lane);
+      if (requireNonNull(live.get(queue)).mayGo(gate, mostBytes - bytes)) {
+        taken.add(serve(queue));
+        bytes += taken.getLast().bytes();
+        if (live.containsKey(queue)) {
           turns.add(queue);
         }
       }
     }
     return bytes;
+  }
+
+  /** A write that could not go in its turn, and is within its source's share; null if none is. */
+  private @Nullable Write takeLight(Gates gates, long freeBytes) {
+    for (Map.Entry<Queue, Lane> waiting : live.entrySet()) {
+      Queue queue = waiting.getKey();
+      Batch next = waiting.getValue().writes.element().batch();
+      if (!queue.isUrgent()
+          && waiting.getValue().mayGo(gates.early(), freeBytes)
+          && shares.isWithinShare(queue, next)) {
+        shares.letPass(queue, next);
+        return serve(queue);
+      }
+    }
+    return null;
+  }
+
+  /** A queue that is served goes to the end of the line. */
+  private Write serve(Queue queue) {
+    Lane lane = requireNonNull(live.remove(queue));
+    Write write = lane.take();
+    if (!lane.writes.isEmpty()) {
+      live.put(queue, lane);
+    }
+    switch (queue.kind()) {
+      case ORDINARY -> shares.tookOrdinary(queue, write.batch());
+      case FEW_URGENT, MANY_URGENT -> shares.tookUrgent(queue, write.batch());
+      case BANS -> shares.tookBans(queue, write.batch());
+    }
+    return write;
   }
 
   /** How many rows of fan-outs and bulk jobs wait, counted up to a limit. */
@@ -259,9 +309,8 @@ final class Admission {
     answered.forEach(write -> write.reply().complete(reply));
   }
 
-  private static int move(Lane from, List<Write> to) {
-    to.add(from.take());
-    return to.getLast().bytes();
+  private static boolean spreadsBans(WriteRequest request) {
+    return request.getBatch().hasLinks() && request.getUrgent() > 0;
   }
 
   static boolean isAllUrgent(WriteRequest request) {

@@ -53,7 +53,12 @@ final class LargeBacklog {
 
   /** Whether a write waits while the backlog is full. */
   boolean mayAddTo(WriteRequest write) {
-    return surplusOf(write.getBatch()) > 0 || rewriting.containsKey(write.getSource());
+    return surplusOf(write.getBatch()) > 0 || mayRewrite(write);
+  }
+
+  /** Whether a write may cost more than its own size tells. */
+  boolean mayRewrite(WriteRequest write) {
+    return rewriting.containsKey(write.getSource());
   }
 
   boolean isFull(long cut) {

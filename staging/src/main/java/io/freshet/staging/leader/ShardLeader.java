@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +123,7 @@ public final class ShardLeader {
 
   public CompletableFuture<WriteReply> write(WriteRequest request) {
     CompletableFuture<WriteReply> reply = admission.offer(request, env.loop().nanoTime());
-    if (!reply.isDone() && !request.getBatch().getBulk()) {
+    if (!reply.isDone() && (!request.getBatch().getBulk() || request.getUrgent() > 0)) {
       commitTick.arrived(request, env.loop().nanoTime());
     }
     proposeNext();
@@ -281,14 +282,19 @@ public final class ShardLeader {
     admission.backlogIs(paced(), shard.sequence());
     boolean holdsLarge = largeBacklog.isFull(paced());
     boolean slows = liveWindow.slows(backlog, env.loop().nanoTime());
-    List<Admission.Write> writes =
-        admission.take(
-            open || !env.has(Defence.BULK_PACING),
-            bulkRoom,
-            !links.isFull(),
+    Predicate<WriteRequest> unheld =
+        request ->
+            !(holdsLarge && largeBacklog.mayAddTo(request)) && !(slows && isOrdinary(request));
+    Admission.Gates gates =
+        new Admission.Gates(
+            open || !env.has(Defence.BULK_PACING) ? unheld : _ -> false,
             request ->
-                (holdsLarge && largeBacklog.mayAddTo(request)) || (slows && isOrdinary(request)),
-            Admission.MOST_BYTES - configuration.size());
+                !(holdsLarge && largeBacklog.mayRewrite(request))
+                    && !shard.isFarBehindOnWriteBack(),
+            unheld.and(request -> request.getBatch().hasLinks() || !links.isFull()),
+            bulkRoom);
+    List<Admission.Write> writes =
+        admission.take(gates, Admission.MOST_BYTES - configuration.size());
     if (writes.isEmpty() && newer == null && !shard.awaitsUpgrade()) {
       return;
     }
@@ -298,7 +304,8 @@ public final class ShardLeader {
     proposing = true;
     long proposedAt = env.loop().nanoTime();
     commitTick.proposed(proposedAt);
-    if (writes.stream().anyMatch(write -> isOrdinary(write.request()))) {
+    // Light writes that pass must not use up the turn of those that are slowed.
+    if (!slows && writes.stream().anyMatch(write -> isOrdinary(write.request()))) {
       liveWindow.tookLive(proposedAt);
     }
     long before = shard.sequence();
@@ -382,11 +389,12 @@ public final class ShardLeader {
                   .setSequence(shard.sequence())
                   .setDecisions(decisions.get(i))
                   .build());
+      urgent |= write.request().getUrgent() > 0;
       if (write.batch().getBulk()) {
         bulkRows += write.batch().getCount();
         bulkRate.took(write.batch().hasLinks() ? 0 : write.batch().getCount());
       } else {
-        urgent |= write.request().getUrgent() > 0;
+
         pacer.tookLive(env.loop().nanoTime());
       }
     }

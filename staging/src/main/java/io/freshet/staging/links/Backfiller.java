@@ -81,7 +81,7 @@ final class Backfiller {
             items,
             Linked::parent,
             (linked, parent) -> {
-              if (!LinkRules.mirrors(linked.row(), group, parent)) {
+              if (!LinkRules.hasValueOf(linked.row(), group, parent)) {
                 step.addStale(ByteString.copyFrom(linked.item().utf8()));
               }
             });

@@ -118,13 +118,28 @@ final class LeftOutCopies {
 
   /** Says whether each item was dealt with. */
   private CompletableFuture<Boolean> weigh(Map<ItemId, ItemId> parentOf) {
+    return here.parents()
+        .spreadThrough(parentOf.values())
+        .thenCompose(spread -> weigh(parentOf, spread));
+  }
+
+  private CompletableFuture<Boolean> weigh(
+      Map<ItemId, ItemId> parentOf, Map<ItemId, Long> spreadThrough) {
     Backfill.Builder again = Backfill.newBuilder().setGroup(group.id());
     return here.parents()
         .each(
             List.copyOf(parentOf.entrySet()),
             Map.Entry::getValue,
             (link, value) -> {
-              if (!shard.isClosed() && mayReadAgain(link.getKey(), link.getValue(), value)) {
+              if (shard.isClosed() || !fits(link.getKey(), link.getValue(), value)) {
+                return;
+              }
+              // A spread that waits for room holds up no later token, but a read in its place
+              // would.
+              if (spreadThrough.getOrDefault(link.getValue(), 0L) < value.sequence()
+                  && LinkRules.mayAwaitSpread(shard.rows().get(link.getKey()).row, group, value)) {
+                lapFrom = 0;
+              } else {
                 again.addStale(ByteString.copyFrom(link.getKey().utf8()));
               }
             })
@@ -135,11 +150,9 @@ final class LeftOutCopies {
                     .thenApply(isApplied -> isApplied && readAll));
   }
 
-  /** A spread that waits for room holds up no later token, but a read in its place would. */
-  private boolean mayReadAgain(ItemId item, ItemId parent, Row value) {
+  private boolean fits(ItemId item, ItemId parent, Row value) {
     Rows.Held held = shard.rows().get(item);
     return parent.equals(parentIfLeftOut(item, held))
-        && !LinkRules.mayAwaitSpread(held.row, group, value)
         && LargeCopies.fits(value.cell(group.id()), held, itemBytes);
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.staging.links;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.model.ItemId;
@@ -10,6 +11,7 @@ import io.freshet.staging.Staging;
 import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.wire.LinkBatch;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,20 @@ record ParentReads(StagingClient staging, Supplier<ClusterMap> map) {
           shards.forEach(items -> items.forEach(item -> rows.put(item.id(), item.row())));
           return rows;
         });
+  }
+
+  /** By parent, a sequence up to which its changes have spread; 0 if its shard does not answer. */
+  CompletableFuture<Map<ItemId, Long>> spreadThrough(Collection<ItemId> parents) {
+    return Futures.all(
+            parents.stream()
+                .distinct()
+                .map(parent ->
+                    staging
+                        .spreadThrough(map.get().shardOf(parent))
+                        .handle((sequence, failure) ->
+                            Map.entry(parent, failure == null ? sequence : 0L)))
+                .toList())
+        .thenApply(ImmutableMap::copyOf);
   }
 
   /** Hands on each item with its parent's row, and says whether every parent could be read. */

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -51,6 +52,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A parent that only waits for room gives up its place once places are scarce. Its changes stay
  * in the durable list, which is walked again for them, in half of the places at most.
+ *
+ * <p>A live ban is opened ahead of all other changes, and has rounds of its own, which wait for
+ * neither other fan-outs nor live writes.
  *
  * <p>A ban never just waits. Where it finds no room, a walk that adds no value hides all its items
  * first. The lap then goes on from where it stopped.
@@ -87,6 +91,9 @@ public final class ParentSpreader {
     /** The sequence of its newest known change. */
     long wanted;
 
+    /** The sequence of its newest live ban; 0 if it has none. */
+    long bannedAt;
+
     /** Whether it has changes that were set aside before. */
     boolean isRetried;
 
@@ -100,6 +107,12 @@ public final class ParentSpreader {
 
     void startOver() {
       laps = Stream.generate(() -> new Lap(this)).limit(shardCount).toList();
+    }
+
+    /** Its laps go on from their places, and do not wait for the ordinary rounds under way. */
+    void ban(long sequence) {
+      laps = laps.stream().map(lap -> lap.isUrgent() ? lap : lap.resumed()).toList();
+      bannedAt = sequence;
     }
 
     long covered() {
@@ -143,6 +156,18 @@ public final class ParentSpreader {
       this.of = of;
     }
 
+    Lap resumed() {
+      Lap next = new Lap(of);
+      next.place = place;
+      next.beganAt = beganAt;
+      next.covered = covered;
+      return next;
+    }
+
+    boolean isUrgent() {
+      return covered < of.bannedAt;
+    }
+
     boolean isDue(long nowNanos) {
       return !sending
           && covered < of.wanted
@@ -184,7 +209,7 @@ public final class ParentSpreader {
   }
 
   /** Each has one round under way at most. */
-  private record Lane(int target, boolean paced) {}
+  private record Lane(int target, boolean urgent, boolean paced) {}
 
   private final Loop loop;
   private final Shard shard;
@@ -198,6 +223,7 @@ public final class ParentSpreader {
   private int shardCount;
   private long takenThrough;
   private long seenThrough;
+  private long bansThrough;
   private int openChanges;
   private int parentsInTurn;
   private long rounds;
@@ -257,15 +283,31 @@ public final class ParentSpreader {
     if (hasSetAside() && loop.nanoTime() - retryAtNanos >= 0) {
       retrySetAside();
     }
+    openBans();
     takeChanges();
     if (full) {
       openLiveParents();
     }
     for (int target = 0; target < shardCount && !open.isEmpty(); target++) {
-      sendRound(new Lane(target, false));
-      sendRound(new Lane(target, true));
+      for (boolean urgent : List.of(true, false)) {
+        sendRound(new Lane(target, urgent, false));
+        sendRound(new Lane(target, urgent, true));
+      }
     }
     finishSpread();
+  }
+
+  private void openBans() {
+    int places =
+        MAX_OPEN
+            - (int)
+                open.values().stream().filter(parent -> parent.covered() < parent.bannedAt).count();
+    if (places > 0) {
+      for (LinkIndex.Unspread ban : shard.links().unspreadBans(bansThrough, places)) {
+        want(ban).ban(ban.sequence());
+        bansThrough = ban.sequence();
+      }
+    }
   }
 
   /** Parents are counted, so that one that keeps changing leaves room for the others. */
@@ -403,10 +445,8 @@ public final class ParentSpreader {
     if (!owners.isEmpty()) {
       finishing = true;
       oldestByGroup.forEach(this::dateIfLate);
-      send(
-          home,
-          batch,
-          0,
+      whenAnswered(
+          staging.link(home, batch.build(), 0),
           answer -> {
             finishing = false;
             answer.ifPresent(_ -> owners.forEach(this::forgetOldestChange));
@@ -434,7 +474,7 @@ public final class ParentSpreader {
     List<Lap> paced = new ArrayList<>();
     open.values().stream()
         .map(spreading -> spreading.laps.get(lane.target()))
-        .filter(lap -> lap.isDue(loop.nanoTime()))
+        .filter(lap -> lap.isUrgent() == lane.urgent() && lap.isDue(loop.nanoTime()))
         .sorted(Comparator.comparingLong(lap -> lap.lastRound))
         .forEach(lap ->
             (lap.next().isEmpty() && first.size() < PARENTS_PER_FIRST_ROUND ? first : paced)
@@ -485,10 +525,11 @@ public final class ParentSpreader {
     });
 
     List<Lap> laps = List.copyOf(round.keySet());
-    send(
-        lane.target(),
-        batch,
-        lane.paced() ? ITEMS_PER_ROUND : 0,
+    int pacedRows = lane.paced() ? ITEMS_PER_ROUND : 0;
+    whenAnswered(
+        lane.urgent()
+            ? staging.ban(lane.target(), batch.build(), pacedRows)
+            : staging.link(lane.target(), batch.build(), pacedRows),
         answer -> {
           busy.remove(lane);
           laps.forEach(lap -> lap.sending = false);
@@ -501,15 +542,13 @@ public final class ParentSpreader {
   }
 
   /** After a failure the leader's next tick tries again. */
-  private void send(
-      int target, LinkBatch.Builder batch, int pacedRows, Consumer<Optional<ByteString>> done) {
+  private void whenAnswered(
+      CompletableFuture<Optional<ByteString>> sent, Consumer<Optional<ByteString>> done) {
     Futures.guard(
         loop,
-        staging
-            .link(target, batch.build(), pacedRows)
-            .thenAccept(answer -> {
-              done.accept(answer);
-              answer.ifPresent(_ -> wake.run());
-            }));
+        sent.thenAccept(answer -> {
+          done.accept(answer);
+          answer.ifPresent(_ -> wake.run());
+        }));
   }
 }

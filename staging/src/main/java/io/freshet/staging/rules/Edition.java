@@ -20,9 +20,11 @@ public enum Edition {
    * As that, but a parent's removal also keeps a ban that a rollback would bring back, and a
    * correction remembers the write that it replaced.
    */
-  WITH_BANS_FOR_ROLLBACKS;
+  WITH_BANS_FOR_ROLLBACKS,
+  /** From release 0.5.0. */
+  WITH_LIVES;
 
-  public static final Edition CURRENT = WITH_BANS_FOR_ROLLBACKS;
+  public static final Edition CURRENT = WITH_LIVES;
 
   public boolean keepsMarks() {
     return this != WITHOUT_MARKS;
@@ -31,6 +33,11 @@ public enum Edition {
   /** Whether the rules are those of release 0.4.0, or later ones. */
   public boolean isSince04() {
     return compareTo(WITH_PLACES) >= 0;
+  }
+
+  /** Whether the rules are those of release 0.5.0, or later ones. */
+  public boolean isSince05() {
+    return compareTo(WITH_LIVES) >= 0;
   }
 
   boolean keepsInputsForRollbacks() {

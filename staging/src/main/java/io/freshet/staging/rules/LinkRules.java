@@ -61,11 +61,18 @@ public record LinkRules(Edition edition) {
 
   /** Whether an item's cell says what its parent says. Both rows must carry their values. */
   public static boolean mirrors(Row row, GroupSpec linked, Row parent) {
+    return hasValueOf(row, linked, parent)
+        && endsWith(
+            requireNonNull(row.cell(linked.id()).version()), versionOf(parent.cell(linked.id())));
+  }
+
+  /** The same, but the cell may end in an earlier version, since equal values are not spread. */
+  public static boolean hasValueOf(Row row, GroupSpec linked, Row parent) {
     Cell cell = row.cell(linked.id());
     Cell value = parent.cell(linked.id());
     return !isUnread(cell)
         && cell.version() != null
-        && endsWith(cell.version(), versionOf(value))
+        && (cell.hasRow() == value.hasRow() || endsWith(cell.version(), versionOf(value)))
         && fieldsOf(cell).equals(fieldsOf(value))
         && Objects.equals(cell.marks().streamed(), pendingOf(value))
         && cell.precedence() <= parent.sequence()

@@ -34,7 +34,10 @@ final class BatchNeeds {
         inputs.set(group.derive().inputGroup());
       }
     }
-    shard.linkedGroups().forEach(group -> inputs.set(requireNonNull(group.link()).group()));
+    for (GroupSpec group : shard.linkedGroups()) {
+      inputs.set(group.id());
+      inputs.set(requireNonNull(group.link()).group());
+    }
   }
 
   CompletableFuture<?> read(List<Batch> batches) {

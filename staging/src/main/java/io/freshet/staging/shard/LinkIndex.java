@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LinkIndex {
   private static final byte[] SPREADS = {'f'};
+
+  /** Lists again those of the unspread changes that are live bans. */
+  private static final byte[] BANS = {'h'};
+
   private static final byte[] BACKFILLS = {'b'};
 
   /** A change of a parent that lives here, and has not reached all its items in every shard. */
@@ -56,15 +60,26 @@ public final class LinkIndex {
         .toList();
   }
 
-  void parentChanged(ItemId parent, long sequence) {
-    keys.insert(Bytes.concat(SPREADS, Longs.toByteArray(sequence), parent.utf8()));
+  void parentChanged(ItemId parent, long sequence, boolean isBan) {
+    byte[] key = Bytes.concat(SPREADS, Longs.toByteArray(sequence), parent.utf8());
+    keys.insert(key);
+    if (isBan) {
+      keys.insert(amongBans(key));
+    }
   }
 
   /** Those after a sequence, the oldest first. */
   public List<Unspread> unspread(long after, int limit) {
-    return keys
-        .keys(Bytes.concat(SPREADS, Longs.toByteArray(after + 1)), past(SPREADS), limit)
-        .stream()
+    return listed(SPREADS, after, limit);
+  }
+
+  /** The live bans among them. Each is finished with its key in {@link #unspread}. */
+  public List<Unspread> unspreadBans(long after, int limit) {
+    return listed(BANS, after, limit);
+  }
+
+  private List<Unspread> listed(byte[] list, long after, int limit) {
+    return keys.keys(Bytes.concat(list, Longs.toByteArray(after + 1)), past(list), limit).stream()
         .map(key ->
             new Unspread(
                 key,
@@ -94,6 +109,15 @@ public final class LinkIndex {
 
   void finish(byte[] key) {
     keys.remove(key);
+    if (key[0] == SPREADS[0] && keys.get(amongBans(key)) != null) {
+      keys.remove(amongBans(key));
+    }
+  }
+
+  private static byte[] amongBans(byte[] unspread) {
+    byte[] key = unspread.clone();
+    key[0] = BANS[0];
+    return key;
   }
 
   private static byte[] prefix(ItemId parent) {

@@ -23,6 +23,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.LinesBeforeCreations;
+import io.freshet.staging.rules.ParentChange;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.rules.WriteRules;
@@ -228,6 +229,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
       writeBack.request();
     }
     return behind;
+  }
+
+  /** Whether even light sources and the fan-outs of bans must wait for the store. */
+  public boolean isFarBehindOnWriteBack() {
+    return isFull() || changedBytes() > cacheBytes.getAsLong() * 5 / 4;
   }
 
   /** A leader throttles first, so this stops only a replica whose store is the slower, or fails. */
@@ -452,7 +458,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
     Row changed = decision.row();
     if (changed != null) {
-      indexLinks(held, changed);
+      indexLinks(held, changed, bulk, edition);
       commit(
           held,
           changed,
@@ -510,9 +516,16 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
   }
 
-  private void indexLinks(Rows.Held before, Row after) {
+  private void indexLinks(Rows.Held before, Row after, boolean bulk, Edition edition) {
     if (Parents.isParent(before.id)) {
-      links.parentChanged(before.id, after.sequence());
+      GroupSpec linked = edition.isSince05() ? linkedGroup(Parents.groupOf(before.id)) : null;
+      ParentChange change =
+          linked == null
+              ? ParentChange.EDIT
+              : ParentChange.between(linked, before.row, after, before);
+      if (change != ParentChange.NONE) {
+        links.parentChanged(before.id, after.sequence(), change == ParentChange.BAN && !bulk);
+      }
       return;
     }
     for (GroupSpec linked : linkedGroups) {

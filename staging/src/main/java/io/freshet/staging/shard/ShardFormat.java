@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The versions of a shard's log entries and stored state. Reading an unknown one throws. */
 public final class ShardFormat {
   /** The version of the log's entries and of the store's keys. */
-  public static final int VERSION = 6;
+  public static final int VERSION = 7;
 
   /** The store of an earlier one may list debts that no row has. */
   static final int FIRST_WITH_SOUND_DEBTS = 4;
@@ -52,7 +52,8 @@ public final class ShardFormat {
       case 3 -> Edition.WITHOUT_PLACES;
       case 4 -> Edition.WITH_PLACES;
       case 5 -> Edition.WITH_INPUTS_FOR_ROLLBACKS;
-      default -> Edition.WITH_BANS_FOR_ROLLBACKS;
+      case 6 -> Edition.WITH_BANS_FOR_ROLLBACKS;
+      default -> Edition.WITH_LIVES;
     };
   }
 

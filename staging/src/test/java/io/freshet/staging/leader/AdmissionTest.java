@@ -27,7 +27,11 @@ class AdmissionTest {
   }
 
   private List<String> take(boolean liveOpen, long bulkRoom) {
-    return admission.take(liveOpen, bulkRoom, true, _ -> false, Admission.MOST_BYTES).stream()
+    return admission
+        .take(
+            new Admission.Gates(_ -> liveOpen, _ -> true, _ -> true, bulkRoom),
+            Admission.MOST_BYTES)
+        .stream()
         .map(write -> write.request().getSource())
         .toList();
   }
@@ -43,7 +47,9 @@ class AdmissionTest {
   }
 
   @Test
-  void onlyTakedownsPassABackloggedShard() {
+  void aTakedownPassesTheSourceThatHasFilledTheBacklog() {
+    offer("views", false, 5000, 0);
+    take(true, 0);
     CompletableFuture<WriteReply> views = offer("views", false, 10, 0);
     offer("moderation", false, 1, 1);
     assertThat(take(false, 0)).containsExactly("moderation");
@@ -70,6 +76,20 @@ class AdmissionTest {
     assertThat(take(false, 0)).isEmpty();
     admission.backlogIs(5000, 5310);
     assertThat(take(false, 0)).containsExactly("uploads");
+  }
+
+  @Test
+  void anyNumberOfLightSourcesAddAtMostHalfToTheBacklog() {
+    offer("flood", false, 2000, 0);
+    take(true, 0);
+    int passed = 0;
+    for (int source = 0; source < 2000; source++) {
+      offer("light " + source, false, 2, 0);
+      passed += 2 * take(false, 0).size();
+      admission.answerAll(Admission.throttled("busy"));
+    }
+
+    assertThat(passed).isBetween(500, 1000);
   }
 
   @Test
