@@ -90,6 +90,17 @@ public final class Sources implements AutoCloseable {
     return findings;
   }
 
+  /** What {@link #check} cannot see under this configuration. */
+  public static List<Finding> unchecked(Configuration configuration) {
+    List<Finding> findings = new ArrayList<>();
+    new Blocks(configuration)
+        .sources.forEach((name, source) ->
+            source
+                .unchecked()
+                .ifPresent(it -> findings.add(new Finding(name, it.what(), it.fix()))));
+    return findings;
+  }
+
   public void start() {
     environment
         .loop()

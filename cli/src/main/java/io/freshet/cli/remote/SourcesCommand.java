@@ -12,7 +12,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -48,6 +48,8 @@ public final class SourcesCommand extends CommandGroup {
       description = "Example: freshet sources check freshet.yaml")
   @SuppressWarnings("NullAway.Init") // picocli sets the fields
   static final class Check implements Subcommand {
+    record Report(List<Finding> findings, List<Finding> unchecked) {}
+
     @Spec private CommandSpec spec;
 
     @Parameters(paramLabel = "FILE", description = "The configuration. No cluster is needed.")
@@ -61,16 +63,19 @@ public final class SourcesCommand extends CommandGroup {
       Configuration configuration = Configuration.parse(Files.readString(file));
       Sources.validate(configuration);
       List<Finding> findings = Sources.check(configuration);
+      List<Finding> unchecked = Sources.unchecked(configuration);
       PrintWriter out = spec.commandLine().getOut();
       if (json) {
-        out.println(Json.MAPPER.writeValueAsString(Map.of("findings", findings)));
-      } else if (findings.isEmpty()) {
-        out.println("No problems found.");
+        out.println(Json.MAPPER.writeValueAsString(new Report(findings, unchecked)));
       } else {
-        findings.forEach(finding ->
-            out.printf(
-                "%s: %s%n  Fix: %s%n",
-                finding.source(), TextTable.printable(finding.problem()), finding.fix()));
+        Stream.concat(findings.stream(), unchecked.stream())
+            .forEach(finding ->
+                out.printf(
+                    "%s: %s%n  Fix: %s%n",
+                    finding.source(), TextTable.printable(finding.problem()), finding.fix()));
+        if (findings.isEmpty()) {
+          out.println("No problems found.");
+        }
       }
       return findings.isEmpty() ? 0 : 1;
     }

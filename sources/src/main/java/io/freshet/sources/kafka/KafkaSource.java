@@ -18,10 +18,12 @@ import io.freshet.sources.support.Settings;
 import io.freshet.sources.support.Task;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -32,6 +34,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
 
 /** A source of {@code type: kafka}. */
 public final class KafkaSource implements Source {
@@ -72,13 +75,16 @@ public final class KafkaSource implements Source {
   final boolean isOnlyWriter;
   final String name;
   private final Map<String, String> properties;
+  private final @Nullable ConnectCheck connectCheck;
+  private final boolean isDebezium;
 
   /**
    * @throws InvalidInputException naming the cause and the place
    */
   public KafkaSource(String name, Setting block, Configuration configuration) {
     this.name = name;
-    block.allowOnly("type", "brokers", "topic", "group", "format", "paths", "properties");
+    block.allowOnly(
+        "type", "brokers", "topic", "group", "format", "paths", "properties", "connect");
     group = Settings.writtenGroup(block.get("group"), configuration);
     isOnlyWriter =
         configuration.sources().values().stream()
@@ -87,6 +93,8 @@ public final class KafkaSource implements Source {
             == 1;
     topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
     reader = reader(block, group, configuration);
+    connectCheck = block.get("connect").isGiven() ? new ConnectCheck(block.get("connect")) : null;
+    isDebezium = Settings.text(block.get("format"), "").equals("debezium");
     properties = Settings.textMap(block.get("properties"));
     for (String key : properties.keySet()) {
       if (FIXED.containsKey(key)) {
@@ -169,6 +177,21 @@ public final class KafkaSource implements Source {
 
   @Override
   public List<Problem> check(Secrets secrets, Set<String> planned) {
+    List<Problem> problems = new ArrayList<>(checkTopics(secrets));
+    if (connectCheck != null) {
+      problems.addAll(connectCheck.check(secrets, topics));
+    }
+    return problems;
+  }
+
+  @Override
+  public Optional<Problem> unchecked() {
+    return isDebezium && connectCheck == null
+        ? Optional.of(ConnectCheck.unchecked())
+        : Optional.empty();
+  }
+
+  private List<Problem> checkTopics(Secrets secrets) {
     try {
       KafkaConsumer<byte[], byte[]> consumer = connect(secrets, Map.of());
       try {

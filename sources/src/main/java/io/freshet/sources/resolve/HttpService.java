@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A user's HTTP service that speaks JSON. No message names its URL, which may hold a key. */
-final class HttpService {
+public final class HttpService {
   static final String ID = "{id}";
   private static final int MAX_REPLY_BYTES = 32 << 20;
   private static final Duration REREAD = Duration.ofSeconds(10);
@@ -56,11 +56,11 @@ final class HttpService {
    *
    * @param caFile holds the authorities to trust; if empty, the JVM's are
    */
-  record Address(String url, Map<String, String> headers, String caFile, Duration timeout) {
+  public record Address(String url, Map<String, String> headers, String caFile, Duration timeout) {
     /**
      * @param block may hold {@code headers} and {@code ca_file}
      */
-    static Address read(Setting url, Setting block, Duration timeout) {
+    public static Address read(Setting url, Setting block, Duration timeout) {
       Setting headers = block.get("headers");
       Address address =
           new Address(
@@ -114,7 +114,7 @@ final class HttpService {
   private final Supplier<Address> expanded;
   private final Supplier<CloseableHttpClient> client;
 
-  HttpService(Address address, Secrets secrets) {
+  public HttpService(Address address, Secrets secrets) {
     timeout = address.timeout();
     expanded = Suppliers.memoizeWithExpiration(() -> expand(address, secrets), REREAD);
     client =
@@ -122,14 +122,27 @@ final class HttpService {
   }
 
   Reply get(ItemId id) throws IOException {
-    String escaped = ESCAPER.escape(id.toString());
+    return send(request("GET", segment(id.toString()), ""));
+  }
+
+  /** The JSON at a path below the service's URL. Any status but 200 is a failure. */
+  public JsonNode getBelow(String path) throws IOException {
+    try {
+      return send(request("GET", "", path)).json(1);
+    } catch (Endpoint.RefusedException e) {
+      throw new IOException(e.getMessage());
+    }
+  }
+
+  /** The text as one segment of a URL's path. */
+  public static String segment(String text) {
+    String escaped = ESCAPER.escape(text);
     // As they are, "." and ".." would step through the path.
-    String segment = escaped.matches("\\.\\.?") ? escaped.replace(".", "%2E") : escaped;
-    return send(request("GET", segment));
+    return escaped.matches("\\.\\.?") ? escaped.replace(".", "%2E") : escaped;
   }
 
   Reply post(byte[] json) throws IOException {
-    HttpUriRequestBase request = request("POST", "");
+    HttpUriRequestBase request = request("POST", "", "");
     request.setEntity(new ByteArrayEntity(json, ContentType.APPLICATION_JSON));
     return send(request);
   }
@@ -145,10 +158,12 @@ final class HttpService {
     return byId;
   }
 
-  private HttpUriRequestBase request(String method, String escapedId) {
+  private HttpUriRequestBase request(String method, String escapedId, String below) {
     Address address = expanded.get();
+    String url = address.url().replace(ID, escapedId);
     HttpUriRequestBase request =
-        new HttpUriRequestBase(method, uri(address.url().replace(ID, escapedId)));
+        new HttpUriRequestBase(
+            method, uri(below.isEmpty() ? url : url.replaceFirst("/$", "") + below));
     request.setHeader("Accept", "application/json");
     address.headers().forEach(request::setHeader);
     return request;

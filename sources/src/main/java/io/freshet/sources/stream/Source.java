@@ -32,6 +32,11 @@ public interface Source {
    */
   List<Problem> check(Secrets secrets, Set<String> planned);
 
+  /** What {@link #check} cannot see under these settings, and how to let it. */
+  default Optional<Problem> unchecked() {
+    return Optional.empty();
+  }
+
   /**
    * Runs what it can of the connector's code, so that this node would take over quickly. It changes
    * nothing on the server, stages nothing, and does not disturb the running connector.

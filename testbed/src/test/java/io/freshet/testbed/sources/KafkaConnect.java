@@ -26,6 +26,7 @@ final class KafkaConnect implements AutoCloseable {
   static final Map<String, String> LOSSLESS =
       Map.of(
           "skipped.operations", "none",
+          "event.converting.failure.handling.mode", "fail",
           "value.converter", "org.apache.kafka.connect.json.JsonConverter",
           "value.converter.replace.null.with.default", "false");
 

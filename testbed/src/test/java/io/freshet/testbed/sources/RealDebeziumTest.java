@@ -1,9 +1,17 @@
 package io.freshet.testbed.sources;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.testbed.Run;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +33,74 @@ class RealDebeziumTest {
   static void stop() {
     connect.close();
     broker.close();
+  }
+
+  @Test
+  void checkNamesEachSettingThatLosesChanges() throws IOException {
+    try (CapturedDatabase database = new CapturedPostgres()) {
+      database.execute(
+          "create table items (id text primary key, title text); insert into items values ('a')");
+      String topic = "checked.public.items";
+      String address = ", connect: {url: \"%s/\"}".formatted(connect.url());
+      broker.createTopic(topic, 1);
+      broker.createTopic("routed", 1);
+      assertThat(check(topic, "").succeeded().out())
+          .contains("unchecked", "skipped.operations=none", "replace.null.with.default=false");
+      assertThat(check(topic, address).out()).contains("no Debezium connector that writes");
+      assertThat(check(topic, address.replace("/\"", "/elsewhere\"")).out())
+          .contains("cannot read Debezium's settings", "404");
+
+      connect.capture("checked", database, Map.of());
+      Run defaults = check(topic, address);
+      assertThat(defaults.exit()).isOne();
+      assertThat(fixes(defaults))
+          .containsExactlyInAnyOrderElementsOf(
+              KafkaConnect.LOSSLESS.entrySet().stream().map(each -> "set " + each).toList());
+
+      Map<String, String> settings = new HashMap<>(KafkaConnect.LOSSLESS);
+      connect.capture("checked", database, settings);
+      assertThat(check(topic, address).succeeded().out()).isEqualTo("No problems found.\n");
+
+      settings.put("errors.tolerance", "all");
+      settings.put("snapshot.select.statement.overrides", "public.other, public.items");
+      settings.put("transforms", "flat, route");
+      settings.put("transforms.flat.type", "io.debezium.transforms.ExtractNewRecordState");
+      settings.put("transforms.route.type", "org.apache.kafka.connect.transforms.RegexRouter");
+      settings.put("transforms.route.regex", ".*items");
+      settings.put("transforms.route.replacement", "routed");
+      connect.capture("checked", database, settings);
+      database.execute("insert into items values ('b')");
+      Rig.eventually(() ->
+          assertThat(fixes(check("routed", address)))
+              .containsExactly("set errors.tolerance=none", "take 'flat' out of transforms"));
+      assertThat(fixes(check(topic, address)))
+          .contains("take the table out of snapshot.select.statement.overrides");
+      connect.remove("checked");
+    }
+  }
+
+  private Run check(String topic, String more) throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("freshet.yaml"),
+            """
+            owner: catalog
+            groups: {catalog: {fields: {title: text}}}
+            sources:
+              items: {type: kafka, brokers: "%s", topic: %s, group: catalog, format: debezium,
+                      paths: {version: source.lsn}%s}
+            """
+                .formatted(broker.address(), topic, more));
+    return Run.of("sources check " + file);
+  }
+
+  private static Stream<String> fixes(Run check) {
+    String label = "  Fix: ";
+    return check
+        .out()
+        .lines()
+        .filter(line -> line.startsWith(label))
+        .map(line -> line.substring(label.length()));
   }
 
   @ParameterizedTest

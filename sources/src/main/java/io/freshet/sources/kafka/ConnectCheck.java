@@ -1,0 +1,126 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
+import io.freshet.model.config.Setting;
+import io.freshet.sources.resolve.HttpService;
+import io.freshet.sources.stream.Source.Problem;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Secrets;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Asks Kafka Connect about the Debezium connectors that fill a source's topics. */
+final class ConnectCheck {
+  private record Connector(
+      String name, Map<String, String> settings, boolean isRunning, List<String> writtenTopics) {
+    /** By the name that Debezium gives a table's topic, unless a transform routes it elsewhere. */
+    boolean wouldWrite(String topic) {
+      return topic.startsWith(
+          settings.get("topic.prefix") + settings.getOrDefault("topic.delimiter", "."));
+    }
+  }
+
+  private final HttpService.Address address;
+
+  /**
+   * @param block a source's {@code connect}
+   */
+  ConnectCheck(Setting block) {
+    block.allowOnly("url", "headers", "ca_file");
+    address = HttpService.Address.read(block.get("url"), block, Duration.ofSeconds(10));
+  }
+
+  static Problem unchecked() {
+    return new Problem(
+        "Debezium's settings are unchecked. It loses changes unless its connector has "
+            + DebeziumSettings.needed(),
+        "give the source Kafka Connect's address, as in connect: {url: \"http://connect:8083\"}");
+  }
+
+  List<Problem> check(Secrets secrets, List<String> topics) {
+    List<Connector> connectors;
+    try {
+      connectors = connectors(new HttpService(address, secrets));
+    } catch (IOException | InvalidInputException e) {
+      return List.of(
+          new Problem(
+              "cannot read Debezium's settings from Kafka Connect: " + Activity.describe(e),
+              "check the url, headers and ca_file under connect"));
+    }
+    return topics.stream()
+        .flatMap(topic -> problemsOf(topic, connectors).stream())
+        .distinct()
+        .toList();
+  }
+
+  private static List<Problem> problemsOf(String topic, List<Connector> all) {
+    List<Connector> writers =
+        all.stream().filter(each -> each.writtenTopics().contains(topic)).toList();
+    if (writers.stream().noneMatch(Connector::isRunning)) {
+      writers =
+          all.stream()
+              .filter(each -> each.writtenTopics().contains(topic) || each.wouldWrite(topic))
+              .toList();
+    }
+    if (writers.isEmpty()) {
+      return List.of(
+          new Problem(
+              "Kafka Connect has no Debezium connector that writes the topic " + topic,
+              "add the connector, or correct the topic or the url under connect"));
+    }
+    // A stopped connector beside a running one is that of a database which has since moved.
+    boolean anyRuns = writers.stream().anyMatch(Connector::isRunning);
+    List<Problem> problems = new ArrayList<>();
+    for (Connector writer : writers) {
+      if (!anyRuns) {
+        problems.add(
+            new Problem(
+                "the connector " + Names.quote(writer.name()) + " is not running",
+                "read its status in Kafka Connect, and restart or resume it"));
+      }
+      if (writer.isRunning() || !anyRuns) {
+        problems.addAll(DebeziumSettings.losses(writer.name(), writer.settings(), topic));
+      }
+    }
+    return problems;
+  }
+
+  private static List<Connector> connectors(HttpService connect) throws IOException {
+    List<Connector> connectors = new ArrayList<>();
+    for (var entry : connect.getBelow("/connectors?expand=info&expand=status").properties()) {
+      Map<String, String> settings = new HashMap<>();
+      entry
+          .getValue()
+          .at("/info/config")
+          .forEachEntry((key, value) -> settings.put(key, value.asString("")));
+      // Every Debezium connector needs this, and its class may be named by an alias.
+      if (settings.containsKey("topic.prefix")) {
+        String name = entry.getKey();
+        JsonNode status = entry.getValue().path("status");
+        connectors.add(
+            new Connector(name, settings, isRunning(status), writtenTopics(connect, name)));
+      }
+    }
+    return connectors;
+  }
+
+  private static boolean isRunning(JsonNode status) {
+    return !status.path("tasks").isEmpty()
+        && status.findValuesAsString("state").stream().allMatch("RUNNING"::equals);
+  }
+
+  private static List<String> writtenTopics(HttpService connect, String name) {
+    try {
+      JsonNode reply = connect.getBelow("/connectors/" + HttpService.segment(name) + "/topics");
+      return reply.path(name).path("topics").valueStream().map(JsonNode::asString).toList();
+    } catch (IOException trackingIsOff) {
+      return List.of();
+    }
+  }
+}
