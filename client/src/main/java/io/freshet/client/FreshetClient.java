@@ -136,6 +136,24 @@ public final class FreshetClient implements AutoCloseable {
     return readItem(Request.of("GET", "/v1/items/%s", id));
   }
 
+  /** As {@link #item}, but it also says whether the answer may be stale. */
+  public ItemReply get(String id) {
+    JsonNode reply;
+    try {
+      reply =
+          Wire.REPLIES.readTree(gateways.call(Request.of("GET", "/v1/items/%s", id), Urgency.READ));
+    } catch (FreshetException e) {
+      if (!e.code().equals("not_found")) {
+        throw e;
+      }
+      reply = e.reply();
+    }
+    return new ItemReply(
+        reply.has("error") ? null : Wire.REPLIES.treeToValue(reply, Item.class),
+        reply.has("lagging"),
+        reply.path("stale_sources").valueStream().map(JsonNode::asString).toList());
+  }
+
   /** The acknowledged row, which search may not show yet; empty if nothing was ever written. */
   public Optional<Item> stagingRow(String id) {
     return readItem(Request.of("GET", "/v1/staging/%s", id));

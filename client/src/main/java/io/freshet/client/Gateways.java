@@ -249,11 +249,13 @@ final class Gateways implements AutoCloseable {
 
   private static FreshetException error(HttpResponse<byte[]> response) {
     try {
-      JsonNode error = Wire.REPLIES.readTree(response.body()).required("error");
+      JsonNode reply = Wire.REPLIES.readTree(response.body());
+      JsonNode error = reply.required("error");
       return new FreshetException(
           error.required("code").asString(),
           error.required("message").asString(),
-          error.required("retry").asBoolean());
+          error.required("retry").asBoolean(),
+          reply);
     } catch (JacksonException | IllegalArgumentException e) {
       // A proxy's answer, or another server's.
       int status = response.statusCode();

@@ -1,6 +1,7 @@
 package io.freshet.client;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -10,7 +11,8 @@ import tools.jackson.databind.JsonNode;
  * @param next the {@code after} of the next page
  * @param total how many items match, if the query asked for a count
  * @param partial whether shards are missing; only a query that allows it gets such an answer
- * @param lagging whether staging is down, so that newer changes cannot come in
+ * @param lagging whether a shard may lack changes that were acknowledged over 5 s ago
+ * @param staleSources the sources that are over 5 s behind or have a gap
  */
 public record SearchReply(
     List<Item> hits,
@@ -18,4 +20,9 @@ public record SearchReply(
     @Nullable Long total,
     @Nullable JsonNode facets,
     boolean partial,
-    boolean lagging) {}
+    boolean lagging,
+    List<String> staleSources) {
+  public SearchReply {
+    staleSources = Objects.requireNonNullElse(staleSources, List.of());
+  }
+}

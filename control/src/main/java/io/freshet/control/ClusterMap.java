@@ -1,5 +1,6 @@
 package io.freshet.control;
 
+import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
@@ -19,7 +20,8 @@ public record ClusterMap(
     SortedMap<NodeId, NodeInfo> nodes,
     Sharding sharding,
     @Nullable Configuration configuration,
-    SortedMap<String, NodeId> connectors) {
+    SortedMap<String, NodeId> connectors,
+    List<Gap> gaps) {
 
   public ClusterMap(
       long version,
@@ -28,7 +30,17 @@ public record ClusterMap(
       List<Placement> placements,
       @Nullable Configuration configuration,
       SortedMap<String, NodeId> connectors) {
-    this(version, clusterId, nodes, new Sharding(placements), configuration, connectors);
+    this(version, clusterId, nodes, new Sharding(placements), configuration, connectors, List.of());
+  }
+
+  /** A gap for which viewers are not served; null if there is none. */
+  public @Nullable Gap closingGap() {
+    for (Gap gap : gaps) {
+      if (configuration != null && gap.closes(configuration)) {
+        return gap;
+      }
+    }
+    return null;
   }
 
   /** The shards that serve, by number. A split adds one, and none is ever taken away. */

@@ -15,6 +15,7 @@ import io.freshet.control.node.LocalLayout;
 import io.freshet.control.node.MetadataClient;
 import io.freshet.control.node.Reception;
 import io.freshet.control.node.ShardHost;
+import io.freshet.control.node.WatermarkExchange;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Usage;
 import io.freshet.model.config.Configuration;
@@ -38,6 +39,7 @@ public final class Control {
   private final LocalLayout local;
   private final Heartbeats heartbeats;
   private final QuorumCuts cuts;
+  private final WatermarkExchange watermarks;
   private final Metadata metadata;
   private final Admin admin;
   private IntFunction<CompletableFuture<Long>> heads =
@@ -59,21 +61,18 @@ public final class Control {
     this.env = env;
     this.consensus = consensus;
     local = new LocalLayout(env);
-    LeaderLink link = new LeaderLink(env, local, node);
+    long incarnation = new KeeperService(env).incarnation();
+    watermarks = new WatermarkExchange(env.loop(), local::latest, incarnation);
+    LeaderLink link = new LeaderLink(env, local, node, watermarks);
     ControlSeat seat = new ControlSeat(env, consensus, local, link, node, cluster);
     Deputy deputy = new Deputy(env, local, link);
     Reception reception = new Reception(env, local, link, seat, deputy);
-    new ControlServer(env, seat, reception, cluster, shard -> heads.apply(shard)).start();
+    new ControlServer(
+            env, seat, reception, watermarks::answer, cluster, shard -> heads.apply(shard))
+        .start();
     heartbeats =
         new Heartbeats(
-            env,
-            local,
-            link,
-            deputy,
-            node,
-            cluster.configuration(),
-            new KeeperService(env).incarnation(),
-            consensus);
+            env, local, link, deputy, node, cluster.configuration(), incarnation, consensus);
     cuts = new QuorumCuts(env);
     cuts.follow(local.latest().epochs());
     local.onChange(() -> cuts.follow(local.latest().epochs()));
@@ -98,6 +97,10 @@ public final class Control {
   public int attemptOf(int shard) {
     List<Shard> shards = local.latest().shards();
     return shard < shards.size() ? Layout.attempt(shards.get(shard)) : 0;
+  }
+
+  public WatermarkExchange watermarks() {
+    return watermarks;
   }
 
   public Cuts cuts() {
@@ -127,7 +130,7 @@ public final class Control {
    */
   public <M extends StateMachine<R>, R> ShardReplicas<M, R> hostShards(
       ShardReplicas.Machines<M> machines) {
-    return new ShardHost<>(env, consensus, local, heartbeats, machines);
+    return new ShardHost<>(env, consensus, local, heartbeats, watermarks, machines);
   }
 
   /** Tells the cluster how warm this node is. One that never says counts as ready. */

@@ -27,4 +27,7 @@ public interface ShardReplicas<M extends StateMachine<R>, R> {
 
   /** Tells it how many items a shard has that this node leads. */
   void reportItems(int shard, long items);
+
+  /** Tells every node that a shard's cut holds all that it had acknowledged by this moment. */
+  void reportCut(int shard, long currentAsOfNanos);
 }

@@ -1,8 +1,11 @@
 package io.freshet.model;
 
 import com.google.protobuf.ByteString;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Changes of one group that its source has lost unread.
@@ -17,6 +20,16 @@ public record Gap(
 
   public Gap withAccepted(boolean isAccepted) {
     return new Gap(source, group, cause, reason, openedAtMillis, isAccepted);
+  }
+
+  /** Whether viewers must not be served, since a takedown or a delete may be among the losses. */
+  public boolean closes(Configuration configuration) {
+    GroupSpec spec = configuration.group(group);
+    JsonNode settings = configuration.sources().get(source);
+    return !accepted
+        && spec != null
+        && configuration.decidesWhatIsServed(spec)
+        && (settings == null || !settings.path("on_gap").asString("").equals("serve"));
   }
 
   public static ByteString encode(List<Gap> gaps) {

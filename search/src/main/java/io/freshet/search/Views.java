@@ -24,4 +24,9 @@ public interface Views {
   default boolean isClosedUnknownTo(long configuration) {
     return false;
   }
+
+  /** Whether a source's gap has closed the cluster to viewers. */
+  default boolean isClosedByGap() {
+    return false;
+  }
 }

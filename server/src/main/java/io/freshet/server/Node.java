@@ -124,6 +124,8 @@ public final class Node {
 
   /** The parts that routes call, with sources that are not started yet. */
   public Backend backend(Environment env) {
+    Sources sources = new Sources(env, staging, control.metadata(), control.view());
+    control.watermarks().proveSourcesBy(sources::wholeAsOfNanos);
     return new Backend(
         env,
         consensus,
@@ -134,7 +136,8 @@ public final class Node {
         staging,
         shards.backups(),
         queries,
-        new Sources(env, staging, control.metadata(), control.view()));
+        sources,
+        control.watermarks());
   }
 
   /** Hands leadership over, then closes the log and the indexes. Any thread may call. */

@@ -39,6 +39,9 @@ final class Blocks {
     Map<Integer, Source> writers = new HashMap<>();
     for (String name : configuration.sources().keySet()) {
       Setting block = root.get("sources").get(name);
+      if (block.get("on_gap").isGiven()) {
+        var _ = block.get("on_gap").oneOf("on_gap", List.of("close", "serve"));
+      }
       Source source =
           block.get("type").oneOf("type", List.of("postgres", "kafka")).equals("postgres")
               ? new PostgresSource(name, block, configuration)

@@ -2,6 +2,7 @@ package io.freshet.sources;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Restoring;
@@ -104,16 +105,13 @@ final class Deployment implements Running {
     return checks;
   }
 
-  /** Starts and stops work, so that exactly this runs. */
+  /**
+   * Starts and stops work, so that exactly this runs. A stop may take seconds, so it comes last.
+   */
   void assign(Assignment assignment) {
-    for (String name : Set.copyOf(connectors.keySet())) {
-      if (!assignment.connectors().contains(name)) {
-        requireNonNull(connectors.remove(name)).running().close();
-      }
-    }
-    for (int shard : Set.copyOf(workByShard.keySet())) {
-      if (!assignment.shards().contains(shard)) {
-        requireNonNull(workByShard.remove(shard)).forEach(Running::close);
+    for (String name : assignment.connectors()) {
+      if (blocks.sources.containsKey(name) && !connectors.containsKey(name)) {
+        timed("started source " + name, () -> connectors.put(name, startConnector(name)));
       }
     }
     // While a backup is loaded, shards take nothing else.
@@ -122,9 +120,15 @@ final class Deployment implements Running {
           .shards()
           .forEach(shard -> workByShard.computeIfAbsent(shard, this::startResolvers));
     }
-    for (String name : assignment.connectors()) {
-      if (blocks.sources.containsKey(name)) {
-        connectors.computeIfAbsent(name, this::startConnector);
+    for (String name : Set.copyOf(connectors.keySet())) {
+      if (!assignment.connectors().contains(name)) {
+        timed("stopped source " + name, requireNonNull(connectors.remove(name)).running()::close);
+      }
+    }
+    for (int shard : Set.copyOf(workByShard.keySet())) {
+      if (!assignment.shards().contains(shard)) {
+        List<Running> work = requireNonNull(workByShard.remove(shard));
+        timed("stopped the resolvers of shard " + shard, () -> work.forEach(Running::close));
       }
     }
     if (assignment.standsBy()) {
@@ -132,6 +136,19 @@ final class Deployment implements Running {
         practices.computeIfAbsent(name, this::startPractice);
       }
     }
+  }
+
+  private static void timed(String step, Runnable work) {
+    Stopwatch watch = Stopwatch.createStarted();
+    work.run();
+    LOG.info("{} in {} ms", step, watch.elapsed().toMillis());
+  }
+
+  Map<String, Long> wholeAsOfNanos() {
+    Map<String, Long> moments = new HashMap<>();
+    connectors.forEach((name, connector) ->
+        connector.activity().wholeAsOfNanos().ifPresent(nanos -> moments.put(name, nanos)));
+    return moments;
   }
 
   List<Activity> activities() {

@@ -1,5 +1,8 @@
 package io.freshet.sources;
 
+import io.freshet.model.SourceState;
+import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail what it is waiting for or what went wrong, and what to do; empty if all is well
  * @param changes how many changes staging has acknowledged since it started on its node
  * @param deadLetters null while they cannot be counted
+ * @param lagMs staging holds all of a connector's changes that are older; null if that is not known
  */
 public record SourceStatus(
     String name,
@@ -20,7 +24,49 @@ public record SourceStatus(
     String state,
     String detail,
     long changes,
-    @Nullable Long deadLetters) {
+    @Nullable Long deadLetters,
+    @Nullable Long lagMs,
+    List<OpenGap> gaps) {
+
+  /**
+   * @param closes whether viewers are refused because of it
+   */
+  public record OpenGap(String group, String reason, Instant since, boolean closes) {}
+
+  /** As its node reports it. */
+  public SourceStatus(
+      String name,
+      String kind,
+      String node,
+      String state,
+      String detail,
+      long changes,
+      @Nullable Long deadLetters) {
+    this(name, kind, node, state, detail, changes, deadLetters, null, List.of());
+  }
+
+  /** With what replies say of it, so that it is never running while they name it. */
+  public SourceStatus with(SourceState known, @Nullable Long lagMillis, List<OpenGap> open) {
+    if (known == SourceState.CURRENT || !isCurrent(this)) {
+      return new SourceStatus(
+          name, kind, node, state, detail, changes, deadLetters, lagMillis, open);
+    }
+    String why =
+        open.isEmpty()
+            ? "this node has no recent proof that it is current"
+            : open.getFirst().reason();
+    return new SourceStatus(
+        name,
+        kind,
+        node,
+        known == SourceState.GAP ? "paused" : "behind",
+        why,
+        changes,
+        deadLetters,
+        lagMillis,
+        open);
+  }
+
   /** Whether its changes flow, and staging has all but those of the last seconds. */
   public static boolean isCurrent(SourceStatus source) {
     return source.state().equals("running");

@@ -7,6 +7,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
 import io.freshet.model.Change;
+import io.freshet.model.Gap;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
@@ -23,6 +24,7 @@ import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Secrets;
+import io.freshet.sources.support.SourceGaps;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
@@ -152,6 +154,30 @@ public final class Sources implements AutoCloseable {
   public CompletableFuture<List<AuditStatus>> audits() {
     Deployment current = deployment;
     return current == null ? completedFuture(List.of()) : inBackground(current.audits::status);
+  }
+
+  /** By name, as of when staging holds all of each source whose connector runs here. */
+  public Map<String, Long> wholeAsOfNanos() {
+    Deployment current = deployment;
+    return current == null ? Map.of() : current.wholeAsOfNanos();
+  }
+
+  /** Serves viewers in spite of a source's gaps, and gives their number. */
+  public CompletableFuture<Integer> acceptGaps(String source) {
+    return inBackground(() -> {
+      Deployment current = deployed();
+      SourceGaps gaps = current.context.gaps();
+      List<Gap> open = gaps.ofSource(source);
+      if (open.isEmpty()) {
+        var _ = current.blocks.source(source);
+      } else if (current.blocks.sources.containsKey(source)) {
+        gaps.accept(source);
+      } else {
+        // A source that was removed makes no reload.
+        gaps.end(open);
+      }
+      return open.size();
+    });
   }
 
   /** Lets a paused source go on, as its status describes. */

@@ -75,7 +75,12 @@ public interface Staging {
       Map<Integer, Duration> owedFor,
       String noRoom,
       List<Oversized> oversized,
-      @Nullable Long leftoverItems) {}
+      @Nullable Long leftoverItems) {
+    /** Whether {@code released} is the cut, of which a new leader has yet to hear. */
+    public boolean knowsCut() {
+      return released > 0 || head == 0;
+    }
+  }
 
   /**
    * A value that is staged and cannot be served.

@@ -229,7 +229,15 @@ public final class StagingService {
         new LinkWork(
             env.loop(), machine, shard, this::map, client, () -> room.itemBytesWithRoom(shard));
     leader =
-        new ShardLeader(bypass.environment(), cluster, shard, replica, machine, links, crowding);
+        new ShardLeader(
+            bypass.environment(),
+            cluster,
+            shard,
+            replica,
+            machine,
+            links,
+            crowding,
+            nanos -> replicas.reportCut(shard, nanos));
     leaders.put(shard, leader);
     splits.elected(shard, leader);
     return leader;

@@ -20,8 +20,8 @@ final class Readiness implements AutoCloseable {
     return refusal(request(url + "/health/ready"))
         .or(() ->
             refusal(request(url + "/v1/search").POST(BodyPublishers.ofString("{\"limit\":1}"))))
-        // Only `freshet restore` can open it, and that needs the cluster started.
-        .filter(why -> !why.contains(Backend.CLOSED))
+        // Only an operator's command can open it, and that needs the cluster started.
+        .filter(why -> !why.contains(Backend.CLOSED) && !why.contains(Backend.CLOSED_BY_GAP))
         .or(() -> refusal(request(url + "/v1/fence")));
   }
 

@@ -72,8 +72,13 @@ public final class SearchCommand extends RemoteCommand {
 
   private void describe(JsonNode reply) {
     if (reply.path("lagging").asBoolean(false)) {
-      err().println("freshet: staging is down, so these results lag");
+      err().println("freshet: some shards lag, so these results may lack changes");
     }
+    reply
+        .path("stale_sources")
+        .forEach(source ->
+            err()
+                .println("freshet: these results may lack changes of source " + source.asString()));
     if (reply.path("hits").isEmpty()) {
       say("No hits.");
     }

@@ -26,7 +26,8 @@ import picocli.CommandLine.Spec;
     subcommands = {
       SourcesCommand.Check.class,
       SourcesCommand.ListAll.class,
-      SourcesCommand.Resume.class
+      SourcesCommand.Resume.class,
+      SourcesCommand.AcceptGap.class
     })
 public final class SourcesCommand extends CommandGroup {
   static TextTable table() {
@@ -91,6 +92,28 @@ public final class SourcesCommand extends CommandGroup {
       return print(
           client.call(Request.of("GET", "/v1/sources")),
           reply -> table().print(reply.path("sources"), out()));
+    }
+  }
+
+  @Command(
+      name = "accept-gap",
+      header = "Serves viewers again, though a source may have missed takedowns and deletes.",
+      description = "Example: freshet sources accept-gap moderation-events")
+  static final class AcceptGap extends RemoteCommand {
+    @Parameters(paramLabel = "SOURCE")
+    private String source = "";
+
+    @Override
+    protected int run(FreshetClient client) {
+      return print(
+          client.call(Request.of("POST", "/v1/sources/%s/accept-gap", source)),
+          reply ->
+              say(
+                  reply.path("accepted").asInt() == 0
+                      ? source + " has no gap."
+                      : "Accepted the gap of "
+                          + source
+                          + ". What it missed stays missing until a reload."));
     }
   }
 

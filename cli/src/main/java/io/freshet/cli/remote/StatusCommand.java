@@ -47,7 +47,7 @@ public final class StatusCommand extends RemoteCommand {
         groups,
         new TextTable()
             .properties("group")
-            .column("behind", group -> figure(status, group.path("unserved_ms"), "%d ms"))
+            .column("behind", group -> figure(status, group.path("behind_ms"), "%d ms"))
             .column("owed", group -> figure(status, group.path("owed"), "%,d"))
             .column("oldest owed", group -> figure(status, group.path("owed_ms"), "%d ms")));
     section(status.path("sources"), SourcesCommand.table());
@@ -71,7 +71,15 @@ public final class StatusCommand extends RemoteCommand {
             .properties("url", "zone", "roles"));
     section(
         status.path("shards"),
-        new TextTable().properties("shard", "leader", "items", "head", "cut", "staging", "search"));
+        new TextTable()
+            .properties("shard", "leader", "items", "head")
+            .column(
+                "cut",
+                shard ->
+                    shard.hasNonNull("cut")
+                        ? "%,d".formatted(shard.path("cut").asLong())
+                        : "unknown")
+            .properties("staging", "search"));
     JsonNode splitting = status.path("splitting");
     section(
         splitting.path("splits"),
@@ -89,6 +97,9 @@ public final class StatusCommand extends RemoteCommand {
 
   /** A figure over all shards is a lower bound if some did not answer, and says nothing if 0. */
   private static String figure(JsonNode status, JsonNode value, String format) {
+    if (!value.isNumber()) {
+      return "unknown";
+    }
     String text = format.formatted(value.asLong());
     if (!status.path("partial").asBoolean()) {
       return text;

@@ -4,10 +4,13 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.consensus.StateMachine;
+import io.freshet.control.Metadata;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Delta;
 import io.freshet.control.wire.Reply;
+import io.freshet.control.wire.StoredValue;
+import io.freshet.control.wire.Writes;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.Loop;
@@ -83,12 +86,23 @@ public final class ControlMachine implements StateMachine<Reply> {
     }
     return switch (command.getKindCase()) {
       case CHANGE -> change(command.getChange());
-      case WRITES -> metadata.apply(index, command.getWrites());
+      case WRITES -> writeMetadata(index, command.getWrites());
 
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "entry " + index + " of the control log is of a kind that this release lacks");
     };
+  }
+
+  /** The gaps enter the layout in the step that stores them, and so reach every node. */
+  private Reply writeMetadata(long index, Writes writes) {
+    Reply reply = metadata.apply(index, writes);
+    for (StoredValue gaps : metadata.get(Metadata.GAPS)) {
+      if (gaps.getRevision() == index) {
+        change(layout.change().setGaps(gaps.getValue()).build());
+      }
+    }
+    return reply;
   }
 
   private Reply change(Delta delta) {

@@ -9,8 +9,10 @@ import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Lags;
 import io.freshet.control.wire.Listing;
 import io.freshet.control.wire.Policy;
+import io.freshet.control.wire.Proofs;
 import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.Request;
 import io.freshet.control.wire.StoredValue;
@@ -53,11 +55,17 @@ public final class ControlServer {
     CompletableFuture<Reply> answer(NodeId from, Request request);
   }
 
+  /** Takes a heartbeat's proofs of freshness, and gives what goes with its reply. */
+  public interface Exchange {
+    Lags answer(Proofs proofs, boolean asLeader);
+  }
+
   private static final Duration FOUNDING_RETRY = Duration.ofMillis(200);
 
   private final Environment env;
   private final Seat seat;
   private final Desk desk;
+  private final Exchange exchange;
   private final ClusterSettings settings;
   private final IntFunction<CompletableFuture<Long>> heads;
   private @Nullable Controller controller;
@@ -67,12 +75,14 @@ public final class ControlServer {
       Environment env,
       Seat seat,
       Desk desk,
+      Exchange exchange,
       ClusterSettings settings,
       IntFunction<CompletableFuture<Long>> heads) {
     this.heads = heads;
     this.env = env;
     this.seat = seat;
     this.desk = desk;
+    this.exchange = exchange;
     this.settings = settings;
   }
 
@@ -133,7 +143,14 @@ public final class ControlServer {
             ? desk.answer(from, request)
             : answer(controller, from, request);
     Futures.guard(env.loop(), reply);
-    return reply;
+    return request.hasHeartbeat() ? reply.thenApply(answer -> withLags(request, answer)) : reply;
+  }
+
+  private Reply withLags(Request heartbeat, Reply reply) {
+    boolean asLeader = !reply.hasLeader();
+    return reply.hasRedirect()
+        ? reply
+        : reply.toBuilder().setLags(exchange.answer(heartbeat.getProofs(), asLeader)).build();
   }
 
   private static CompletableFuture<Reply> answer(Controller leader, NodeId from, Request request) {

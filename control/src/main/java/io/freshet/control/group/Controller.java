@@ -119,11 +119,14 @@ final class Controller {
   }
 
   CompletableFuture<Reply> propose(Command command) {
+    Layout before = machine.layout();
     return replica
         .propose(command.toByteString())
         .thenApply(reply -> {
           if (reply.getAccepted()) {
             changed(command.getChange());
+          } else if (!machine.layout().gaps().equals(before.gaps())) {
+            tell(roster.direct(), machine.deltasAfter(before.version()));
           }
           return reply;
         });

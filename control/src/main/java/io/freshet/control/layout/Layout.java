@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param retired the nodes that were forgotten while drained
  * @param shards empty until the first placement
  * @param epochs who keeps the cut, by range of shards
+ * @param gaps the sources' open gaps, encoded
  */
 public record Layout(
     long version,
@@ -48,7 +49,8 @@ public record Layout(
     NavigableMap<String, Member> members,
     Retired retired,
     List<Shard> shards,
-    List<Epoch> epochs) {
+    List<Epoch> epochs,
+    ByteString gaps) {
   public static final Layout NONE =
       new Layout(
           0,
@@ -60,7 +62,8 @@ public record Layout(
           Collections.emptyNavigableMap(),
           Retired.getDefaultInstance(),
           List.of(),
-          List.of());
+          List.of(),
+          ByteString.EMPTY);
   private static final int MAX_RETIRED = 2000;
   private static final int FORMAT = 1;
 
@@ -96,7 +99,8 @@ public record Layout(
         base.membersWith(delta),
         delta.hasRetired() ? delta.getRetired() : base.retired,
         replaced(base.shards, delta.getShardsList(), Shard::getNumber, shard -> shard),
-        replaced(base.epochs, delta.getEpochsList(), Epoch::getRange, epoch -> epoch));
+        replaced(base.epochs, delta.getEpochsList(), Epoch::getRange, epoch -> epoch),
+        delta.hasGaps() ? delta.getGaps() : base.gaps);
   }
 
   private NavigableMap<String, Member> membersWith(Delta delta) {
@@ -139,6 +143,7 @@ public record Layout(
         .setRetired(retired)
         .addAllShards(shards)
         .addAllEpochs(epochs)
+        .setGaps(gaps)
         .build();
   }
 

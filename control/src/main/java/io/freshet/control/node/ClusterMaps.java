@@ -12,6 +12,7 @@ import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Delta;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Shard;
+import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import java.util.Collections;
@@ -46,7 +47,8 @@ final class ClusterMaps {
         delta.getConfiguration().isEmpty()
             ? base.configuration()
             : Configuration.decode(delta.getConfiguration()),
-        delta.hasConnectors() ? connectors(delta.getConnectors()) : base.connectors());
+        delta.hasConnectors() ? connectors(delta.getConnectors()) : base.connectors(),
+        delta.hasGaps() ? Gap.decode(delta.getGaps()) : base.gaps());
   }
 
   private static SortedMap<NodeId, NodeInfo> nodes(

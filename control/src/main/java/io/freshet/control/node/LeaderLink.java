@@ -39,6 +39,7 @@ public final class LeaderLink {
   private final List<String> founders;
   private final DeputyChoice deputies;
   private final Detour detour;
+  private final WatermarkExchange watermarks;
   private final Set<Call> calls = new LinkedHashSet<>();
   private final List<Runnable> targetListeners = new ArrayList<>();
   private @Nullable NodeId leader;
@@ -49,7 +50,9 @@ public final class LeaderLink {
   private volatile @Nullable Contact contact;
   private volatile String lastProblem = "no node has answered yet";
 
-  public LeaderLink(Environment env, LocalLayout local, NodeSettings node) {
+  public LeaderLink(
+      Environment env, LocalLayout local, NodeSettings node, WatermarkExchange watermarks) {
+    this.watermarks = watermarks;
     this.env = env;
     this.local = local;
     seeds = node.seeds();
@@ -198,6 +201,10 @@ public final class LeaderLink {
       fail.accept(lastProblem);
       return answer;
     }
+    if (request.hasHeartbeat()) {
+      request.setProofs(watermarks.proofsFor(to));
+    }
+    long askedAt = watermarks.now();
     Request sent =
         request
             .setCluster(local.latest().cluster())
@@ -232,6 +239,9 @@ public final class LeaderLink {
             answeredBy(to, reply);
             if (sent.getCluster().equals(local.latest().cluster())) {
               local.apply(reply.getDeltasList());
+              if (reply.hasLags()) {
+                watermarks.heard(to, reply.getLags(), askedAt);
+              }
             }
             answer.complete(reply);
           }

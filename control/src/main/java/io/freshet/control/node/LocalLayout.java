@@ -154,6 +154,7 @@ public final class LocalLayout implements ClusterView {
     return delta.getWhole()
         || delta.hasControllers()
         || delta.hasConfiguration()
+        || delta.hasGaps()
         || delta.getShardsList().stream()
             .anyMatch(shard ->
                 shard.getNumber() >= latest.shards().size()

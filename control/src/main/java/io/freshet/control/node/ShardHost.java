@@ -32,6 +32,7 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   private final Consensus consensus;
   private final LocalLayout local;
   private final Heartbeats heartbeats;
+  private final WatermarkExchange watermarks;
   private final Machines<M> machines;
   private final LostLeaderships lostLeaderships;
   private final SortedMap<Integer, HostedGroup<M, R>> groups = new TreeMap<>();
@@ -44,7 +45,9 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
       Consensus consensus,
       LocalLayout local,
       Heartbeats heartbeats,
+      WatermarkExchange watermarks,
       Machines<M> machines) {
+    this.watermarks = watermarks;
     this.env = env;
     this.consensus = consensus;
     this.local = local;
@@ -71,6 +74,11 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   @Override
   public void reportItems(int shard, long items) {
     heartbeats.reportItems(shard, items);
+  }
+
+  @Override
+  public void reportCut(int shard, long currentAsOfNanos) {
+    watermarks.proveShard(shard, currentAsOfNanos);
   }
 
   private void follow() {

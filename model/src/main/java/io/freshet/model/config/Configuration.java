@@ -5,6 +5,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.InvalidInputException;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,12 +68,33 @@ public record Configuration(
   /** The type of the source that fills a group, {@code lookup}, or null if it has neither. */
   public @Nullable String connectorOf(GroupSpec group) {
     for (JsonNode source : sources.values()) {
-      if (Stream.concat(Stream.of(source), source.path("tables").valueStream())
-          .anyMatch(feed -> group.name().equals(feed.path("group").asString("")))) {
+      if (fills(source, group)) {
         return source.path("type").asString("");
       }
     }
     return group.lookup() == null ? null : "lookup";
+  }
+
+  /** The names of the sources that fill a group. */
+  public List<String> sourcesOf(GroupSpec group) {
+    return sources.entrySet().stream()
+        .filter(source -> fills(source.getValue(), group))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static boolean fills(JsonNode source, GroupSpec group) {
+    return Stream.concat(Stream.of(source), source.path("tables").valueStream())
+        .anyMatch(feed -> group.name().equals(feed.path("group").asString("")));
+  }
+
+  /** Whether a change of the group can take an item out of search. */
+  public boolean decidesWhatIsServed(GroupSpec group) {
+    return group.id() == owner
+        || group.canHide()
+        || group.required()
+        || groups.stream()
+            .anyMatch(other -> other.dependsOn(group.id()) && decidesWhatIsServed(other));
   }
 
   /** The number of the index that queries use. */

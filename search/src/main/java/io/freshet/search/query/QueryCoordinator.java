@@ -231,7 +231,7 @@ public final class QueryCoordinator {
   private CompletableFuture<Page> runAsHub(HandedSearch handed) {
     ClusterMap map = cluster.map();
     SearchRequest request = HandedSearches.read(handed, map == null ? null : map.configuration());
-    if (map == null || request == null) {
+    if (map == null || request == null || map.closingGap() != null) {
       return completedFuture(HandedSearches.reply(null));
     }
     Reservation memory = budget.open();

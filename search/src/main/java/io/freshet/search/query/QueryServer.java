@@ -83,7 +83,9 @@ public final class QueryServer {
     }
     QueryReply.Builder reply = QueryReply.newBuilder();
     SortedMap<Integer, IndexView> held = new TreeMap<>();
-    boolean closed = replicas.isClosedUnknownTo(request.getConfiguration());
+    boolean closed =
+        replicas.isClosedUnknownTo(request.getConfiguration())
+            || (replicas.isClosedByGap() && !request.getKnowsClosed());
     for (ShardCut cut : request.getShardsList()) {
       IndexView view =
           closed ? null : views.acquire(cut.getShard(), request.getIndex(), cut.getSequence());

@@ -16,6 +16,7 @@ import java.util.AbstractList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -26,7 +27,7 @@ import tools.jackson.core.JsonGenerator;
  * @param next the cursor of the following page, if there may be one
  * @param total how many items match, if that was asked
  * @param missingShards what a partial answer lacks; empty for a whole one
- * @param laggingShards shards whose cut cannot move, because too many of their nodes are down
+ * @param laggingShards shards whose cut is far behind, or cannot move for lack of nodes
  * @param provisionalScores whether another node might score differently at this cut
  */
 public record SearchResult(
@@ -84,6 +85,17 @@ public record SearchResult(
         page.getProvisionalScores());
   }
 
+  /** The same, with further shards that lag. */
+  public SearchResult withLagging(List<Integer> shards) {
+    if (shards.isEmpty()) {
+      return this;
+    }
+    List<Integer> all =
+        Stream.concat(laggingShards.stream(), shards.stream()).distinct().sorted().toList();
+    return new SearchResult(
+        configuration, cut, hits, next, total, facets, missingShards, all, provisionalScores);
+  }
+
   /** Writes one element of the reply's array of hits. */
   public void writeHit(JsonGenerator out, Hit hit) {
     out.writeStartObject();
@@ -104,7 +116,7 @@ public record SearchResult(
     }
     out.writeStringProperty("cut", cut.toString(configuration.epoch()));
     writeShards(out, "partial", "missing_shards", missingShards);
-    writeShards(out, "lagging", "lagging_shards", laggingShards);
+    writeLagging(out, laggingShards);
     if (provisionalScores) {
       out.writeBooleanProperty("provisional_scores", true);
     }
@@ -157,6 +169,10 @@ public record SearchResult(
       out.writeName(name);
       RecordWriter.writeValue(out, field.spec(), value);
     }
+  }
+
+  public static void writeLagging(JsonGenerator out, List<Integer> shards) {
+    writeShards(out, "lagging", "lagging_shards", shards);
   }
 
   private static void writeShards(

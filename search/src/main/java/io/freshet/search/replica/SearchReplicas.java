@@ -107,6 +107,12 @@ public final class SearchReplicas implements Views {
     return present != null && present.isClosedUnknownTo(configuration);
   }
 
+  @Override
+  public boolean isClosedByGap() {
+    ClusterMap map = cluster.map();
+    return map != null && map.closingGap() != null;
+  }
+
   /** As {@link #acquire}, for the newest view, if it is at or past the fence. */
   public @Nullable IndexView acquireNewest(int shard, long index, long fence) {
     SearchReplica replica = replicas.get(new Key(shard, index));

@@ -13,6 +13,7 @@ public enum ErrorCode {
   THROTTLED(429),
   INTERNAL(500),
   UNAVAILABLE(503),
+  STALE(503),
   TIMEOUT(504);
 
   private final int status;

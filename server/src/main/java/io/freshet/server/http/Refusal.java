@@ -8,8 +8,10 @@ import io.freshet.search.query.CutTimeoutException;
 import io.vertx.ext.web.handler.HttpException;
 import java.util.Locale;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JsonGenerator;
 
 /** Ends a request with an error. The message is for the user. */
 public final class Refusal extends RuntimeException {
@@ -48,6 +50,13 @@ public final class Refusal extends RuntimeException {
   }
 
   Reply toReply() {
+    return toReply(_ -> {});
+  }
+
+  /**
+   * @param rest writes properties beside the error
+   */
+  public Reply toReply(Consumer<JsonGenerator> rest) {
     return Reply.object(
             out -> {
               out.writeObjectPropertyStart("error");
@@ -56,6 +65,7 @@ public final class Refusal extends RuntimeException {
               out.writeBooleanProperty("retry", ErrorCode.asksForRetry(code.status()));
               out.writeStringProperty("docs", "docs/http.md#errors");
               out.writeEndObject();
+              rest.accept(out);
             })
         .withStatus(code.status());
   }

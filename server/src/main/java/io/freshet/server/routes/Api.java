@@ -58,7 +58,7 @@ public final class Api {
       gateway.addAll(new ConfigRoutes(backend).routes());
       gateway.addAll(new AuditRoutes(backend).routes());
       gateway.addAll(new ClusterRoutes(backend.admin()).routes());
-      gateway.addAll(new SourceRoutes(backend.sources()).routes());
+      gateway.addAll(new SourceRoutes(backend).routes());
       gateway.addAll(new BackupRoutes(backend).routes());
       gateway.addAll(new RestoreRoutes(backend).routes());
       gateway.addAll(new KeyRoutes(keys).routes());

@@ -7,6 +7,9 @@ import io.freshet.control.Admin;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
+import io.freshet.control.Watermarks;
+import io.freshet.control.node.WatermarkExchange;
+import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Restoring;
@@ -15,6 +18,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.QueryCoordinator;
+import io.freshet.sources.SourceStatus;
 import io.freshet.sources.Sources;
 import io.freshet.staging.ShardBackups;
 import io.freshet.staging.Staging;
@@ -36,10 +40,13 @@ public record Backend(
     Staging staging,
     ShardBackups backups,
     QueryCoordinator queries,
-    Sources sources) {
+    Sources sources,
+    WatermarkExchange watermarks) {
 
   public static final String CLOSED =
       "the cluster is closed for a restore, and answers no query until `freshet restore` has ended";
+
+  public static final String CLOSED_BY_GAP = "searches and gets are closed";
 
   /** The node's newest map. */
   public ClusterMap map() {
@@ -80,6 +87,38 @@ public record Backend(
   public <T> T ifStillOpen(T read) {
     requireOpen();
     return read;
+  }
+
+  /** Refuses a viewer while a takedown or a delete may be missing: in a restore, or for a gap. */
+  public void requireOpenToViewers() {
+    requireOpen();
+    ClusterMap map = view.map();
+    Gap gap = map == null ? null : map.closingGap();
+    if (gap != null) {
+      throw new UnavailableException(closedBy(gap));
+    }
+  }
+
+  /** It leaves out the gap's reason, which is not for viewers. */
+  public static String closedBy(Gap gap) {
+    return CLOSED_BY_GAP
+        + (", since source %s has a gap and may have missed a takedown"
+                + " or a delete. Reload it, or serve without those changes by `freshet sources accept-gap %s`")
+            .formatted(gap.source(), gap.source());
+  }
+
+  /** What a read that begins now may lack. */
+  public Staleness staleness() {
+    // The map is read second, so it has every gap that these watermarks have passed.
+    Watermarks marks = watermarks.known();
+    return new Staleness(map(), marks, watermarks.now());
+  }
+
+  /** Every connector, lookup and derivation of the cluster, with what replies say of it. */
+  public CompletableFuture<List<SourceStatus>> sourceStatuses() {
+    return sources
+        .status()
+        .thenApply(all -> all.stream().map(each -> staleness().complete(each)).toList());
   }
 
   public Audits audits() {

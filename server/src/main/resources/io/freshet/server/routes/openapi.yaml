@@ -53,6 +53,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/id"}
         - {$ref: "#/components/parameters/wait_for"}
+        - {name: max_lag_ms, in: query, schema: {$ref: "#/components/schemas/MaxLag"}}
       responses:
         "200":
           description: The record.
@@ -406,6 +407,19 @@ paths:
       parameters: [{$ref: "#/components/parameters/source"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sources/{source}/accept-gap:
+    post:
+      operationId: acceptGap
+      summary: Serves viewers in spite of a source's present gaps. Replies go on naming the source.
+      x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/source"}]
+      responses:
+        "200":
+          description: How many gaps the source has.
+          content:
+            application/json: {schema: {type: object, required: [accepted], properties: {accepted: {type: integer}}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/sources/{source}/dead-letters:
@@ -911,6 +925,9 @@ components:
               fields: {type: object}
               pending: {$ref: "#/components/schemas/Version"}
               stale: {const: true}
+        lagging: {const: true, description: In a get.}
+        lagging_shards: {type: array, items: {type: integer}, description: In a get.}
+        stale_sources: {$ref: "#/components/schemas/StaleSources"}
         score: {type: number, description: In a search hit.}
         highlights: {type: object, description: In a search hit.}
         visibility: {enum: [visible, hidden, deleted], description: In the feed.}
@@ -964,7 +981,16 @@ components:
         fields: {$ref: "#/components/schemas/Names"}
         wait_for: {type: string}
         timeout_ms: {type: integer}
+        max_lag_ms: {$ref: "#/components/schemas/MaxLag"}
         partial: {type: boolean}
+    MaxLag:
+      description: Fails with `stale` if any source or shard may be further behind, or a source has a gap.
+      type: integer
+      minimum: 1
+    StaleSources:
+      description: The sources that are over 5 s behind or have a gap. It is left out if there are none.
+      type: array
+      items: {type: string}
     SearchReply:
       type: object
       required: [hits, cut]
@@ -978,6 +1004,7 @@ components:
         missing_shards: {type: array, items: {type: integer}}
         lagging: {const: true}
         lagging_shards: {type: array, items: {type: integer}}
+        stale_sources: {$ref: "#/components/schemas/StaleSources"}
         provisional_scores: {const: true}
     Job:
       type: object
@@ -1031,6 +1058,16 @@ components:
         detail: {type: string}
         changes: {type: integer}
         dead_letters: {type: integer}
+        lag_ms: {type: integer, description: Staging holds every older change of a connector. Absent if unknown.}
+        gaps:
+          type: array
+          items:
+            type: object
+            properties:
+              group: {type: string}
+              reason: {type: string}
+              since: {type: string}
+              closes: {type: boolean, description: Whether searches and gets are refused because of it.}
     DeadLetter:
       type: object
       required: [source, position, reason, event, at]
@@ -1132,6 +1169,7 @@ components:
               unserved_ms: {type: integer, description: Every change acknowledged longer ago is searchable.}
               owed: {type: integer}
               owed_ms: {type: integer}
+              behind_ms: {type: integer, description: "`unserved_ms` plus the delay of its sources. Absent if that is unknown."}
         sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
         source_audits:
           type: array
@@ -1153,6 +1191,9 @@ components:
       required: [error]
       additionalProperties: false
       properties:
+        lagging: {const: true, description: In a get's 404.}
+        lagging_shards: {type: array, items: {type: integer}, description: In a get's 404.}
+        stale_sources: {$ref: "#/components/schemas/StaleSources"}
         error:
           type: object
           required: [code, message, retry, docs]
@@ -1160,7 +1201,7 @@ components:
           properties:
             code:
               enum: [invalid, unauthenticated, forbidden, not_found, method_not_allowed, too_slow, conflict,
-                     too_large, throttled, internal, unavailable, timeout]
+                     too_large, throttled, internal, unavailable, stale, timeout]
             message: {type: string}
             retry: {type: boolean}
             docs: {type: string}

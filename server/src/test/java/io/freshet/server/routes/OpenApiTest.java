@@ -36,6 +36,7 @@ class OpenApiTest {
             null,
             null,
             null,
+            null,
             null);
     List<String> served =
         Api.routes(

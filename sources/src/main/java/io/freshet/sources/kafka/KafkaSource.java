@@ -84,7 +84,7 @@ public final class KafkaSource implements Source {
   public KafkaSource(String name, Setting block, Configuration configuration) {
     this.name = name;
     block.allowOnly(
-        "type", "brokers", "topic", "group", "format", "paths", "properties", "connect");
+        "type", "on_gap", "brokers", "topic", "group", "format", "paths", "properties", "connect");
     group = Settings.writtenGroup(block.get("group"), configuration);
     isOnlyWriter =
         configuration.sources().values().stream()

@@ -44,7 +44,8 @@ public final class PostgresSource implements Source {
    */
   public PostgresSource(String name, Setting block, Configuration configuration) {
     this.name = name;
-    block.allowOnly("type", "url", "user", "password", "publication", "tables", "audit_per_second");
+    block.allowOnly(
+        "type", "on_gap", "url", "user", "password", "publication", "tables", "audit_per_second");
     database = new Database(block.get("url"), block);
     auditPerSecond = Settings.auditRate(block);
     managesPublication = !block.get("publication").isGiven();

@@ -2,12 +2,14 @@ package io.freshet.sources.support;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import io.freshet.model.SourceState;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.security.cert.CertPathBuilderException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
@@ -21,7 +23,7 @@ public final class Activity {
   private static final Logger LOG = LoggerFactory.getLogger(Activity.class);
   private static final long PROBLEM_SHOWN_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long LOG_GAP_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final Duration PROMISED_FRESHNESS = Duration.ofSeconds(5);
+
   private static final int MAX_DETAIL_CHARS = 1000;
 
   /** As {@code SourceStatus} has them. */
@@ -104,7 +106,7 @@ public final class Activity {
     if (lag == null) {
       return new State("starting", "reading the changes that were made meanwhile");
     }
-    return lag.compareTo(PROMISED_FRESHNESS) > 0
+    return lag.compareTo(SourceState.PROMISED) > 0
         ? new State("behind", "changes of the last " + lag.toSeconds() + " s may not be staged yet")
         : state;
   }
@@ -117,7 +119,7 @@ public final class Activity {
     Duration lag = provenLag();
     return (state.name().equals("running") || state.name().equals("paused"))
         && lag != null
-        && lag.compareTo(PROMISED_FRESHNESS) <= 0
+        && lag.compareTo(SourceState.PROMISED) <= 0
         && !hasWorkLeft.getAsBoolean();
   }
 
@@ -133,6 +135,16 @@ public final class Activity {
 
   synchronized void currentAsOf(long nanos) {
     currentAsOfNanos = nanos;
+  }
+
+  /**
+   * The {@link System#nanoTime} as of which staging holds all of the source. There is none while a
+   * snapshot, a sweep or a question stands between the two, even if live changes flow.
+   */
+  public synchronized OptionalLong wholeAsOfNanos() {
+    return currentAsOfNanos != null && state.name().equals("running") && !hasWorkLeft.getAsBoolean()
+        ? OptionalLong.of(currentAsOfNanos)
+        : OptionalLong.empty();
   }
 
   /** How long ago the source's log ended where staging has now got; null if that is not known. */

@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class ShardLeader {
   private final CommitTick commitTick;
   private final LinkWork links;
   private final Crowding crowding;
+  private final CutProofs cutProofs;
   private final long headWhenElected;
   private final long electedAtNanos;
   private long released;
@@ -80,7 +82,8 @@ public final class ShardLeader {
       Replica<Shard, List<ByteString>> replica,
       Shard shard,
       LinkWork links,
-      Crowding crowding) {
+      Crowding crowding,
+      LongConsumer cutCurrentAsOf) {
     this.crowding = crowding;
     this.links = links;
     this.env = env;
@@ -98,6 +101,11 @@ public final class ShardLeader {
     this.liveWindow = new LiveWindow(electedAtNanos);
     this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);
     this.bulkRate = new BulkRate(electedAtNanos);
+    this.cutProofs =
+        new CutProofs(
+            env.loop(),
+            () -> replica.readBarrier().thenApply(_ -> shard.sequence()),
+            cutCurrentAsOf);
     this.headWhenElected = shard.sequence();
     notifyAssembler(true);
   }
@@ -155,6 +163,7 @@ public final class ShardLeader {
     assemblerChoice.heard(cut > released);
     released = Math.max(released, cut);
     lateCopies.released(released);
+    cutProofs.released(released);
     indexed(cut);
   }
 
@@ -180,6 +189,7 @@ public final class ShardLeader {
   public void tick() {
     long now = env.loop().nanoTime();
     admission.expire(now);
+    cutProofs.tick();
     bulkRate.adjust(crowding.of(number), pacer.isBesideLive(now), now);
     links.step();
     proposeNext();

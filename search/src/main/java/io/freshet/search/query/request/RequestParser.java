@@ -53,6 +53,7 @@ public final class RequestParser {
           "vector",
           "wait_for",
           "timeout_ms",
+          "max_lag_ms",
           "partial");
 
   private final Configuration configuration;

@@ -171,7 +171,9 @@ public final class Scatter {
               .setTimeoutMillis((int) Math.max(1, remaining().toMillis()));
       Configuration known = attempt.map().configuration();
       if (request.getConfiguration() == 0 && known != null) {
-        request.setConfiguration(known.version());
+        request
+            .setConfiguration(known.version())
+            .setKnowsClosed(attempt.map().closingGap() != null);
       }
       shards.stream().forEach(shard -> request.addShards(attempt.cutOf(shard)));
       watch =

@@ -211,7 +211,7 @@ public final class RestoreRoutes {
     for (Map.Entry<String, JsonNode> source : configuration.sources().entrySet()) {
       String name = "source " + source.getKey();
       GroupSpec group = configuration.group(source.getValue().path("group").asString(""));
-      if (!waits.contains(name) && group != null && decidesWhatIsServed(configuration, group)) {
+      if (!waits.contains(name) && group != null && configuration.decidesWhatIsServed(group)) {
         String doubt = backend.sources().backups().doubt(source.getKey());
         if (doubt != null) {
           doubts.put(name, "it may have missed a takedown or a delete; " + doubt);
@@ -219,15 +219,6 @@ public final class RestoreRoutes {
       }
     }
     return doubts;
-  }
-
-  private static boolean decidesWhatIsServed(Configuration configuration, GroupSpec group) {
-    return group.id() == configuration.owner()
-        || group.canHide()
-        || group.required()
-        || configuration.groups().stream()
-            .anyMatch(
-                other -> other.dependsOn(group.id()) && decidesWhatIsServed(configuration, other));
   }
 
   /** An item is not served before its owner has a value, so its debts can expose nothing. */

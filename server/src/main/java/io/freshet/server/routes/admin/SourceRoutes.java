@@ -4,6 +4,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Permission;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.Sources;
@@ -14,18 +15,22 @@ import java.util.concurrent.CompletableFuture;
 
 /** Connectors and their dead letters. */
 public final class SourceRoutes {
+  private final Backend backend;
   private final Sources sources;
 
-  public SourceRoutes(Sources sources) {
-    this.sources = sources;
+  public SourceRoutes(Backend backend) {
+    this.backend = backend;
+    this.sources = backend.sources();
   }
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/v1/sources", _ -> named("sources", sources.status())).allow(Permission.MONITOR),
+        Route.get("/v1/sources", _ -> named("sources", backend.sourceStatuses()))
+            .allow(Permission.MONITOR),
         Route.post(
             "/v1/sources/{source}/resume",
             call -> named("resumed", sources.resume(call.path("source")).thenApply(_ -> true))),
+        Route.post("/v1/sources/{source}/accept-gap", this::acceptGap),
         Route.get("/v1/sources/{source}/dead-letters", this::list).taking("after", "limit"),
         Route.delete(
                 "/v1/sources/{source}/dead-letters",
@@ -39,6 +44,14 @@ public final class SourceRoutes {
                         .replay(call.path("source"), selection(call), isAsNew(call))
                         .thenApply(Reply::value))
             .taking("position", "after", "limit", "as_new"));
+  }
+
+  private CompletableFuture<Reply> acceptGap(Call call) {
+    return named(
+        "accepted",
+        sources
+            .acceptGaps(call.path("source"))
+            .thenCompose(count -> backend.admin().catchUp().thenApply(_ -> count)));
   }
 
   private static boolean isAsNew(Call call) {

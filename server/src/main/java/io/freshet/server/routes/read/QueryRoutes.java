@@ -1,11 +1,13 @@
 package io.freshet.server.routes.read;
 
 import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.search.query.SearchResult;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
@@ -14,15 +16,20 @@ import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.Fences;
 import io.freshet.server.routes.MapProof;
+import io.freshet.server.routes.Staleness;
 import io.freshet.server.security.Permission;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
 /** What viewers see: search, get-by-id and the cut. */
 public final class QueryRoutes {
+
+  private static final String MAX_LAG = "max_lag_ms";
 
   private final Backend backend;
 
@@ -34,11 +41,11 @@ public final class QueryRoutes {
     return List.of(
         Route.post("/v1/search", this::search)
             .allow(Permission.SEARCH)
-            .provided(backend::requireOpen),
+            .provided(backend::requireOpenToViewers),
         Route.get("/v1/items/{id}", this::item)
             .allow(Permission.SEARCH)
-            .taking("wait_for")
-            .provided(backend::requireOpen),
+            .taking("wait_for", MAX_LAG)
+            .provided(backend::requireOpenToViewers),
         Route.get("/v1/cut", this::cut).allowAnyKey().taking("wait_for", "timeout_ms"));
   }
 
@@ -51,27 +58,66 @@ public final class QueryRoutes {
   }
 
   private CompletableFuture<Reply> search(Call call, JsonNode query) {
+    Staleness staleness = backend.staleness();
+    if (query.hasNonNull(MAX_LAG)) {
+      JsonNode most = query.path(MAX_LAG);
+      if (!most.isInt() || most.intValue() < 1) {
+        throw new InvalidInputException(
+            MAX_LAG + " must be a whole number from 1 to " + Integer.MAX_VALUE);
+      }
+      staleness.requireWithin(most.intValue());
+    }
     return new MapProof(backend.view(), backend.admin())
         .guard(() -> call.whileClientWaits(backend.queries().search(query, call.memory())))
-        .thenApply(backend::ifStillOpen)
+        .thenApply(this::ifStillOpen)
         .handle((result, failure) ->
             failure == null
-                ? Reply.list("hits", result.hits(), result::writeHit, result::writeRest)
+                ? page(result.withLagging(staleness.shards()), staleness)
                 : Refusal.replyTo(failure));
   }
 
+  private static Reply page(SearchResult result, Staleness staleness) {
+    return Reply.list(
+        "hits",
+        result.hits(),
+        result::writeHit,
+        out -> {
+          result.writeRest(out);
+          staleness.writeSources(out);
+        });
+  }
+
+  /** Replicas answer a node that knows the cluster to be closed, as this one may by now. */
+  private <T> T ifStillOpen(T read) {
+    backend.requireOpenToViewers();
+    return read;
+  }
+
   private CompletableFuture<Reply> item(Call call) {
+    Staleness staleness = backend.staleness();
+    if (call.parameter(MAX_LAG) != null) {
+      staleness.requireWithin(call.number(MAX_LAG, 1, 1, Integer.MAX_VALUE));
+    }
+    Consumer<JsonGenerator> marks =
+        out -> {
+          SearchResult.writeLagging(out, staleness.shards());
+          staleness.writeSources(out);
+        };
     String id = call.path("id");
     return call.whileClientWaits(backend.queries().get(ItemId.of(id), awaited(call), call.memory()))
-        .thenApply(backend::ifStillOpen)
+        .thenApply(this::ifStillOpen)
         .thenApply(found -> {
           ItemRecord record = found.record();
           if (record == null) {
-            throw new Refusal(
-                ErrorCode.NOT_FOUND,
-                "the item " + Names.quote(id) + " is absent, deleted or hidden");
+            return new Refusal(
+                    ErrorCode.NOT_FOUND,
+                    "the item " + Names.quote(id) + " is absent, deleted or hidden")
+                .toReply(marks);
           }
-          return Reply.json(out -> RecordWriter.writeRecord(out, backend.configuration(), record));
+          return Reply.object(out -> {
+            RecordWriter.writeRecordProperties(out, backend.configuration(), record);
+            marks.accept(out);
+          });
         });
   }
 

@@ -12,6 +12,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Staleness;
 import io.freshet.sources.SourceStatus;
 import io.freshet.sources.audit.AuditStatus;
 import io.freshet.staging.Staging;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -60,7 +62,7 @@ final class ClusterMeters {
                 .toList());
     CompletableFuture<Optional<List<SourceStatus>>> sources =
         self.equals(control.leader())
-            ? backend.attempt(backend.sources().status())
+            ? backend.attempt(backend.sourceStatuses())
             : completedFuture(Optional.empty());
     CompletableFuture<Optional<List<AuditStatus>>> audits =
         self.equals(control.leader())
@@ -72,6 +74,9 @@ final class ClusterMeters {
         .thenRunAsync(
             () -> {
               recordNodes(map, control);
+              if (map != null) {
+                recordStaleness(backend.staleness());
+              }
               badStores
                   .join()
                   .ifPresent(count ->
@@ -123,7 +128,7 @@ final class ClusterMeters {
     set(
         "backlog.changes",
         "Acknowledged changes that are not searchable yet",
-        (double) led.stream().mapToLong(shard -> shard.head() - shard.released()).sum());
+        led.stream().mapToDouble(ClusterMeters::backlog).sum());
 
     Map<String, ClusterStatus.Freshness> groups = new LinkedHashMap<>();
     if (configuration != null) {
@@ -151,6 +156,26 @@ final class ClusterMeters {
         group -> group.owedMs() / 1e3);
   }
 
+  /** Not a number until a new leader has heard of the cut. */
+  private static double backlog(Staging.ShardStatus shard) {
+    return shard.knowsCut() ? (double) (shard.head() - shard.released()) : Double.NaN;
+  }
+
+  private void recordStaleness(Staleness staleness) {
+    set(
+        "sources.stale",
+        "Sources that this node's replies name as stale",
+        staleness.sources().size());
+    set(
+        "shards.lagging",
+        "Shards that this node's replies name as lagging",
+        staleness.shards().size());
+    set(
+        "closed.by.gap",
+        "1 if a source's gap has closed searches and gets",
+        staleness.map().closingGap() == null ? 0 : 1);
+  }
+
   private void recordSources(List<SourceStatus> statuses) {
     Map<String, List<SourceStatus>> sources =
         statuses.stream().collect(Collectors.groupingBy(SourceStatus::name));
@@ -160,6 +185,24 @@ final class ClusterMeters {
         "source",
         sources,
         parts -> parts.stream().allMatch(ClusterStatus::isWorking) ? 1 : 0);
+    set(
+        "source.lag.seconds",
+        "Staging holds every change of the source that is older",
+        "source",
+        sources,
+        parts ->
+            parts.stream()
+                .map(SourceStatus::lagMs)
+                .filter(Objects::nonNull)
+                .mapToDouble(lag -> lag / 1e3)
+                .max()
+                .orElse(Double.NaN));
+    set(
+        "source.gaps",
+        "Losses of changes that no reload has made up for",
+        "source",
+        sources,
+        parts -> parts.stream().mapToInt(part -> part.gaps().size()).sum());
     set(
         "source.dead.letters",
         "Events that could not be used",

@@ -1,11 +1,17 @@
 package io.freshet.server.routes.status;
 
+import static io.freshet.model.SourceState.PROMISED;
+
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
+import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.NodeId;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Staleness;
 import io.freshet.sources.SourceStatus;
 import io.freshet.sources.audit.AuditStatus;
 import io.freshet.staging.Staging;
@@ -45,9 +51,6 @@ record ClusterStatus(
     List<SourceStatus> sources,
     List<AuditStatus> sourceAudits) {
 
-  /** The delay within which a healthy cluster promises to serve a change. */
-  private static final Duration PROMISED = Duration.ofSeconds(5);
-
   private static final int MAX_PROBLEMS = 50;
   private static final Set<String> WORKING_SOURCE_STATES = Set.of("snapshot", "running");
 
@@ -65,7 +68,10 @@ record ClusterStatus(
       int speed,
       boolean slow) {}
 
-  /** The leader and the numbers are absent for a shard that did not answer. */
+  /**
+   * The leader and the numbers are absent for a shard that did not answer, and the cut until a new
+   * leader has heard of it.
+   */
   record Shard(
       int shard,
       @Nullable String leader,
@@ -81,8 +87,15 @@ record ClusterStatus(
    * @param unservedMs every change acknowledged longer ago than this is searchable
    * @param owed how many items wait for a lookup or a derivation
    * @param owedMs about how long the oldest of those has waited
+   * @param behindMs {@code unservedMs} and the delay of the group's sources; null if that is
+   *     unknown
    */
-  record Freshness(long unservedMs, long owed, long owedMs) {}
+  record Freshness(long unservedMs, long owed, long owedMs, @Nullable Long behindMs) {
+    Freshness after(@Nullable Long sourceLagMs) {
+      return new Freshness(
+          unservedMs, owed, owedMs, sourceLagMs == null ? null : unservedMs + sourceLagMs);
+    }
+  }
 
   static ClusterStatus notJoined(Usage self, ControlStatus control, List<String> ownProblems) {
     String why =
@@ -107,6 +120,7 @@ record ClusterStatus(
   static ClusterStatus of(
       Usage self,
       ClusterMap map,
+      Staleness staleness,
       ControlStatus control,
       Splitting splitting,
       List<String> ownProblems,
@@ -120,7 +134,11 @@ record ClusterStatus(
     if (configuration != null) {
       configuration
           .groups()
-          .forEach(group -> groups.put(group.name(), freshness(group.id(), answered)));
+          .forEach(group ->
+              groups.put(
+                  group.name(),
+                  freshness(group.id(), answered)
+                      .after(sourceLag(configuration, group, staleness))));
     }
     List<Shard> shards =
         map.shards().stream()
@@ -142,6 +160,7 @@ record ClusterStatus(
                 sources == null
                     ? List.of("the state of the sources cannot be read")
                     : List.<String>of(),
+                gapProblems(configuration, staleness),
                 placementProblems(map, shards),
                 answered.stream()
                     .map(Staging.ShardStatus::noRoom)
@@ -150,6 +169,7 @@ record ClusterStatus(
                     .toList(),
                 groupProblems(groups),
                 undated,
+                laggingProblems(staleness.shards()),
                 sourceProblems(Objects.requireNonNullElse(sources, List.of())),
                 missingCopies)
             .flatMap(List::stream)
@@ -206,7 +226,7 @@ record ClusterStatus(
             placement.shard(),
             status.leader().address(),
             status.head(),
-            status.released(),
+            status.knowsCut() ? status.released() : null,
             status.items(),
             staging,
             search);
@@ -222,7 +242,49 @@ record ClusterStatus(
         shards.stream()
             .mapToLong(shard -> shard.owedFor().getOrDefault(group, Duration.ZERO).toMillis())
             .max()
-            .orElse(0));
+            .orElse(0),
+        null);
+  }
+
+  /** Null if it is not known, as with a gap. A derived group is as late as its inputs. */
+  private static @Nullable Long sourceLag(
+      Configuration configuration, GroupSpec group, Staleness staleness) {
+    GroupSpec input =
+        group.derive() == null ? null : configuration.group(group.derive().inputGroup());
+    if (input != null) {
+      return sourceLag(configuration, input, staleness);
+    }
+    long longest = 0;
+    for (String source : configuration.sourcesOf(group)) {
+      Long lag = staleness.lagMillis(source);
+      if (lag == null) {
+        return null;
+      }
+      longest = Math.max(longest, lag);
+    }
+    return staleness.gaps().stream().anyMatch(gap -> gap.group() == group.id()) ? null : longest;
+  }
+
+  private static List<String> gapProblems(
+      @Nullable Configuration configuration, Staleness staleness) {
+    List<String> problems = new ArrayList<>();
+    for (Gap gap : staleness.gaps()) {
+      if (configuration != null && gap.closes(configuration)) {
+        problems.add(Backend.closedBy(gap));
+      }
+      problems.add("source " + gap.source() + " has a gap: " + gap.reason());
+    }
+    return problems;
+  }
+
+  private static List<String> laggingProblems(List<Integer> shards) {
+    return shards.isEmpty()
+        ? List.of()
+        : List.of(
+            "replies are marked as lagging: the cut of shard "
+                + shards.getFirst()
+                + (shards.size() > 1 ? " and " + (shards.size() - 1) + " more" : "")
+                + " is not known to be current");
   }
 
   private static List<String> placementProblems(ClusterMap map, List<Shard> shards) {

@@ -42,7 +42,7 @@ public final class StatusRoutes {
     List<String> closed = backend.isClosed() ? List.of(Backend.CLOSED) : List.of();
     var shards = backend.shardStatuses(map);
     var splitting = Splitting.of(backend, map, control, shards);
-    var sources = backend.attempt(backend.sources().status());
+    var sources = backend.attempt(backend.sourceStatuses());
     var audits = backend.attempt(backend.sources().audits());
     var copies =
         backend
@@ -62,6 +62,7 @@ public final class StatusRoutes {
                     ClusterStatus.of(
                         self,
                         map,
+                        backend.staleness(),
                         control,
                         splitting.join(),
                         own.join(),

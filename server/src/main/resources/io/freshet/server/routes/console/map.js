@@ -54,5 +54,5 @@ function shardCell(shard, down) {
   }
   const backlog = shard.head - shard.cut;
   const degraded = backlog > BUSY_BACKLOG || [...shard.staging, ...shard.search].some((node) => down.has(node));
-  return [key, degraded ? "warn" : "good", `${count(shard.items)} items, backlog ${count(backlog)}, led by ${shard.leader}; ${places}`];
+  return [key, degraded ? "warn" : "good", `${count(shard.items)} items, backlog ${Number.isNaN(backlog) ? "unknown" : count(backlog)}, led by ${shard.leader}; ${places}`];
 }

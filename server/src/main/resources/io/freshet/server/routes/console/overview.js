@@ -68,10 +68,11 @@ function health(status) {
   return card(verdict, `${summary} · configuration ${status.configuration}`, problems.length ? h("ul", {}, problems) : null);
 }
 
-const behindMs = (group) => (group ? Math.max(group.unserved_ms, group.owed_ms) : 0);
+/** Infinite if a source's delay is unknown. */
+const behindMs = (group) => (group ? Math.max(group.behind_ms ?? Infinity, group.owed_ms) : 0);
 
 function freshness(status) {
-  const judged = (ms) => styled(ms > PROMISED_MS ? "bad" : ms > 1000 ? "warn" : "", figure(status, ms, duration));
+  const judged = (ms) => styled(ms > PROMISED_MS ? "bad" : ms > PROMISED_MS / 2 ? "warn" : "", ms === Infinity ? "unknown" : figure(status, ms, duration));
   const rows = Object.entries(status.groups).map(([name, group]) => {
     const samples = history.filter((old) => !old.partial).map((old) => [old.at - status.at, behindMs(old.groups[name])]);
     const worst = Math.max(...history.map((old) => behindMs(old.groups[name])));
@@ -113,7 +114,7 @@ function sources(status, rates) {
   const rows = status.sources.map((source, index) => [
     source.name,
     source.kind,
-    styled(source.state === "running" ? "good" : "warn", source.state),
+    styled(source.state === "running" ? "good" : "warn", source.gaps.length ? `${source.state}, with a gap` : source.state),
     rates.of((at) => [at.sources[index]?.changes]),
     source.detail,
   ]);

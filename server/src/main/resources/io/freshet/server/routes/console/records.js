@@ -13,7 +13,8 @@ export async function search(words) {
         Object.entries(hit.groups).map(([name, group]) => [name, served(group), fields(group)]))));
   return {
     content: [
-      reply.lagging ? styled("warn", "Staging is down, so these results lag.") : null,
+      reply.lagging ? styled("warn", "Some shards lag, so these results may lack changes.") : null,
+      reply.stale_sources ? styled("warn", `These results may lack changes of ${reply.stale_sources.join(", ")}.`) : null,
       ...(hits.length ? hits : [styled("quiet", "No hits.")]),
     ],
   };

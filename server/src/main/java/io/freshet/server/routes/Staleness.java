@@ -1,0 +1,126 @@
+package io.freshet.server.routes;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Watermarks;
+import io.freshet.model.Gap;
+import io.freshet.model.SourceState;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.server.http.ErrorCode;
+import io.freshet.server.http.Refusal;
+import io.freshet.sources.SourceStatus;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What a read may lack. Take it before the read begins: all that it counts as served is then in the
+ * cut. Whatever is not proven current counts as behind.
+ *
+ * @param now by the watermarks' clock
+ */
+public record Staleness(ClusterMap map, Watermarks marks, long now) {
+  private static final long PROMISED_MILLIS = SourceState.PROMISED.toMillis();
+
+  /** The sources that are behind or have a gap. */
+  public SortedSet<String> sources() {
+    return sourcesPast(PROMISED_MILLIS);
+  }
+
+  /** The shards whose cut is behind. */
+  public List<Integer> shards() {
+    return shardsPast(PROMISED_MILLIS);
+  }
+
+  private SortedSet<String> sourcesPast(long lagMillis) {
+    SortedSet<String> stale = new TreeSet<>();
+    Configuration configuration = map.configuration();
+    if (configuration != null) {
+      for (String source : configuration.sources().keySet()) {
+        if (now - marks.ofSource(source) > lagMillis) {
+          stale.add(source);
+        }
+      }
+    }
+    gaps().forEach(gap -> stale.add(gap.source()));
+    return stale;
+  }
+
+  private List<Integer> shardsPast(long lagMillis) {
+    return now - marks.oldestShard() <= lagMillis
+        ? List.of()
+        : IntStream.range(0, map.shards().size())
+            .filter(shard -> now - marks.ofShard(shard) > lagMillis)
+            .boxed()
+            .toList();
+  }
+
+  /** The open gaps, but for those of groups that have been removed. */
+  public List<Gap> gaps() {
+    Configuration configuration = map.configuration();
+    return configuration == null || map.gaps().isEmpty()
+        ? List.of()
+        : map.gaps().stream().filter(gap -> configuration.group(gap.group()) != null).toList();
+  }
+
+  /** How far a source is behind at most; null if that is not known. */
+  public @Nullable Long lagMillis(String source) {
+    return marks.ofSource(source) == Watermarks.NEVER ? null : now - marks.ofSource(source);
+  }
+
+  /** Refuses a read whose {@code max_lag_ms} this is, if any source or shard may be past it. */
+  public void requireWithin(long lagMillis) {
+    SortedSet<String> sources = sourcesPast(lagMillis);
+    List<Integer> shards = shardsPast(lagMillis);
+    if (!sources.isEmpty() || !shards.isEmpty()) {
+      throw new Refusal(
+          ErrorCode.STALE,
+          "changes of %s that are older than max_lag_ms (%d) may be missing"
+              .formatted(
+                  sources.isEmpty()
+                      ? "shard " + shards.getFirst()
+                      : "source " + String.join(", ", sources),
+                  lagMillis));
+    }
+  }
+
+  /** Writes {@code stale_sources}, if there are any. */
+  public void writeSources(JsonGenerator out) {
+    SortedSet<String> stale = sources();
+    if (!stale.isEmpty()) {
+      out.writeArrayPropertyStart("stale_sources");
+      stale.forEach(out::writeString);
+      out.writeEndArray();
+    }
+  }
+
+  /** Adds a connector's lag and gaps to what its node has reported. */
+  SourceStatus complete(SourceStatus status) {
+    Configuration configuration = map.configuration();
+    JsonNode settings = configuration == null ? null : configuration.sources().get(status.name());
+    if (configuration == null
+        || settings == null
+        || !settings.path("type").asString("").equals(status.kind())) {
+      return status;
+    }
+    List<SourceStatus.OpenGap> open = new ArrayList<>();
+    for (Gap gap : map.gaps()) {
+      GroupSpec group = configuration.group(gap.group());
+      if (group != null && gap.source().equals(status.name())) {
+        Instant since = Instant.ofEpochMilli(gap.openedAtMillis());
+        open.add(
+            new SourceStatus.OpenGap(group.name(), gap.reason(), since, gap.closes(configuration)));
+      }
+    }
+    SourceState unlessGap =
+        sources().contains(status.name()) ? SourceState.BEHIND : SourceState.CURRENT;
+    return status.with(
+        open.isEmpty() ? unlessGap : SourceState.GAP, lagMillis(status.name()), open);
+  }
+}

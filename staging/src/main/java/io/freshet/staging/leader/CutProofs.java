@@ -1,0 +1,61 @@
+package io.freshet.staging.leader;
+
+import io.freshet.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Proves how current a shard's cut is. It notes the head now and then, and once the cut is there,
+ * that is current as of the moment of asking. The head is read linearizably, so a leader that was
+ * deposed proves nothing, and a new one need not know the age of what it took over.
+ */
+final class CutProofs {
+  private static final long PERIOD_NANOS = Duration.ofMillis(400).toNanos();
+  private static final int MAX_NOTED = 150;
+
+  private record Head(long sequence, long askedAtNanos) {}
+
+  private final Loop loop;
+  private final Supplier<CompletableFuture<Long>> head;
+  private final LongConsumer currentAsOf;
+  private final Deque<Head> ahead = new ArrayDeque<>();
+  private long askedAtNanos;
+  private boolean asking;
+  private long cut;
+
+  CutProofs(Loop loop, Supplier<CompletableFuture<Long>> head, LongConsumer currentAsOf) {
+    this.loop = loop;
+    this.head = head;
+    this.currentAsOf = currentAsOf;
+    askedAtNanos = loop.nanoTime() - PERIOD_NANOS;
+  }
+
+  void tick() {
+    if (asking || loop.nanoTime() - askedAtNanos < PERIOD_NANOS) {
+      return;
+    }
+    asking = true;
+    askedAtNanos = loop.nanoTime();
+    // A read that fails proves nothing, and so shows as lag.
+    var _ = head.get().thenAccept(this::note).whenComplete((_, _) -> asking = false);
+  }
+
+  private void note(long sequence) {
+    if (ahead.size() == MAX_NOTED) {
+      ahead.removeLast();
+    }
+    ahead.add(new Head(sequence, askedAtNanos));
+    released(cut);
+  }
+
+  void released(long sequence) {
+    cut = sequence;
+    while (!ahead.isEmpty() && ahead.getFirst().sequence() <= cut) {
+      currentAsOf.accept(ahead.removeFirst().askedAtNanos());
+    }
+  }
+}
