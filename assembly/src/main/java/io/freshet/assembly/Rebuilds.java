@@ -98,11 +98,14 @@ public final class Rebuilds {
                 shards().stream().map(Placement::shard).toList()));
   }
 
-  /** Gives up the index that is being built. */
+  /** Gives up the index that is being built, or else the next models. */
   public CompletableFuture<Void> cancel() {
     return admin
         .configuration()
         .thenCompose(present -> {
+          if (present.building() == null && !present.nextModels().isEmpty()) {
+            return admin.install(present.next(present.servedYaml()).next());
+          }
           if (present.building() == null) {
             throw new InvalidInputException(
                 "no index is being built; `freshet config rollback` undoes the last change");

@@ -6,6 +6,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Plan;
 import io.freshet.runtime.Futures;
@@ -127,6 +128,7 @@ public final class Reveals {
                 .toList(),
             target.sources(),
             target.yaml(),
+            target.servedYaml(),
             target.fieldIdsUsed(),
             target.indexing(),
             target.transition(),
@@ -140,7 +142,7 @@ public final class Reveals {
   }
 
   private static boolean loosens(Configuration present, Configuration target) {
-    return present.groups().stream().anyMatch(was -> hidesLess(was, target.group(was.id())));
+    return present.groups().stream().anyMatch(was -> hidesLess(was, target.group(was.name())));
   }
 
   private static boolean hidesLess(GroupSpec was, @Nullable GroupSpec now) {
@@ -149,9 +151,14 @@ public final class Reveals {
     }
     return (was.required() && !now.required())
         || (was.canHide() && now.serveStale() && !was.serveStale())
-        || was.hideWhen().entrySet().stream()
-            .anyMatch(rule ->
-                !now.hideWhen().getOrDefault(rule.getKey(), Set.of()).containsAll(rule.getValue()));
+        || was.fields().stream()
+            .anyMatch(field -> !hiding(now, field.name()).containsAll(hiding(was, field.name())));
+  }
+
+  /** By name, since a derived group's next model has other ids. */
+  private static Set<Object> hiding(GroupSpec group, String fieldName) {
+    FieldSpec field = group.field(fieldName);
+    return field == null ? Set.of() : group.hideWhen().getOrDefault(field.id(), Set.of());
   }
 
   private CompletableFuture<Boolean> nextShard() {

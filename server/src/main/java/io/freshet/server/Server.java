@@ -18,6 +18,7 @@ import io.freshet.server.http.Route;
 import io.freshet.server.resources.ResourceWatch;
 import io.freshet.server.routes.Api;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.admin.ModelSwitch;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.NodeCredentials;
 import io.freshet.server.warm.Warming;
@@ -123,6 +124,7 @@ public final class Server implements AutoCloseable {
         .favoured()
         .listen(settings.httpBind(), credentials);
     backend.sources().start();
+    ModelSwitch.start(backend);
     warmUp.start(
         new Warming.Plan(settings.rehearsal(), settings.data().resolve("rehearsal"), credentials),
         node.control()::publish);

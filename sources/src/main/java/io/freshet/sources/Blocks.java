@@ -28,7 +28,9 @@ final class Blocks {
   Blocks(Configuration configuration) {
     Setting root = Setting.root(configuration.yaml());
     for (GroupSpec group : configuration.groups()) {
-      Setting spec = root.get("groups").get(group.name());
+      boolean awaitsSwitch = configuration.group(group.name() + GroupSpec.NEXT) != null;
+      Setting text = awaitsSwitch ? Setting.root(configuration.servedYaml()) : root;
+      Setting spec = text.get("groups").get(group.givenName());
       if (group.lookup() != null) {
         lookups.put(group.id(), new LookupSettings(spec.get("lookup"), group));
       }

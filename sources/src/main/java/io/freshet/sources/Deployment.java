@@ -16,6 +16,7 @@ import io.freshet.sources.resolve.Deriver;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.sources.resolve.LookupCheck;
 import io.freshet.sources.resolve.LookupSettings;
+import io.freshet.sources.resolve.Rederivation;
 import io.freshet.sources.resolve.Resolver;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
@@ -207,8 +208,14 @@ final class Deployment implements Running {
         Resolver.Scope scope = new Resolver.Scope(group, shard, lane);
         work.add(new Resolver(context, scope, deriver.payer(lane), deriver.activity()));
       }
-      work.add(deriver.rederive(context, shard));
+      GroupSpec derived = requireNonNull(context.configuration().group(group));
+      work.add(Rederivation.start(context, derived, shard, deriver.activity()));
     });
+    for (GroupSpec discarded : context.configuration().discardedGroups()) {
+      work.add(
+          Rederivation.start(
+              context, discarded, shard, new Activity(discarded.name(), "clear", meters)));
+    }
     return work;
   }
 

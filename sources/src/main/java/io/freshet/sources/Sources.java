@@ -10,6 +10,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Gap;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.AuditStatus;
@@ -18,6 +19,7 @@ import io.freshet.sources.kafka.Doubts;
 import io.freshet.sources.postgres.FoldedFields;
 import io.freshet.sources.postgres.LeftSlots;
 import io.freshet.sources.resolve.Lookup;
+import io.freshet.sources.resolve.NextValues;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.LetterPass;
 import io.freshet.sources.stream.Source;
@@ -33,6 +35,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -143,6 +146,24 @@ public final class Sources implements AutoCloseable {
   public CompletableFuture<Map<String, String>> catchingUp(
       ClusterMap map, Configuration configuration) {
     return inBackground(() -> reports.catchingUp(map, configuration));
+  }
+
+  /** Why the next models of a configuration cannot serve yet, as {@link NextValues} tells. */
+  public CompletableFuture<Optional<String>> missingNextValues(
+      Configuration configuration, boolean mayBePending) {
+    return inBackground(() -> {
+      Context context = deployed().context;
+      if (context.configuration().version() != configuration.version()) {
+        throw new UnavailableException("this node's sources are changing their configuration");
+      }
+      for (GroupSpec next : configuration.nextModels()) {
+        Optional<String> missing = new NextValues(context, next).missing(mayBePending);
+        if (missing.isPresent()) {
+          return missing;
+        }
+      }
+      return Optional.empty();
+    });
   }
 
   /** Compares one page of staging with its source, and repairs it. The first has no cursor. */

@@ -25,6 +25,7 @@ import tools.jackson.databind.JsonNode;
       ConfigCommand.Preview.class,
       ConfigCommand.Show.class,
       ConfigCommand.Progress.class,
+      ConfigCommand.Switch.class,
       ConfigCommand.Cancel.class,
       ConfigCommand.Rollback.class
     })
@@ -61,7 +62,23 @@ public final class ConfigCommand extends CommandGroup {
     }
 
     final int printChange(JsonNode change) {
-      return print(change, _ -> say(describe(change)));
+      return print(
+          change,
+          _ -> {
+            say(describe(change));
+            change.path("next_models").forEach(next -> say(describeModel(next)));
+          });
+    }
+
+    private static String describeModel(JsonNode next) {
+      return "Model %s of %s is not served yet. Items in its queue: %s. %s"
+          .formatted(
+              next.path("model"),
+              next.path("group").asString(),
+              next.hasNonNull("owed") ? next.path("owed") : "unknown",
+              next.path("needs_switch").asBoolean()
+                  ? "Once all are derived, run `freshet config switch`."
+                  : "It takes over once all are derived.");
     }
 
     static String describe(JsonNode change) {
@@ -163,6 +180,28 @@ public final class ConfigCommand extends CommandGroup {
   }
 
   @Command(
+      name = "switch",
+      header = "Serves derived groups by their next models, once every item is derived.",
+      description = "Example: freshet config switch")
+  static final class Switch extends Applying {
+    @Option(
+        names = "--incomplete",
+        description =
+            "Switches though some items are not derived yet. Their group is pending until they are.")
+    private boolean incomplete;
+
+    @Override
+    protected int run(FreshetClient client) throws IOException {
+      return apply(
+          client,
+          Request.of("POST", "/v1/config/switch/plan")
+              .with("incomplete", incomplete)
+              .safeToRepeat(),
+          Request.of("POST", "/v1/config/switch").with("incomplete", incomplete));
+    }
+  }
+
+  @Command(
       name = "rollback",
       header = "Returns to the configuration that the present one replaced.",
       description = "Example: freshet config rollback")
@@ -204,7 +243,7 @@ public final class ConfigCommand extends CommandGroup {
 
   @Command(
       name = "cancel",
-      header = "Gives up the index that is being built.",
+      header = "Gives up the index that is being built, or else a change of model.",
       description = "Example: freshet config cancel")
   static final class Cancel extends Changing {
     @Override

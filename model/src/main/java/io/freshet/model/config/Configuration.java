@@ -7,6 +7,7 @@ import io.freshet.model.InvalidInputException;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -18,6 +19,8 @@ import tools.jackson.databind.JsonNode;
  * @param owner the id of the group that decides whether an item exists
  * @param sources each connector's settings by its name; the sources module reads them
  * @param yaml the text that the user applied, which may hold secrets
+ * @param servedYaml the same, but a group that awaits the switch to its next model is as it is
+ *     served
  * @param fieldIdsUsed for each group id ever given, how many field ids were given in that group
  * @param epoch of the cluster's sequences: 0, unless it was restored from a backup
  */
@@ -27,6 +30,7 @@ public record Configuration(
     List<GroupSpec> groups,
     SortedMap<String, JsonNode> sources,
     String yaml,
+    String servedYaml,
     List<Integer> fieldIdsUsed,
     Indexing indexing,
     Transition transition,
@@ -35,6 +39,7 @@ public record Configuration(
   private static final int FORMAT = 2;
   private static final int FORMAT_WITH_EPOCH = 3;
   private static final int FORMAT_RESTORING = 4;
+  private static final int FORMAT_WITH_NEXT_MODELS = 5;
   private static final List<Restoring> STEPS = List.of(Restoring.values());
 
   public @Nullable GroupSpec group(String name) {
@@ -151,8 +156,8 @@ public record Configuration(
     Configuration previous = transition.previous();
     // Applying the earlier file again is a rollback too.
     return previous != null && previous.yaml.equals(nextYaml)
-        ? next(nextYaml, new Ids(this).withThoseOf(previous))
-        : next(nextYaml, new Ids(this));
+        ? next(nextYaml, () -> new Ids(this).withThoseOf(previous))
+        : next(nextYaml, () -> new Ids(this));
   }
 
   /**
@@ -165,7 +170,46 @@ public record Configuration(
     if (previous == null) {
       throw new InvalidInputException("there is no earlier configuration to return to");
     }
-    return next(previous.yaml);
+    // Only a switch of models leaves the text as it was.
+    return next(previous.yaml.equals(yaml) ? previous.servedYaml : previous.yaml);
+  }
+
+  /** The groups that hold other groups' values by their next models. */
+  public List<GroupSpec> nextModels() {
+    return groups.stream().filter(GroupSpec::isNextModel).toList();
+  }
+
+  /** The derived groups that the last change ended. A rollback gives them new ids. */
+  public List<GroupSpec> discardedGroups() {
+    Configuration previous = transition.previous();
+    return previous == null || transition.second() != null
+        ? List.of()
+        : previous.groups.stream()
+            .filter(was -> was.derive() != null && group(was.id()) == null)
+            .toList();
+  }
+
+  /** The group, or null if it has been removed or is not served yet. */
+  public @Nullable GroupSpec servedGroup(int id) {
+    GroupSpec group = group(id);
+    return group == null || group.isNextModel() ? null : group;
+  }
+
+  /**
+   * What it would mean to serve the next models' values.
+   *
+   * @throws InvalidInputException if there is no next model, or another change is under way
+   */
+  public Plan switchModels() {
+    if (nextModels().isEmpty()) {
+      throw new InvalidInputException("no derived group has a next model to switch to");
+    }
+    Configuration building = building();
+    if (building != null && building.yaml.equals(yaml)) {
+      return next(yaml);
+    }
+    requireSettled();
+    return planFor(ModelChanges.switched(this));
   }
 
   /**
@@ -206,7 +250,7 @@ public record Configuration(
     }
   }
 
-  private Plan next(String nextYaml, Ids ids) {
+  private Plan next(String nextYaml, Supplier<Ids> ids) {
     Configuration building = building();
     if (building != null && nextYaml.equals(building.yaml)) {
       return new Plan(this, Differences.between(this, building));
@@ -215,8 +259,11 @@ public record Configuration(
       return new Plan(this, List.of());
     }
     requireSettled();
-    Configuration target =
-        ConfigurationReader.read(version + 1, nextYaml, ids).inEraOf(epoch, restoring);
+    return planFor(ModelChanges.applying(this, nextYaml, ids));
+  }
+
+  private Plan planFor(Configuration read) {
+    Configuration target = read.inEraOf(epoch, restoring);
     List<Plan.Step> steps = Differences.between(this, target);
     return new Plan(
         steps.stream().anyMatch(Plan.Step::needsRebuild)
@@ -240,7 +287,17 @@ public record Configuration(
         Stream.concat(fieldIdsUsed.stream(), other.fieldIdsUsed.stream().skip(fieldIdsUsed.size()))
             .toList();
     return new Configuration(
-        version, owner, groups, sources, yaml, used, indexing, transition, epoch, restoring);
+        version,
+        owner,
+        groups,
+        sources,
+        yaml,
+        servedYaml,
+        used,
+        indexing,
+        transition,
+        epoch,
+        restoring);
   }
 
   private Configuration at(
@@ -255,6 +312,7 @@ public record Configuration(
         groups,
         sources,
         yaml,
+        servedYaml,
         fieldIdsUsed,
         newIndexing,
         newTransition,
@@ -266,45 +324,64 @@ public record Configuration(
   public static Configuration decode(ByteString encoded) {
     ByteReader in = new ByteReader(encoded);
     long format = in.varint();
-    if (format < FORMAT || format > FORMAT_RESTORING) {
+    if (format < FORMAT || format > FORMAT_WITH_NEXT_MODELS) {
       throw new IllegalStateException(
           "the stored configuration has format "
               + format
               + ", but this release reads "
               + FORMAT
               + " to "
-              + FORMAT_RESTORING);
+              + FORMAT_WITH_NEXT_MODELS);
     }
     long epoch = format == FORMAT ? 0 : in.varint();
     return readFrom(
-        in, epoch, format == FORMAT_RESTORING ? STEPS.get(in.varint32()) : Restoring.NO);
+        in, format, epoch, format >= FORMAT_RESTORING ? STEPS.get(in.varint32()) : Restoring.NO);
   }
 
   /** The configuration with its version and ids, for logs and the network. */
   public ByteString encode() {
     ByteWriter out = new ByteWriter(2 * yaml.length());
-    if (restoring != Restoring.NO) {
-      out.varint(FORMAT_RESTORING).varint(epoch).varint(STEPS.indexOf(restoring));
-    } else if (epoch != 0) {
-      out.varint(FORMAT_WITH_EPOCH).varint(epoch);
-    } else {
-      out.varint(FORMAT);
+    int format = lowestFormat();
+    out.varint(format);
+    if (format >= FORMAT_WITH_EPOCH) {
+      out.varint(epoch);
     }
-    writeTo(out);
+    if (format >= FORMAT_RESTORING) {
+      out.varint(STEPS.indexOf(restoring));
+    }
+    writeTo(out, format);
     return out.toByteString();
   }
 
-  static Configuration readFrom(ByteReader in, long epoch, Restoring restoring) {
-    Configuration read = ConfigurationReader.read(in.varint(), in.string(), new Ids(in));
+  private int lowestFormat() {
+    if (Stream.concat(indexes().stream(), Stream.ofNullable(transition.previous()))
+        .anyMatch(named -> !named.nextModels().isEmpty())) {
+      return FORMAT_WITH_NEXT_MODELS;
+    }
+    return restoring != Restoring.NO ? FORMAT_RESTORING : epoch != 0 ? FORMAT_WITH_EPOCH : FORMAT;
+  }
+
+  private static Configuration readFrom(
+      ByteReader in, long format, long epoch, Restoring restoring) {
+    long version = in.varint();
+    String yaml = in.string();
+    String served = format >= FORMAT_WITH_NEXT_MODELS ? in.string() : "";
+    Configuration read =
+        ConfigurationReader.read(version, yaml, served.isEmpty() ? yaml : served, new Ids(in));
     Indexing indexing = Indexing.readFrom(in);
-    Transition transition = Transition.readFrom(in, nested -> readFrom(nested, epoch, restoring));
+    Transition transition =
+        Transition.readFrom(in, nested -> readFrom(nested, format, epoch, restoring));
     return read.at(read.version, indexing, transition, epoch, restoring);
   }
 
-  void writeTo(ByteWriter out) {
-    new Ids(this).writeTo(out.varint(version).string(yaml));
+  private void writeTo(ByteWriter out, int format) {
+    out.varint(version).string(yaml);
+    if (format >= FORMAT_WITH_NEXT_MODELS) {
+      out.string(servedYaml.equals(yaml) ? "" : servedYaml);
+    }
+    new Ids(this).writeTo(out);
     indexing.writeTo(out);
-    transition.writeTo(out);
+    transition.writeTo(out, nested -> nested.writeTo(out, format));
   }
 
   @Override

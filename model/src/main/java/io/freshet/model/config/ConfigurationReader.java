@@ -36,9 +36,14 @@ final class ConfigurationReader {
 
   private final Setting groups;
   private final Ids ids;
+
+  /** The groups that get the ids of their next models. */
+  private final Set<String> next;
+
   private final Map<String, List<FieldSpec>> fieldsByGroup = new LinkedHashMap<>();
 
-  private ConfigurationReader(Setting groups, Ids ids) {
+  private ConfigurationReader(Setting groups, Ids ids, Set<String> next) {
+    this.next = next;
     this.groups = groups;
     this.ids = ids;
     for (String group : names(groups, "groups", 1, MAX_GROUPS)) {
@@ -57,18 +62,27 @@ final class ConfigurationReader {
       fieldsByGroup.put(
           group,
           names(fields, "fields", 1, MAX_FIELDS).stream()
-              .map(field -> field(ids.ofField(group, field), field, fields.get(field)))
+              .map(field -> field(ids.ofField(idName(group), field), field, fields.get(field)))
               .toList());
     }
   }
 
+  private String idName(String group) {
+    return next.contains(group) ? group + GroupSpec.NEXT : group;
+  }
+
   static Configuration read(long version, String yaml, Ids ids) {
-    Setting root = Setting.root(yaml);
+    return read(version, yaml, yaml, ids);
+  }
+
+  static Configuration read(long version, String yaml, String servedYaml, Ids ids) {
+    Setting root = Setting.root(servedYaml);
     root.allowOnly("owner", "groups", "sources");
-    ConfigurationReader reader = new ConfigurationReader(root.get("groups"), ids);
+    ConfigurationReader reader = new ConfigurationReader(root.get("groups"), ids, Set.of());
+    List<GroupSpec> nextModels = yaml.equals(servedYaml) ? List.of() : reader.nextModelsIn(yaml);
     List<GroupSpec> groups =
-        reader.fieldsByGroup.keySet().stream()
-            .map(reader::group)
+        Stream.concat(
+                reader.fieldsByGroup.keySet().stream().map(reader::group), nextModels.stream())
             .sorted(Comparator.comparingInt(GroupSpec::id))
             .toList();
     int owner = reader.writtenGroup(root.get("owner"), root.get("owner").text());
@@ -78,11 +92,24 @@ final class ConfigurationReader {
         groups,
         sources(root.get("sources")),
         yaml,
+        servedYaml,
         ids.fieldIdsUsed(),
         Indexing.FIRST,
         Transition.NONE,
         0,
         Restoring.NO);
+  }
+
+  /** The groups that another text gives another model than they are served by. */
+  private List<GroupSpec> nextModelsIn(String yaml) {
+    Setting wanted = Setting.root(yaml).get("groups");
+    List<String> names =
+        wanted.keys().stream()
+            .filter(name ->
+                modelOf(wanted.get(name).get("derive")) != modelOf(groups.get(name).get("derive")))
+            .toList();
+    ConfigurationReader reader = new ConfigurationReader(wanted, ids, Set.copyOf(names));
+    return names.stream().map(name -> reader.group(name).asNextModel()).toList();
   }
 
   private static SortedMap<String, JsonNode> sources(Setting sources) {
@@ -176,7 +203,7 @@ final class ConfigurationReader {
           "applies to linked groups; in any other, a delete always lifts a takedown");
     }
     return new GroupSpec(
-        ids.ofGroup(name),
+        ids.ofGroup(idName(name)),
         name,
         requireNonNull(fieldsByGroup.get(name)),
         byStaging,
@@ -221,9 +248,12 @@ final class ConfigurationReader {
     if (from.stream().anyMatch(input -> input.group() != from.getFirst().group())) {
       throw derive.get("from").error("the inputs must all be fields of one group");
     }
+    return new GroupSpec.Derivation(from, modelOf(derive), settings);
+  }
+
+  private static long modelOf(Setting derive) {
     Setting model = derive.get("model");
-    return new GroupSpec.Derivation(
-        from, model.isGiven() ? model.integer(0, Long.MAX_VALUE) : 0, settings);
+    return model.isGiven() ? model.integer(0, Long.MAX_VALUE) : 0;
   }
 
   private FieldRef link(Setting link) {

@@ -36,13 +36,21 @@ final class Differences {
 
   private void groups(Configuration before, Configuration after) {
     for (GroupSpec group : before.groups()) {
-      rebuildIf(after.group(group.id()) == null, "remove group " + group.name());
+      if (!group.isNextModel()) {
+        rebuildIf(after.group(group.name()) == null, "remove group " + group.name());
+      } else if (after.group(group.id()) == null) {
+        inPlace("give up " + modelOf(group));
+      }
     }
     for (GroupSpec group : after.groups()) {
       GroupSpec was = before.group(group.id());
-      if (was != null) {
+      if (was != null && was.isNextModel() && !group.isNextModel()) {
+        rebuildIf(true, "switch to " + modelOf(group));
+      } else if (was != null) {
         options(was, group);
         fields(was, group, before);
+      } else if (group.isNextModel()) {
+        inPlace("derive every item with " + modelOf(group) + ", while the present model serves");
       } else if (group.id() < before.fieldIdsUsed().size()) {
         rebuildIf(true, "restore group " + group.name());
       } else if (group.required()) {
@@ -59,6 +67,10 @@ final class Differences {
     }
   }
 
+  private static String modelOf(GroupSpec group) {
+    return "model " + Objects.requireNonNull(group.derive()).model() + " of " + group.givenName();
+  }
+
   private void options(GroupSpec was, GroupSpec now) {
     String of = " of " + now.name();
     refuseIf(was.numberedByStaging() != now.numberedByStaging(), "change versions" + of);
@@ -73,7 +85,7 @@ final class Differences {
       inPlace("change lookup" + of);
     }
     if (was.derive() != null && now.derive() != null) {
-      derivation(now.name(), was.derive(), now.derive());
+      derivation(now.givenName(), was.derive(), now.derive());
     } else {
       refuseIf(!Objects.equals(was.derive(), now.derive()), "add or remove derive" + of);
     }
@@ -81,17 +93,8 @@ final class Differences {
 
   private void derivation(String group, GroupSpec.Derivation was, GroupSpec.Derivation now) {
     String place = "configuration, groups." + group + ".derive.model: ";
-    if (now.model() < was.model()) {
-      throw new InvalidInputException(
-          place
-              + "it is "
-              + was.model()
-              + ", and can only rise: results of a lower one would lose");
-    }
     refuseIf(was.inputGroup() != now.inputGroup(), "derive " + group + " from another group");
-    if (now.model() > was.model()) {
-      inPlace("derive " + group + " again for every item, with model " + now.model());
-    } else if (!Set.copyOf(was.from()).equals(Set.copyOf(now.from()))) {
+    if (!Set.copyOf(was.from()).equals(Set.copyOf(now.from()))) {
       throw new InvalidInputException(
           place + "raise it when the inputs change, so that every item is derived again");
     } else if (!was.settings().equals(now.settings())) {

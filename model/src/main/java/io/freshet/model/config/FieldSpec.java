@@ -34,4 +34,8 @@ public record FieldSpec(
       int dimensions) {
     this(id, name, type, indexed, weight, phrases, dimensions, null);
   }
+
+  FieldSpec onlyStored() {
+    return new FieldSpec(id, name, type, false, weight, phrases, dimensions, language);
+  }
 }

@@ -34,6 +34,9 @@ public record GroupSpec(
     boolean deletePardons,
     @Nullable JsonNode lookup) {
 
+  /** Ends the name of the group that holds another's values by its next model. */
+  public static final String NEXT = "@next";
+
   /**
    * How a derived group is computed.
    *
@@ -45,6 +48,22 @@ public record GroupSpec(
     public int inputGroup() {
       return from.getFirst().group();
     }
+  }
+
+  /** Such a group is derived and stored like any other, but is not served and hides nothing. */
+  public boolean isNextModel() {
+    return derive != null && name.endsWith(NEXT);
+  }
+
+  /** Its name in the configuration's text. */
+  public String givenName() {
+    return isNextModel() ? name.substring(0, name.length() - NEXT.length()) : name;
+  }
+
+  GroupSpec asNextModel() {
+    List<FieldSpec> stored = fields.stream().map(FieldSpec::onlyStored).toList();
+    return new GroupSpec(
+        id, name + NEXT, stored, false, Map.of(), false, false, derive, null, false, null);
   }
 
   public @Nullable FieldSpec field(String fieldName) {

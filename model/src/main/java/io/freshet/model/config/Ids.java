@@ -19,10 +19,7 @@ final class Ids {
 
   Ids(Configuration earlier) {
     fieldIdsUsed.addAll(earlier.fieldIdsUsed());
-    for (GroupSpec group : earlier.groups()) {
-      byName.put(group.name(), group.id());
-      group.fields().forEach(field -> byName.put(group.name() + "." + field.name(), field.id()));
-    }
+    earlier.groups().forEach(group -> assign(group.name(), group));
   }
 
   Ids(ByteReader in) {
@@ -50,6 +47,18 @@ final class Ids {
       }
     }
     return this;
+  }
+
+  /** Makes a group's name, and those of its fields, new again. */
+  void forget(String group) {
+    byName.keySet().removeIf(name -> name.equals(group) || name.startsWith(group + "."));
+  }
+
+  /** Gives a name the ids of a group and of its fields. */
+  void assign(String name, GroupSpec group) {
+    forget(name);
+    byName.put(name, group.id());
+    group.fields().forEach(field -> byName.put(name + "." + field.name(), field.id()));
   }
 
   void writeTo(ByteWriter out) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -87,9 +88,9 @@ public record Transition(
         second == PRESENT_AND_UNCONFIRMED);
   }
 
-  void writeTo(ByteWriter out) {
-    writeOptional(out, second, unconfirmed ? PRESENT_AND_UNCONFIRMED : PRESENT);
-    writeOptional(out, previous, PRESENT);
+  void writeTo(ByteWriter out, Consumer<Configuration> writer) {
+    writeOptional(out, second, unconfirmed ? PRESENT_AND_UNCONFIRMED : PRESENT, writer);
+    writeOptional(out, previous, PRESENT, writer);
     out.string(abandoned);
   }
 
@@ -99,10 +100,13 @@ public record Transition(
   }
 
   private static void writeOptional(
-      ByteWriter out, @Nullable Configuration configuration, int mark) {
+      ByteWriter out,
+      @Nullable Configuration configuration,
+      int mark,
+      Consumer<Configuration> writer) {
     out.varint(configuration == null ? ABSENT : mark);
     if (configuration != null) {
-      configuration.writeTo(out);
+      writer.accept(configuration);
     }
   }
 }

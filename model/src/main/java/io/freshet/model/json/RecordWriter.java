@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -32,7 +33,11 @@ public final class RecordWriter {
   public static void writeRecordProperties(
       JsonGenerator out, Configuration configuration, ItemRecord record) {
     out.writeStringProperty("id", record.id().toString());
-    writeGroups(out, configuration, record.row(), (group, cell) -> writeServed(out, group, cell));
+    writeGroups(
+        out,
+        configuration::servedGroup,
+        record.row(),
+        (group, cell) -> writeServed(out, group, cell));
   }
 
   /** Writes the row as staging holds it: a stored value stays beside an owed version. */
@@ -46,7 +51,7 @@ public final class RecordWriter {
     }
     writeGroups(
         out,
-        configuration,
+        configuration::group,
         row.isDeleted() ? row.bare() : row,
         (group, cell) -> {
           Fields stored = cell.fields();
@@ -125,12 +130,12 @@ public final class RecordWriter {
 
   private static void writeGroups(
       JsonGenerator out,
-      Configuration configuration,
+      IntFunction<@Nullable GroupSpec> groups,
       Row row,
       BiConsumer<GroupSpec, Cell> content) {
     out.writeObjectPropertyStart("groups");
     for (Cell cell : row.cells()) {
-      GroupSpec group = configuration.group(cell.group());
+      GroupSpec group = groups.apply(cell.group());
       if (group != null && (cell.version() != null || cell.owed() != null)) {
         out.writeObjectPropertyStart(group.name());
         content.accept(group, cell);

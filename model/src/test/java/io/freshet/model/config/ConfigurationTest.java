@@ -154,7 +154,7 @@ class ConfigurationTest {
       textBlock =
           """
           weight: 3 | weight: 2 | change weight of catalog.title to 2.0 | false
-          model: 2 | model: 3 | derive tokens again for every item, with model 3 | false
+          model: 2 | model: 3 | derive every item with model 3 of tokens, while the present model serves | false
           //replica | //other | change lookup of moderation | false
           hunter2 | other | change source db | false
           views: long | views: double | change type of engagement.views to double | true
@@ -229,9 +229,28 @@ class ConfigurationTest {
   }
 
   @Test
-  void aModelOnlyRisesAndMustWhenInputsChange() {
-    assertThatThrownBy(() -> FIRST.next(edited("model: 2", "model: 1")))
-        .hasMessageContaining("can only rise");
+  void aNextModelKeepsItsIdThroughOtherChangesAndNeverSharesIt() {
+    String third = edited("model: 2", "model: 3");
+    Configuration preparing = FIRST.next(third).next();
+    int id = preparing.group("tokens@next").id();
+    Configuration later = preparing.next(third.replace("hunter2", "other")).next();
+    Configuration switched = Transition.retire(Transition.switchOver(later.switchModels().next()));
+    Configuration back = switched.rollback().next();
+
+    assertThat(later.group("tokens")).isEqualTo(FIRST.group("tokens"));
+    assertThat(switched.group("tokens").id()).isEqualTo(id);
+    assertThat(switched.discardedGroups()).containsExactly(FIRST.group("tokens"));
+    assertThat(back.group("tokens@next").derive()).isEqualTo(FIRST.group("tokens").derive());
+    assertThat(back.group("tokens@next").id()).isGreaterThan(id);
+    assertThat(preparing.rollback().next().groups()).isEqualTo(FIRST.groups());
+    assertThat(preparing.next(edited("model: 2", "model: 4")).next().group("tokens@next").id())
+        .isGreaterThan(id);
+    assertThat(List.of(preparing, later, switched, back))
+        .allSatisfy(each -> assertThat(Configuration.decode(each.encode())).isEqualTo(each));
+  }
+
+  @Test
+  void aModelMustChangeWhenInputsDo() {
     assertThatThrownBy(() -> FIRST.next(edited("[catalog.title]", "[catalog.creator_id]")))
         .hasMessageContaining("raise it");
   }

@@ -348,10 +348,30 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: cancelConfigurationChange
-      summary: Gives up the index that is being built.
+      summary: Gives up the index that is being built, or else a change of model.
       x-roles: [admin]
       responses:
         "200": {$ref: "#/components/responses/ConfigurationChange"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/config/switch:
+    post:
+      operationId: switchModels
+      summary: Serves derived groups by their next models. Answers 409 while items lack their new values.
+      x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/reveal"}, {$ref: "#/components/parameters/incomplete"}]
+      responses:
+        "200": {$ref: "#/components/responses/Plan"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/config/switch/plan:
+    post:
+      operationId: planSwitch
+      summary: What a switch of models would do.
+      x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/incomplete"}]
+      responses:
+        "200": {$ref: "#/components/responses/Plan"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/config/rollback:
@@ -783,6 +803,11 @@ components:
     key: {type: http, scheme: bearer}
 
   parameters:
+    incomplete:
+      name: incomplete
+      in: query
+      description: Switches though some items are not derived yet. Their group is pending until they are.
+      schema: {type: boolean}
     reveal: {name: reveal, in: query, schema: {type: boolean}, description: Confirms a change that loosens a rule that hides items.}
     id: {name: id, in: path, required: true, schema: {type: string}, description: Percent-encoded.}
     name: {name: name, in: path, required: true, schema: {type: string}}
@@ -841,6 +866,17 @@ components:
                   percent: {type: integer}
                   shards_ready: {type: integer}
                   shards: {type: integer}
+              next_models:
+                type: array
+                description: The models that are derived and not served yet. Given only in the state `settled`.
+                items:
+                  type: object
+                  required: [group, model, needs_switch]
+                  properties:
+                    group: {type: string}
+                    model: {type: integer}
+                    owed: {type: integer, description: The items that are queued for it. Absent if a shard did not answer.}
+                    needs_switch: {type: boolean, description: Whether it waits for an operator.}
               abandoned: {type: string, description: Why the last build was given up.}
     Plan:
       description: The steps from the present configuration to this one.

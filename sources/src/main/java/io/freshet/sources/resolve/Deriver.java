@@ -6,9 +6,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.Activity;
-import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
-import io.freshet.sources.support.Task;
 import io.freshet.staging.Staging;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -63,12 +61,6 @@ public final class Deriver implements Running {
         return isLive ? liveInputs : bulkInputs;
       }
     };
-  }
-
-  /** Starts making every item of the shard owe this group, unless it has the configured model's. */
-  public Running rederive(Context context, int shard) {
-    Rederivation work = new Rederivation(context, settings.group, shard, activity);
-    return Task.light("rederive", activity, work::run);
   }
 
   private CompletableFuture<Change> derive(

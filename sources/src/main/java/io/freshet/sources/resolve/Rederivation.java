@@ -13,6 +13,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Backoff;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
@@ -23,10 +24,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over a shard, as bulk work, for a derived group that is new or has a new model. It keeps
- * its place in the control group, so that it runs once for each model and resumes after a crash.
+ * One pass over a shard, as bulk work, for a derived group: a new one becomes owed, and a discarded
+ * one is cleared. It keeps its place in the control group, so that it runs once for each model and
+ * resumes after a crash.
  */
-final class Rederivation {
+public final class Rederivation {
   private static final int PAGE = 1000;
   private static final int PAGES_BETWEEN_CHECKPOINTS = 20;
 
@@ -34,6 +36,7 @@ final class Rederivation {
   private static final String FORMER_KEYS = "sources/derived/";
 
   private static final String KEYS = "sources/derivation-pass/";
+  private static final String CLEARING_KEYS = KEYS + "clearing/";
 
   /**
    * @param next in hex, since a parent's is no text: the id at which the pass goes on; null before
@@ -46,20 +49,32 @@ final class Rederivation {
   private final GroupSpec.Derivation derivation;
   private final int shard;
   private final Activity activity;
+  private final boolean clears;
 
-  Rederivation(Context context, GroupSpec group, int shard, Activity activity) {
+  private Rederivation(Context context, GroupSpec group, int shard, Activity activity) {
     this.context = context;
     this.group = group;
     this.derivation = requireNonNull(group.derive());
     this.shard = shard;
     this.activity = activity;
+    this.clears = context.configuration().group(group.id()) == null;
   }
 
-  void run() throws InterruptedException {
-    Stored<Checkpoint> stored = checkpoint(KEYS);
+  public static Running start(Context context, GroupSpec group, int shard, Activity activity) {
+    return Task.light("rederive", activity, new Rederivation(context, group, shard, activity)::run);
+  }
+
+  /** Whether every item of the shard has the group's value or owes it. */
+  static boolean isDone(Context context, GroupSpec group, int shard) throws InterruptedException {
+    Checkpoint at = checkpoint(context, KEYS, group, shard).get();
+    return at != null && at.done();
+  }
+
+  private void run() throws InterruptedException {
+    Stored<Checkpoint> stored = checkpoint(context, clears ? CLEARING_KEYS : KEYS, group, shard);
     Checkpoint at = stored.get();
     if (at == null || at.model() < derivation.model()) {
-      checkpoint(FORMER_KEYS).delete();
+      checkpoint(context, FORMER_KEYS, group, shard).delete();
       at = new Checkpoint(derivation.model(), null, false);
     }
     if (at.done() || at.model() > derivation.model()) {
@@ -83,7 +98,8 @@ final class Rederivation {
     } while (next != null);
   }
 
-  private Stored<Checkpoint> checkpoint(String keys) {
+  private static Stored<Checkpoint> checkpoint(
+      Context context, String keys, GroupSpec group, int shard) {
     return new Stored<>(context.metadata(), keys + group.id() + "/" + shard, Checkpoint.class);
   }
 
@@ -112,6 +128,9 @@ final class Rederivation {
   private boolean isOutOfDate(Row row) {
     Cell cell = row.cell(group.id());
     Version latest = cell.latest();
+    if (clears) {
+      return latest != null;
+    }
     return row.cell(derivation.inputGroup()).version() != null
         && (latest == null || latest.lastPart() < derivation.model());
   }

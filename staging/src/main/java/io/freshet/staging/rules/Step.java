@@ -108,15 +108,7 @@ record Step(
   Row withDependentsOwed(Row stored, Cell after) {
     Row changed = stored;
     for (GroupSpec group : configuration.groups()) {
-      GroupSpec.Derivation derivation = group.derive();
-      if (derivation != null
-          && derivation.inputGroup() == after.group()
-          && ((isSince04() && row.cell(group.id()).latest() == null)
-              || differ(derivation.from(), valueOf(row.cell(after.group())), valueOf(after)))) {
-        changed =
-            changed.with(
-                owingDerived(stored.cell(group.id()), requireNonNull(after.version()), derivation));
-      }
+      changed = withDerivedOwed(changed, group, after);
       changed = withLinkFollowed(changed, group, after);
     }
 
@@ -125,6 +117,18 @@ record Step(
       if (configuration.group(group.id()) == null) {
         changed = withLinkFollowed(changed, group, after);
       }
+    }
+    return changed;
+  }
+
+  Row withDerivedOwed(Row changed, GroupSpec group, Cell after) {
+    GroupSpec.Derivation derivation = group.derive();
+    if (derivation != null
+        && derivation.inputGroup() == after.group()
+        && ((isSince04() && row.cell(group.id()).latest() == null)
+            || differ(derivation.from(), valueOf(row.cell(after.group())), valueOf(after)))) {
+      return changed.with(
+          owingDerived(changed.cell(group.id()), requireNonNull(after.version()), derivation));
     }
     return changed;
   }

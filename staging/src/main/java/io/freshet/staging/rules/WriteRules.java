@@ -86,7 +86,8 @@ public final class WriteRules {
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
     try {
-      return Dependents.following(step, change.group(), decideInPlace(change));
+      return new Models(step)
+          .following(Dependents.following(step, change.group(), decideInPlace(change)));
     } catch (InvalidInputException e) {
       // The entry is committed, so a throw would stop every replica at every start.
       return Decision.invalid(requireNonNull(e.getMessage()));
@@ -197,7 +198,10 @@ public final class WriteRules {
       return new LinkBackfill(step, backfilled).decide();
     }
     if (group == null) {
-      return Decision.invalid("the group is no longer configured");
+      Models models = new Models(step);
+      return change instanceof Change.Rederive && models.isDiscarded(change.group())
+          ? models.clear(change.group())
+          : Decision.invalid("the group is no longer configured");
     }
     String mismatch = wrongKind(group, change);
     if (mismatch != null) {

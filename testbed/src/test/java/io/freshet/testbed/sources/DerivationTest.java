@@ -84,15 +84,16 @@ class DerivationTest {
     rig.node.apply(byService(1));
     Rig.eventually(() -> assertThat(rig.throttledBatches).hasPositiveValue());
     rig.write(title("live", 1, "edit"));
-    rig.expect("live", "tokens", "{'tokens':'edit/1'}");
+    rig.expect("live", "tokens@next", "{'tokens':'edit/1'}");
+    rig.expect("live", "tokens", "{'tokens':'edit/0'}");
     assertThat(rig.shown("item1", "tokens")).isEqualTo("{'tokens':'t1/0'}");
 
     rig.stop();
     rig.throttle = _ -> false;
     rig.start();
     IntStream.range(0, 2500)
-        .forEach(n -> rig.expect("item" + n, "tokens", "{'tokens':'t" + n + "/1'}"));
-    assertThat(rig.cell("item1", "tokens").version()).isEqualTo(Version.of(1, 1));
+        .forEach(n -> rig.expect("item" + n, "tokens@next", "{'tokens':'t" + n + "/1'}"));
+    assertThat(rig.cell("item1", "tokens@next").version()).isEqualTo(Version.of(1, 1));
   }
 
   @Test

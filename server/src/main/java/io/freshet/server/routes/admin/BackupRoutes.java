@@ -113,7 +113,7 @@ public final class BackupRoutes {
                       new Start(
                           map.clusterId(),
                           configuration.version(),
-                          configuration.yaml(),
+                          configuration.servedYaml(),
                           fence.toString(),
                           epoch
                               .map(entry -> HexFormat.of().formatHex(entry.value().toByteArray()))

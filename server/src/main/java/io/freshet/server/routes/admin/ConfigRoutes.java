@@ -21,9 +21,11 @@ import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Permission;
+import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -45,6 +47,21 @@ public final class ConfigRoutes {
       List<Plan.Step> steps,
       @Nullable Boolean needsYes,
       Reveals.@Nullable Count reveals) {}
+
+  /**
+   * @param owed null if a shard did not answer
+   */
+  private record NextModel(String group, long model, @Nullable Long owed, boolean needsSwitch) {
+    void write(JsonGenerator out) {
+      out.writeStartObject()
+          .writeStringProperty("group", group)
+          .writeNumberProperty("model", model);
+      if (owed != null) {
+        out.writeNumberProperty("owed", owed);
+      }
+      out.writeBooleanProperty("needs_switch", needsSwitch).writeEndObject();
+    }
+  }
 
   private final Backend backend;
 
@@ -71,6 +88,12 @@ public final class ConfigRoutes {
         Route.post(
             "/v1/config/rollback/plan",
             _ -> backend.rebuilds().planRollback().thenCompose(this::preview)),
+        Route.post(
+                "/v1/config/switch",
+                call -> confirmed(call, planSwitch(call)).thenCompose(this::install))
+            .taking("reveal", "incomplete"),
+        Route.post("/v1/config/switch/plan", call -> planSwitch(call).thenCompose(this::preview))
+            .taking("incomplete"),
         Route.get("/v1/config/change", this::change).allow(Permission.MONITOR, Permission.ADMIN),
         Route.delete(
             "/v1/config/change",
@@ -88,6 +111,14 @@ public final class ConfigRoutes {
           }
           return new String(body, UTF_8);
         });
+  }
+
+  private CompletableFuture<Plan> planSwitch(Call call) {
+    boolean mayBePending = "true".equals(call.parameter("incomplete"));
+    return backend
+        .admin()
+        .configuration()
+        .thenCompose(present -> ModelSwitch.plan(backend, present, mayBePending));
   }
 
   private CompletableFuture<Reply> preview(Plan plan) {
@@ -149,16 +180,45 @@ public final class ConfigRoutes {
         .thenCompose(present -> {
           Configuration target = present.building();
           return target == null
-              ? completedFuture(change(call, present, null))
+              ? nextModels(present).thenApply(models -> change(call, present, null, models))
               : backend
                   .rebuilds()
                   .standing(target.index())
-                  .thenApply(standing -> change(call, present, standing));
+                  .thenApply(standing -> change(call, present, standing, List.of()));
         });
   }
 
+  private CompletableFuture<List<NextModel>> nextModels(Configuration present) {
+    if (present.nextModels().isEmpty() || present.transition().second() != null) {
+      return completedFuture(List.of());
+    }
+    boolean needsSwitch = ModelSwitch.needsOperator(present);
+    return backend
+        .shardStatuses(backend.map())
+        .thenApply(shards ->
+            present.nextModels().stream()
+                .map(next ->
+                    new NextModel(
+                        next.givenName(),
+                        requireNonNull(next.derive()).model(),
+                        owed(next, shards),
+                        needsSwitch))
+                .toList());
+  }
+
+  private static @Nullable Long owed(GroupSpec group, List<Optional<Staging.ShardStatus>> shards) {
+    return shards.contains(Optional.empty())
+        ? null
+        : shards.stream()
+            .mapToLong(shard -> shard.orElseThrow().owed().getOrDefault(group.id(), 0L))
+            .sum();
+  }
+
   private static Reply change(
-      Call call, Configuration present, Rebuilds.@Nullable Standing standing) {
+      Call call,
+      Configuration present,
+      Rebuilds.@Nullable Standing standing,
+      List<NextModel> nextModels) {
     Configuration target = present.building();
     Transition transition = present.transition();
     return Reply.object(out -> {
@@ -174,6 +234,11 @@ public final class ConfigRoutes {
         out.writeNumberProperty("shards_ready", standing.shardsReady());
         out.writeNumberProperty("shards", standing.shards());
         out.writeEndObject();
+      }
+      if (!nextModels.isEmpty()) {
+        out.writeArrayPropertyStart("next_models");
+        nextModels.forEach(next -> next.write(out));
+        out.writeEndArray();
       }
       if (!transition.abandoned().isEmpty()) {
         // The examples may be of hidden items.
@@ -225,8 +290,8 @@ public final class ConfigRoutes {
       out.writeStringProperty(
           "owner", requireNonNull(configuration.group(configuration.owner())).name());
       out.writeObjectPropertyStart("groups");
-      configuration
-          .groups()
+      configuration.groups().stream()
+          .filter(group -> !group.isNextModel())
           .forEach(group -> writeGroup(out, group, configuration.connectorOf(group)));
       out.writeEndObject();
     });

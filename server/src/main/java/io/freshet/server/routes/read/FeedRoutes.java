@@ -72,7 +72,7 @@ public final class FeedRoutes {
           boolean namesIndex =
               hasPassedOver
                   || notices.stream()
-                      .anyMatch(notice -> configuration.group(notice.group()) == null);
+                      .anyMatch(notice -> configuration.servedGroup(notice.group()) == null);
           call.memory()
               .holdForReply(
                   notices.stream()
@@ -139,7 +139,7 @@ public final class FeedRoutes {
   }
 
   private static void writeNotice(JsonGenerator out, Configuration configuration, Notice notice) {
-    GroupSpec group = configuration.group(notice.group());
+    GroupSpec group = configuration.servedGroup(notice.group());
     if (group != null) {
       out.writeStartObject();
       out.writeStringProperty("id", notice.id().toString());
