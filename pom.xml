@@ -27,6 +27,9 @@
 
   <properties>
     <strict>true</strict>
+    <!-- One JVM for each eight cores, and at least one. -->
+    <test.forks>0.125C</test.forks>
+    <test.jvm/>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jackson.version>3.3.0</jackson.version>
@@ -392,14 +395,13 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>${test.jvm} -Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <!-- No test judges speed, so the nodes that tests start need not warm up. -->
           <environmentVariables>
             <FRESHET_REHEARSE>0</FRESHET_REHEARSE>
           </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- One JVM for each eight cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>${test.forks}</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
       </plugin>
