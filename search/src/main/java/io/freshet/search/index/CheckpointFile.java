@@ -32,7 +32,7 @@ record CheckpointFile(ByteReader description, Columns columns) {
   static final String NAME = "checkpoint";
   private static final String UNFINISHED = "checkpoint.new";
   private static final String FORMAT = "FreshetIndex";
-  private static final int VERSION = 14;
+  private static final int VERSION = 15;
 
   /** Null if the folder has no checkpoint, or one in the format of an earlier release. */
   static @Nullable CheckpointFile read(Path folder) throws IOException {

@@ -13,7 +13,6 @@ import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.BestOfTerms;
 import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.Layout;
-import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.TermCursor;
@@ -26,6 +25,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -121,15 +121,13 @@ record ViewCheck(SearchView view, ModelShard.State state) {
   }
 
   private DocSet completions(String prefix, int leaf) {
-    List<Postings> found = new ArrayList<>();
+    BestOfTerms.Builder found = new BestOfTerms.Builder(view.segments().get(leaf).maxDoc());
     TermCursor terms = dictionary(leaf).terms();
     BytesRef term = terms.seekCeil(new BytesRef(prefix)) == SeekStatus.END ? null : terms.term();
     for (; term != null && term.utf8ToString().startsWith(prefix); term = terms.next()) {
       found.add(terms.postings());
     }
-    return found.isEmpty()
-        ? DocSets.NONE
-        : BestOfTerms.of(found, view.segments().get(leaf).maxDoc(), () -> {});
+    return Objects.requireNonNullElse(found.build(), DocSets.NONE);
   }
 
   private Case filter(ItemFilter filter, Predicate<ItemRecord> matches) {

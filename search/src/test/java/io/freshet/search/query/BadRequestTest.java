@@ -72,7 +72,6 @@ class BadRequestTest {
           {'filter':{'catalog.note':'x'}} | catalog.note is only stored
           {'sort':['counts.views:down']} | sort[0]: unknown direction 'down'
           {'boost':{'counts.views':{}}} | boost.counts.views: give either 'max'
-          {'q':'`a b`','search_in':['catalog.body']} | q: a phrase needs a searched field that has phrases
           {'facets':['counts.views']} | numbers are counted in ranges
           {'after':'?'} | after: expected the 'next' of an earlier reply
           {'wait_for':'soon'} | wait_for: 'soon' is not a token

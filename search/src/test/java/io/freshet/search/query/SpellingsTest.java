@@ -4,6 +4,7 @@ import static io.freshet.search.query.TestCluster.ids;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.TextLists;
 import io.freshet.model.json.Json;
 import io.freshet.search.index.text.Token;
 import java.nio.file.Path;
@@ -328,6 +329,67 @@ class SpellingsTest {
             "{'q':'€ ?','vector':{'field':'embedding.vector','values':[1,1]},'count':true,'boost':{'counts.views':{'max':9}}}");
     assertThat(ids(reply)).containsExactly("near");
     assertThat(reply.get("total").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void aSignThatStandsForLettersIsFoundAsThoseAndHidesNoWord() {
+    titles("H₂O", "H2O", "Acme™ anvil", "20 m²", "20 m³", "葛\uDB40\uDD00飾区", "น้ำตาลทำงาน");
+    assertThat(found("h2o")).containsOnly("H₂O", "H2O").isEqualTo(found("H₂O"));
+    assertThat(found("\"acme anvil\"")).containsOnly("Acme™ anvil").isEqualTo(found("acme™"));
+    assertThat(found("m2")).containsOnly("20 m²").isEqualTo(found("㎡"));
+    assertThat(found("葛飾区")).hasSize(1);
+    assertThat(found("ทำงาน")).hasSize(1);
+  }
+
+  @Test
+  void theMembersOfAListOfNumbersAreWordsButTheDigitsOfANumberAreNot() {
+    titles("in 38,40,42", "in 38, 40, 42", "K46,K90,320", "55;77031", "backup.2024.7z");
+    titles("3.40", "2,40 kg", "1,320.50", "1.5,2.5");
+    for (String q : List.of("40", "38,40,42", "\"40 42\"")) {
+      assertThat(found(q)).as(q).containsOnly("in 38,40,42", "in 38, 40, 42");
+    }
+    assertThat(completed("38,4")).containsOnly("in 38,40,42");
+    assertThat(found("k90")).containsOnly("K46,K90,320").isEqualTo(found("320"));
+    assertThat(found("77031")).containsOnly("55;77031");
+    assertThat(found("7z")).containsOnly("backup.2024.7z");
+    assertThat(found("2.5")).containsOnly("1.5,2.5");
+  }
+
+  @Test
+  void aLongNumberIsFoundWithItsSeparatorsOrWithout() {
+    titles("1,000 ways", "1000 ways", "978-3-16-148410-0", "9783161484100", "2-3 days");
+    assertThat(found("1000")).hasSize(2).hasSameElementsAs(found("1,000"));
+    assertThat(found("9783161484100")).hasSize(2).hasSameElementsAs(found("978-3-16-148410-0"));
+    assertThat(leftOut("978-3-16-148410-0")).containsOnly("978-3-16-148410-0", "9783161484100");
+    assertThat(found("23")).isEmpty();
+  }
+
+  @Test
+  void anyDoubleQuotesMakeAPhraseButInchMarksDoNot() {
+    titles("red wine glass", "wine glass, red", "oak 8\" x 10\" frame");
+    for (String quotes : List.of("“”", "„“", "””", "«»", "»«", "＂＂", "\"”")) {
+      String phrase = quotes.charAt(0) + "red wine" + quotes.charAt(1);
+      assertThat(found(phrase)).containsOnly("red wine glass").isEqualTo(leftOut(phrase));
+    }
+    assertThat(found("8\" oak frame 10\"")).hasSize(1).isEqualTo(found("8” oak frame 10”"));
+  }
+
+  @Test
+  void noPhraseSpansTwoElementsOfAList() {
+    String list = TextLists.join(List.of("dark red", "wine glass", "東京", "大阪"));
+    titles(list, "red, wine");
+    assertThat(found("\"red wine\"")).containsOnly("red, wine").isEqualTo(leftOut("\"red wine\""));
+    assertThat(found("\"東京 大阪\"")).isEmpty();
+    assertThat(found("\"dark red\" \"wine glass\"")).containsOnly(list);
+  }
+
+  @Test
+  void aPhraseIsFoundWhereNoSearchedFieldAllowsPhrases() {
+    for (String body : List.of("red wine", "wine red")) {
+      cluster.commit(List.of(cluster.record(body, Map.of("catalog.body", body))));
+    }
+    assertThat(ids(cluster.search("{'q':'`red wine`','search_in':['catalog.body']}")))
+        .containsOnly("red wine");
   }
 
   private List<String> completed(String q) {

@@ -4,10 +4,11 @@ import static io.freshet.search.index.terms.Postings.CODE_BITS;
 import static io.freshet.search.index.terms.Postings.CODE_MASK;
 
 import io.freshet.search.index.docs.DocBits;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** The docs that hold any of several terms, each with the highest of its codes. */
 public final class BestOfTerms extends WeightedDocs {
@@ -73,40 +74,44 @@ public final class BestOfTerms extends WeightedDocs {
     return tiers;
   }
 
-  /**
-   * @param terms at least one
-   */
-  public static WeightedDocs of(List<Postings> terms, int maxDoc, Runnable checkTime) {
-    if (terms.size() == 1) {
-      return terms.getFirst();
-    }
-    int ceiling = terms.stream().mapToInt(Postings::ceiling).max().orElseThrow();
-    if (terms.stream().mapToLong(Postings::size).sum() <= maxDoc / DOCS_PER_LISTED_POSTING) {
-      return listOf(terms, ceiling);
-    }
-    return ofAll(
-        each ->
-            terms.forEach(term -> {
-              checkTime.run();
-              each.accept(term);
-            }),
-        maxDoc);
-  }
+  /** Takes terms one at a time, so that they need not fit the heap together. */
+  public static final class Builder {
+    private final int maxDoc;
+    private final List<Postings> few = new ArrayList<>();
+    private long postings;
+    private int ceiling;
 
-  /**
-   * @param walk gives the terms one at a time, so that they need not fit the heap together
-   */
-  public static WeightedDocs ofAll(Consumer<Consumer<Postings>> walk, int maxDoc) {
-    byte[] codes = codesFor(maxDoc);
-    int[] ceiling = {0};
-    walk.accept(term -> {
-      ceiling[0] = Math.max(ceiling[0], term.ceiling());
-      term.forEachEntry(entry -> {
-        int doc = entry >>> CODE_BITS;
-        codes[doc] = (byte) Math.max(codes[doc] & CODE_MASK, entry & CODE_MASK);
-      });
-    });
-    return new BestOfTerms(codes, ceiling[0]);
+    /** By doc, once the terms have too many postings for a list. */
+    private byte[] codes = {};
+
+    public Builder(int maxDoc) {
+      this.maxDoc = maxDoc;
+    }
+
+    public void add(Postings term) {
+      ceiling = Math.max(ceiling, term.ceiling());
+      postings += term.size();
+      few.add(term);
+      if (postings > term.size() && postings > maxDoc / DOCS_PER_LISTED_POSTING) {
+        codes = codes.length == 0 ? codesFor(maxDoc) : codes;
+        few.forEach(waiting -> waiting.forEachEntry(this::raise));
+        few.clear();
+      }
+    }
+
+    private void raise(int entry) {
+      int doc = entry >>> CODE_BITS;
+      codes[doc] = (byte) Math.max(codes[doc] & CODE_MASK, entry & CODE_MASK);
+    }
+
+    /** Null if no term was added. */
+    public @Nullable WeightedDocs build() {
+      return switch (few.size()) {
+        case 0 -> postings == 0 ? null : new BestOfTerms(codes, ceiling);
+        case 1 -> few.getFirst();
+        default -> listOf(few, ceiling);
+      };
+    }
   }
 
   /**
@@ -143,7 +148,7 @@ public final class BestOfTerms extends WeightedDocs {
     return new ListPostings(PostingList.ofEntries(entries), count, ceiling, NumberLists.NONE);
   }
 
-  /** About how much heap the result of {@link #of} takes. */
+  /** About how much heap the result of a {@link Builder} takes. */
   public static long bytes(WeightedDocs merged) {
     return merged instanceof BestOfTerms table
         ? table.codes.length

@@ -90,12 +90,25 @@ final class Runs {
         ByteBuffer.wrap(run),
         (term, from, to, step) -> {
           long[] key = Keys.of(new BytesRef(term, from, to - from));
-          lists.append(lexicon.idOf(key, 0, Keys.hash(key, 0)));
-          lists.append(step);
+          int id = lexicon.idOf(key, 0, Keys.hash(key, 0));
+          if (step > 0 || !isAtLastPosition(id, list)) {
+            lists.append(id);
+            lists.append(step);
+          }
         });
     int terms = (lists.length() - list) / 2;
     lists.setIntAt(list, terms);
     return terms == 1 && lists.intAt(list + 2) == 1 ? lists.intAt(list + 1) + 1 : ~list;
+  }
+
+  /** Two forms of a word may be one term, which must not count as two occurrences. */
+  private boolean isAtLastPosition(int id, int list) {
+    for (int at = lists.length() - 2; at > list; at -= 2) {
+      if (lists.intAt(at) == id || lists.intAt(at + 1) > 0) {
+        return lists.intAt(at) == id;
+      }
+    }
+    return false;
   }
 
   private int remember(int latestAnswer) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -108,13 +109,18 @@ public final class Yardstick {
 
   /** The code of a term at these positions of a doc. */
   int code(Layout doc, int[] positions, int count) {
+    return code(doc, positions, count, _ -> true);
+  }
+
+  /** The same, were only some fields there. It is 0 if none of them has the term. */
+  int code(Layout doc, int[] positions, int count, IntPredicate fieldCounts) {
     double weight = 0;
     for (int place = 0, at = 0; at < count; place++) {
       int first = at;
       while (at < count && positions[at] < doc.end(place)) {
         at++;
       }
-      if (at > first) {
+      if (at > first && fieldCounts.test(doc.field(place))) {
         weight += of(doc.field(place)).earned(at - first, doc.length(place));
       }
     }

@@ -1,5 +1,7 @@
 package io.freshet.search.index.text;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.ibm.icu.text.FilteredNormalizer2;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
@@ -22,9 +24,15 @@ final class Folding {
           ICUFoldingFilter.NORMALIZER, new UnicodeSet(KEPT).complement().freeze());
   private static final UnicodeSet SKIN_TONES = new UnicodeSet("[:Emoji_Modifier:]").freeze();
 
+  /** ICU takes the two others for accents. */
+  private static final CharMatcher PLAIN = CharMatcher.ascii().and(CharMatcher.noneOf("^`"));
+
   private Folding() {}
 
   static String fold(String word) {
+    if (PLAIN.matchesAllOf(word)) {
+      return Ascii.toLowerCase(word);
+    }
     // Composing comes first, so that a kept letter is kept however it was typed.
     String folded = ACCENTS.normalize(Normalizer2.getNFKCCasefoldInstance().normalize(word));
     return SKIN_TONES.containsSome(folded) && !SKIN_TONES.containsAll(folded)

@@ -1,26 +1,21 @@
 package io.freshet.search.index.text;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
-import com.ibm.icu.text.FilteredNormalizer2;
-import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
-import java.io.FilterReader;
+import io.freshet.model.TextLists;
 import java.io.IOException;
-import java.io.Reader;
-import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.cjk.CJKBigramFilter;
-import org.apache.lucene.analysis.cjk.CJKWidthFilter;
-import org.apache.lucene.analysis.icu.ICUNormalizer2CharFilter;
 import org.apache.lucene.analysis.icu.segmentation.DefaultICUTokenizerConfig;
 import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -38,6 +33,9 @@ final class RunAnalyzer {
   /** Longer words are left out. */
   static final int MAX_WORD_CHARS = 255;
 
+  /** Only a word with stacked marks is written longer. */
+  private static final int MOST_CHARS_STEMMED = 2 * MAX_WORD_CHARS;
+
   private static final Analyzer ICU =
       new Analyzer() {
 
@@ -53,64 +51,85 @@ final class RunAnalyzer {
                   | CJKBigramFilter.KATAKANA
                   | CJKBigramFilter.HANGUL;
           return new TokenStreamComponents(
-              words,
-              new CJKBigramFilter(new CJKWidthFilter(words), scripts, /* outputUnigrams= */ true));
+              words, new CJKBigramFilter(words, scripts, /* outputUnigrams= */ true));
         }
       };
 
-  private static final UnicodeSet HALF_WIDTH_KANA = new UnicodeSet(0xFF66, 0xFF9F).freeze();
-  private static final Normalizer2 WIDENING =
-      new FilteredNormalizer2(Normalizer2.getNFKCInstance(), HALF_WIDTH_KANA);
-
-  private static final CharMatcher APOSTROPHE = CharMatcher.anyOf("'’‘ʼ＇");
-  private static final CharMatcher JOINER = CharMatcher.anyOf("-‐‑–_.:/&·＿．：／－").or(APOSTROPHE);
-  private static final CharMatcher LEADING_SYMBOL = CharMatcher.anyOf(".#@$．＃＠＄");
-  private static final CharMatcher TAG_SYMBOL = CharMatcher.anyOf("#@＃＠");
+  private static final Splitter RUNS = Splitter.on(CharMatcher.anyOf(" " + TextLists.BREAK));
+  private static final CharMatcher APOSTROPHE = CharMatcher.anyOf("'’‘ʼ");
+  private static final CharMatcher JOINER =
+      CharMatcher.anyOf("_.:/&·").or(Numerals.HYPHEN).or(APOSTROPHE);
+  private static final CharMatcher LIST_SEPARATOR = CharMatcher.anyOf(",;،");
+  private static final CharMatcher LEADING_SYMBOL = CharMatcher.anyOf(".#@$");
+  private static final CharMatcher TAG_SYMBOL = CharMatcher.anyOf("#@");
   private static final UnicodeSet PUNCTUATION = new UnicodeSet("[[:P:][:Z:]]").freeze();
   private static final Pattern TRAILING_SYMBOL =
-      Pattern.compile("[+＋]{2}(?![\\p{L}+])|[+#＋＃♯](?![\\p{L}\\p{N}+#])");
-  private static final Pattern ANY_TRAILING_SYMBOL = Pattern.compile("[+＋]{2}|[+#＋＃♯]");
+      Pattern.compile("[+]{2}(?![\\p{L}+])|[+#♯](?![\\p{L}\\p{N}+#])");
+  private static final Pattern ANY_TRAILING_SYMBOL = Pattern.compile("[+]{2}|[+#♯]");
   private static final int MOST_ELIDED_LETTERS = 2;
   private static final int LEAST_LETTERS_AFTER_ELISION = 3;
 
-  /** A term, and the characters [start, end) of the run that gave it. */
-  record Term(String text, TermKind kind, int start, int end) {}
+  /**
+   * A term, and the characters [start, end) of the run that gave it.
+   *
+   * @param spelling what a stemmer reads: those characters in their normal form
+   */
+  record Term(String text, TermKind kind, int start, int end, String spelling) {}
+
+  private final NormalText normal;
+
+  /** Where {@link #run} starts in the normal text. Normalizing may have put spaces into that. */
+  private final int base;
 
   private final String run;
   private final List<Term> terms = new ArrayList<>();
 
-  /** The latest words, while single joiners lie between them. Their text is folded. */
-  private final List<Term> chain = new ArrayList<>();
+  /** Its text is folded. */
+  private record Word(String text, int start, int end) {}
 
-  private RunAnalyzer(String run) {
+  /** The latest words, while single joiners lie between them. */
+  private final List<Word> chain = new ArrayList<>();
+
+  private RunAnalyzer(NormalText normal, int base, String run) {
+    this.normal = normal;
+    this.base = base;
     this.run = run;
   }
 
   /** In the order of their positions. */
   static List<Term> termsOf(String written) {
-    String run = StackedMarks.limit(written);
-    RunAnalyzer analyzer = new RunAnalyzer(run);
-    CharFilter composed = composed(run);
-    // Offsets are put back only afterwards. The filter of pairs would otherwise give every
-    // character of a word that was composed the place of the whole word.
-    try (TokenStream tokens = ICU.tokenStream("", new FilterReader(composed) {})) {
+    NormalText normal = new NormalText(written);
+    List<Term> terms = new ArrayList<>();
+    int base = 0;
+    for (String run : RUNS.split(normal.text())) {
+      terms.addAll(new RunAnalyzer(normal, base, run).analyze());
+      base += run.length() + 1;
+      if (base <= normal.text().length() && normal.text().charAt(base - 1) == TextLists.BREAK) {
+        int start = normal.writtenStart(base - 1);
+        terms.add(new Term("\n", TermKind.BREAK, start, start + 1, ""));
+      }
+    }
+    return terms;
+  }
+
+  private List<Term> analyze() {
+    try (TokenStream tokens = ICU.tokenStream("", run)) {
       CharTermAttribute text = tokens.getAttribute(CharTermAttribute.class);
       OffsetAttribute place = tokens.getAttribute(OffsetAttribute.class);
       TypeAttribute type = tokens.getAttribute(TypeAttribute.class);
       tokens.reset();
       while (tokens.incrementToken()) {
-        int start = composed.correctOffset(place.startOffset());
-        int end = composed.correctOffset(place.endOffset());
+        int start = place.startOffset();
+        int end = place.endOffset();
         if (type.type().equals(DefaultICUTokenizerConfig.WORD_LETTER)
             || type.type().equals(DefaultICUTokenizerConfig.WORD_NUMBER)) {
-          analyzer.cut(start, end);
+          cut(start, end, this::separates, this::addWordOrList);
         } else {
-          analyzer.endChain();
+          endChain();
           boolean isPair = type.type().equals(CJKBigramFilter.DOUBLE_TYPE);
-          analyzer.add(
-              Folding.fold(text.toString()), isPair ? TermKind.PAIR : TermKind.WORD, start, end);
+          add(Folding.fold(text.toString()), isPair ? TermKind.PAIR : TermKind.WORD, start, end);
           if (type.type().equals(CJKBigramFilter.SINGLE_TYPE)) {
-            analyzer.markTag(start, end);
+            markTag(start, end);
           }
         }
       }
@@ -118,8 +137,8 @@ final class RunAnalyzer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    analyzer.endChain();
-    return analyzer.terms;
+    endChain();
+    return terms;
   }
 
   /** Whether a word's term begins or ends with one of the symbols that {@link #addWord} keeps. */
@@ -127,21 +146,31 @@ final class RunAnalyzer {
     return LEADING_SYMBOL.matches(term.charAt(0)) || term.endsWith("+") || term.endsWith("#");
   }
 
-  /** Or a kana and its voicing mark, as some systems store them, would be two characters. */
-  private static CharFilter composed(String run) {
-    Reader text = new StringReader(run);
-    return new ICUNormalizer2CharFilter(
-        HALF_WIDTH_KANA.containsSome(run) ? new ICUNormalizer2CharFilter(text, WIDENING) : text,
-        Normalizer2.getNFCInstance());
+  private interface Stretch {
+    void accept(int start, int end);
   }
 
-  private void cut(int start, int end) {
+  /** Gives each stretch between the gaps that is not empty. */
+  private static void cut(int start, int end, IntPredicate isGap, Stretch each) {
     int from = start;
     for (int at = start; at <= end; at++) {
-      if (at == end || separates(at)) {
-        addToChain(from, at);
+      if (at == end || isGap.test(at)) {
+        if (at > from) {
+          each.accept(from, at);
+        }
         from = at + 1;
       }
+    }
+  }
+
+  /** A list such as 38,40,42 is kept whole too, since its start reads as a number when typed. */
+  private void addWordOrList(int start, int end) {
+    String word = run.substring(start, end);
+    if (LIST_SEPARATOR.matchesNoneOf(word) || Numerals.isOneNumber(word)) {
+      addToChain(start, end);
+    } else {
+      cut(start, end, at -> LIST_SEPARATOR.matches(run.charAt(at)), this::addToChain);
+      add(folded(start, end), TermKind.PIECE, start, end);
     }
   }
 
@@ -166,7 +195,7 @@ final class RunAnalyzer {
     if (!isJoined) {
       endChain();
     }
-    chain.add(new Term(word, TermKind.WORD, start, end));
+    chain.add(new Word(word, start, end));
   }
 
   /** Adds the chain's words, each joined to the next, and all of them joined. */
@@ -183,29 +212,51 @@ final class RunAnalyzer {
     chain.clear();
   }
 
-  private void addJoined(List<Term> words) {
+  private void addJoined(List<Word> words) {
     StringBuilder joined = new StringBuilder();
     words.forEach(word -> joined.append(word.text()));
     add(joined.toString(), TermKind.JOINED, words.getFirst().start(), words.getLast().end());
   }
 
-  private void addWord(Term word) {
+  private void addWord(Word word) {
     int start = word.start() - (hasLeadingSymbol(word.start()) ? 1 : 0);
     Matcher trailing = TRAILING_SYMBOL.matcher(run).region(word.end(), run.length());
     int end = trailing.lookingAt() ? trailing.end() : word.end();
     String marked = end - start == word.end() - word.start() ? word.text() : marked(start, end);
     if (marked.equals(word.text()) || marked.length() > MAX_WORD_CHARS) {
-      terms.add(word);
+      add(word.text(), TermKind.WORD, word.start(), word.end());
     } else {
       add(marked, TermKind.WORD, start, end);
       add(word.text(), TermKind.BARE, start, end);
     }
     add(withoutClitic(word.start(), word.end()), TermKind.BARE, start, end);
+    add(Numerals.ungrouped(word.text()), TermKind.BARE, start, end);
     addMarked(word, start, end);
+    addPieces(word);
+    int endOfCode = Numerals.endOfCode(run, word.start());
+    if (endOfCode >= 0) {
+      String code = Numerals.HYPHEN.removeFrom(folded(word.start(), endOfCode));
+      add(code, TermKind.JOINED, word.start(), endOfCode);
+    }
+  }
+
+  /** Those beside signs that read as letters, and those between points that make no number. */
+  private void addPieces(Word word) {
+    Stretch piece =
+        (start, end) -> {
+          if (end - start < word.end() - word.start()) {
+            add(folded(start, end), TermKind.PIECE, start, end);
+          }
+        };
+    cut(word.start(), word.end(), at -> normal.wasSign(base + at), piece);
+    if (word.text().contains(".")
+        && (run.startsWith(".", word.start() - 1) || !Numerals.isOneNumber(word.text()))) {
+      cut(word.start(), word.end(), at -> run.charAt(at) == '.', piece);
+    }
   }
 
   /** The word with the symbol at either end and at both, unless [start, end) gave that term. */
-  private void addMarked(Term word, int start, int end) {
+  private void addMarked(Word word, int start, int end) {
     boolean isAfterEllipsis = run.startsWith("..", word.start() - 2);
     int earliest =
         word.start() - (follows(LEADING_SYMBOL, word.start()) && !isAfterEllipsis ? 1 : 0);
@@ -272,7 +323,13 @@ final class RunAnalyzer {
     if (!text.isEmpty()
         && text.length() <= MAX_WORD_CHARS
         && (kind == TermKind.WORD || !terms.isEmpty())) {
-      terms.add(new Term(text, kind, start, end));
+      terms.add(
+          new Term(
+              text,
+              kind,
+              normal.writtenStart(base + start),
+              normal.writtenEnd(base + end),
+              run.substring(start, Math.min(end, start + MOST_CHARS_STEMMED))));
     }
   }
 

@@ -1,16 +1,15 @@
 package io.freshet.search.index.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.freshet.model.config.Language;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.TokenStream;
@@ -63,25 +62,24 @@ public final class Stemmer {
   private static final char MARK = '\1';
   private static final int REMEMBERED_WORDS = 20_000;
 
-  /** Only a word with stacked marks is written longer. */
-  private static final int MOST_CHARS_READ = 2 * RunAnalyzer.MAX_WORD_CHARS;
-
   /** A word counts once more for each so many of its characters. */
   private static final int CHARS_PER_WEIGHT = 32;
 
   private static final Map<Language, Stemmer> BY_LANGUAGE = new ConcurrentHashMap<>();
 
   private final Language language;
+  private final Accents accents;
   private final Analyzer analyzer;
-  private final LoadingCache<String, String> stems =
+  private final LoadingCache<String, List<String>> stems =
       Caffeine.newBuilder()
           .maximumWeight(REMEMBERED_WORDS)
-          .<String, String>weigher((word, _) -> 1 + word.length() / CHARS_PER_WEIGHT)
+          .<String, List<String>>weigher((word, _) -> 1 + word.length() / CHARS_PER_WEIGHT)
           .executor(Runnable::run)
-          .build(this::analyze);
+          .build(this::findStems);
 
   private Stemmer(Language language) {
     this.language = language;
+    this.accents = new Accents(language);
     this.analyzer = analyzerOf(language);
   }
 
@@ -100,30 +98,25 @@ public final class Stemmer {
             .orElse(null);
   }
 
-  /** The term of a word's stem. The word is as it was written, since stemmers read its accents. */
-  public String stem(String word) {
+  /**
+   * The terms of a word's stems. Stemmers read accents, which writers often leave out. So after the
+   * stem of the word as it stands come those of each other way to accent its ending.
+   *
+   * @param word as {@link NormalText} has it
+   */
+  public List<String> stems(String word) {
     return stems.get(word);
   }
 
-  /** The stem of the word that is written in [start, end) of a text. */
-  String stem(String text, int start, int end) {
-    return stem(text.substring(start, Math.min(end, start + MOST_CHARS_READ)));
+  private List<String> findStems(String word) {
+    return Stream.concat(Stream.of(word), accents.spellingsOf(Folding.fold(word)).stream())
+        .distinct()
+        .map(this::termOf)
+        .distinct()
+        .toList();
   }
 
-  /** Passes each word of a text on, followed by its stem. */
-  @SuppressWarnings("ByteBufferBackingArray") // callers wrap a whole array
-  WordSplitter.Sink addingStems(ByteBuffer utf8, WordSplitter.Sink sink) {
-    String text = new String(utf8.array(), utf8.position(), utf8.remaining(), UTF_8);
-    return (term, from, to, kind, start, end) -> {
-      sink.accept(term, from, to, kind, start, end);
-      if (kind.hasOwnStem()) {
-        byte[] stem = stem(text, start, end).getBytes(UTF_8);
-        sink.accept(stem, 0, stem.length, TermKind.STEM, start, end);
-      }
-    };
-  }
-
-  private String analyze(String word) {
+  private String termOf(String word) {
     StringBuilder stem = new StringBuilder();
     try (TokenStream parts = analyzer.tokenStream("", word)) {
       CharTermAttribute part = parts.getAttribute(CharTermAttribute.class);

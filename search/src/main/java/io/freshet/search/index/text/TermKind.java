@@ -4,23 +4,30 @@ package io.freshet.search.index.text;
 public enum TermKind {
   /** The word itself, which takes the next position. */
   WORD,
-  /** The word without its symbols, its {@code 's} or an elided article. */
+  /** The word without its symbols, its {@code 's}, an elided article or the commas of 1,000. */
   BARE,
   /** The word with a symbol beside it that may as well be punctuation, as in {@code #one#two}. */
   MARKED,
   /** The word and those that punctuation joins to it, written as one. */
   JOINED,
+  /**
+   * Another way to cut stored text, as {@code Acme} of {@code Acme™} and {@code 7z} of {@code
+   * backup.2024.7z}. A query is not cut so.
+   */
+  PIECE,
   /** A Chinese, Japanese or Korean character and the next. */
   PAIR,
-  STEM;
+  STEM,
+  /** No word, but it takes a position, so that no phrase spans two elements of a list. */
+  BREAK;
 
   /** How many positions it is after the term before it. */
   public int step() {
-    return this == WORD ? 1 : 0;
+    return this == WORD || this == BREAK ? 1 : 0;
   }
 
   /** Bare and marked forms have their word's stem. */
   public boolean hasOwnStem() {
-    return this != BARE && this != MARKED;
+    return this != BARE && this != MARKED && this != BREAK;
   }
 }

@@ -8,8 +8,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A term as the index holds it, and the characters [start, end) of the text that gave it. */
-public record Token(String term, TermKind kind, int position, int start, int end) {
+/**
+ * A term as the index holds it, and the characters [start, end) of the text that gave it.
+ *
+ * @param spelling those characters as {@link NormalText} has them
+ */
+public record Token(String term, TermKind kind, int position, int start, int end, String spelling) {
   private static final CharMatcher LAST_SYMBOLS = CharMatcher.anyOf("+#");
 
   public static List<Token> allOf(String text) {
@@ -17,18 +21,22 @@ public record Token(String term, TermKind kind, int position, int start, int end
     new WordSplitter()
         .split(
             ByteBuffer.wrap(text.getBytes(UTF_8)),
-            (term, from, to, kind, start, end) -> {
+            (term, from, to, spelledTo, kind, start, end) -> {
               int position = (tokens.isEmpty() ? -1 : tokens.getLast().position) + kind.step();
-              tokens.add(
-                  new Token(new String(term, from, to - from, UTF_8), kind, position, start, end));
+              String word = new String(term, from, to - from, UTF_8);
+              String spelling = new String(term, to, spelledTo - to, UTF_8);
+              tokens.add(new Token(word, kind, position, start, end, spelling));
             });
     return tokens;
   }
 
-  /** The stem of this word of the text. */
-  public Token stemmed(String text, String language) {
-    Stemmer stemmer = Stemmer.of(Language.valueOf(language));
-    return new Token(stemmer.stem(text, start, end), TermKind.STEM, position, start, end);
+  public List<String> stems(String language) {
+    return Stemmer.of(Language.valueOf(language)).stems(spelling);
+  }
+
+  /** Another term for the same characters. */
+  public Token as(String otherTerm, TermKind otherKind) {
+    return new Token(otherTerm, otherKind, position, start, end, spelling);
   }
 
   /** Whether it is a word such as {@code C++} or {@code .NET}. */
@@ -43,11 +51,16 @@ public record Token(String term, TermKind kind, int position, int start, int end
             ? part.term.charAt(0) + term
             : term + part.term.substring(LAST_SYMBOLS.trimTrailingFrom(part.term).length());
     return new Token(
-        marked, TermKind.MARKED, position, Math.min(start, part.start), Math.max(end, part.end));
+        marked,
+        TermKind.MARKED,
+        position,
+        Math.min(start, part.start),
+        Math.max(end, part.end),
+        marked);
   }
 
   public Token at(int otherPosition) {
-    return new Token(term, kind, otherPosition, start, end);
+    return new Token(term, kind, otherPosition, start, end, spelling);
   }
 
   public boolean covers(Token other) {

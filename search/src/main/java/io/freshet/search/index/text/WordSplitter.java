@@ -32,13 +32,14 @@ public final class WordSplitter {
      * @param term its UTF-8 is in [from, to), and only for the time of the call
      * @param start where it starts in the text, in chars
      * @param end where it ends in the text
+     * @param spelledTo the UTF-8 of {@link Token#spelling} is in [to, spelledTo)
      */
-    void accept(byte[] term, int from, int to, TermKind kind, int start, int end);
+    void accept(byte[] term, int from, int to, int spelledTo, TermKind kind, int start, int end);
   }
 
   /**
-   * A run, and then its length in chars and its terms, each as its kind, start, end, length and
-   * bytes.
+   * A run, and then its length in chars and its terms, each as its kind, start and end, and the
+   * lengths and bytes of its text and its spelling.
    */
   private record Answer(byte[] run, byte[] terms) {}
 
@@ -49,7 +50,7 @@ public final class WordSplitter {
     Arrays.fill(ANSWERS, new Answer(new byte[0], new byte[0]));
   }
 
-  private final byte[] word = new byte[MAX_WORD_CHARS];
+  private final byte[] word = new byte[2 * MAX_WORD_CHARS];
 
   // The runs that have been found and not yet given to the sink.
   private final int[] starts = new int[BATCH];
@@ -105,8 +106,10 @@ public final class WordSplitter {
         for (int at = start; at < end; at++) {
           word[at - start] = (byte) (text[at] | LOWER_CASE);
         }
-        sink.accept(
-            word, 0, end - start, TermKind.WORD, start + charsLessBytes, end + charsLessBytes);
+        int length = end - start;
+        System.arraycopy(text, start, word, length, length);
+        int first = start + charsLessBytes;
+        sink.accept(word, 0, length, 2 * length, TermKind.WORD, first, first + length);
       } else {
         int length = replay(termsOf(text, start, end, slots[run]), start + charsLessBytes, sink);
         charsLessBytes += length - (end - start);
@@ -141,7 +144,9 @@ public final class WordSplitter {
     for (RunAnalyzer.Term term : RunAnalyzer.termsOf(run)) {
       byte[] bytes = term.text().getBytes(UTF_8);
       terms.varint(term.kind().ordinal()).varint(term.start()).varint(term.end());
-      terms.varint(bytes.length).raw(bytes, 0, bytes.length);
+      byte[] spelling = term.spelling().getBytes(UTF_8);
+      terms.varint(bytes.length).varint(spelling.length);
+      terms.raw(bytes, 0, bytes.length).raw(spelling, 0, spelling.length);
     }
     return terms.toByteArray();
   }
@@ -155,8 +160,10 @@ public final class WordSplitter {
       int start = runStart + in.varint32();
       int end = runStart + in.varint32();
       int length = in.varint32();
-      sink.accept(terms, in.position(), in.position() + length, kind, start, end);
-      in.skip(length);
+      int both = length + in.varint32();
+      int from = in.position();
+      sink.accept(terms, from, from + length, from + both, kind, start, end);
+      in.skip(both);
     }
     return runLength;
   }

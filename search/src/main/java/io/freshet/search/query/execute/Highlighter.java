@@ -49,7 +49,7 @@ final class Highlighter {
       if (group != null && group.get(field.getField()) instanceof String text) {
         List<Token> tokens =
             Token.allOf(text.substring(0, Math.min(text.length(), MOST_CHARS_READ)));
-        BitSet marked = matchingChars(withStems(tokens, text, asked.getLanguage()));
+        BitSet marked = matchingChars(withStems(tokens, asked.getLanguage()));
         if (!marked.isEmpty()) {
           highlights.add(
               Highlight.newBuilder()
@@ -62,13 +62,15 @@ final class Highlighter {
     return highlights;
   }
 
-  private static List<Token> withStems(List<Token> tokens, String text, String language) {
+  private static List<Token> withStems(List<Token> tokens, String language) {
     return language.isEmpty()
         ? tokens
         : tokens.stream()
             .flatMap(word ->
                 word.kind().hasOwnStem()
-                    ? Stream.of(word, word.stemmed(text, language))
+                    ? Stream.concat(
+                        Stream.of(word),
+                        word.stems(language).stream().map(stem -> word.as(stem, TermKind.STEM)))
                     : Stream.of(word))
             .toList();
   }

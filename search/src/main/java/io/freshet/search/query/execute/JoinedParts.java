@@ -60,7 +60,9 @@ final class JoinedParts {
       addIfKnown(word.substring(start, end), end, parts);
     }
     if (stemmer != null && start > 0) {
-      addIfKnown(stemmer.stem(word.substring(start)), word.length(), parts);
+      for (String stem : stemmer.stems(word.substring(start))) {
+        addIfKnown(stem, word.length(), parts);
+      }
     }
     return parts;
   }

@@ -1,16 +1,13 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.terms.BestOfTerms;
+import com.google.common.primitives.ImmutableIntArray;
+import io.freshet.search.index.terms.FieldNarrower;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.TermCursor;
-import io.freshet.search.index.terms.WeightedDocs;
 import io.freshet.search.query.request.Forms;
 import io.freshet.search.query.wire.Clause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.Consumer;
 import org.apache.lucene.index.AutomatonTermsEnum;
 import org.apache.lucene.index.TermsEnum;
@@ -23,23 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** The completions and near spellings of a word, without the word itself. For one thread. */
 final class LooseWord {
   private static final int TERMS_BETWEEN_CHECKS = 256;
-  private static final int TERMS_RESERVED_AT_ONCE = 64;
-  private static final long BYTES_PER_TERM = 112;
-
-  /**
-   * Those that a segment has.
-   *
-   * @param terms as many as had room, by their ceilings, the highest first
-   * @param unlistedCeiling the highest ceiling of the others; 0 if there are none
-   * @param docs null if there are none
-   */
-  record Spellings(List<Postings> terms, int unlistedCeiling, @Nullable WeightedDocs docs) {
-    long bytes() {
-      return BYTES_PER_TERM * terms.size() + (docs == null ? 0 : BestOfTerms.bytes(docs));
-    }
-  }
 
   private record Question(BytesRef word, boolean prefix, int typos) {}
+
+  private record InFields(Question question, ImmutableIntArray fields) {}
 
   private final Question question;
   private @Nullable CompiledAutomaton near;
@@ -72,47 +56,29 @@ final class LooseWord {
             && near().getByteRunnable().run(bytes.bytes, bytes.offset, bytes.length));
   }
 
-  Spellings in(Segment segment, WordQuery query) {
-    return query.cache.answer(segment, question, () -> find(segment, query), Spellings::bytes);
+  Spellings in(Occurrences.Reader reader) {
+    WordQuery query = reader.query;
+    return query.cache.answer(
+        reader.segment,
+        new InFields(question, query.fields.searched()),
+        () -> find(reader),
+        Spellings::bytes);
   }
 
-  private Spellings find(Segment segment, WordQuery query) {
-    Listing found = new Listing(query.memory);
-    forEach(segment, query.deadline, found);
-    List<Postings> terms = found.terms;
-    terms.sort(Comparator.comparingInt(term -> -term.ceiling()));
-    if (found.unlistedCeiling > 0) {
-      return new Spellings(
-          terms,
-          found.unlistedCeiling,
-          BestOfTerms.ofAll(each -> forEach(segment, query.deadline, each), segment.maxDoc()));
-    }
-    return new Spellings(
-        terms,
-        0,
-        terms.isEmpty() ? null : BestOfTerms.of(terms, segment.maxDoc(), query.deadline::check));
-  }
-
-  /** Lists terms for as long as the search has room for them. */
-  private static final class Listing implements Consumer<Postings> {
-    final List<Postings> terms = new ArrayList<>();
-    int unlistedCeiling;
-    private final SearchMemory.Claim memory;
-
-    Listing(SearchMemory.Claim memory) {
-      this.memory = memory;
-    }
-
-    @Override
-    public void accept(Postings term) {
-      boolean needsRoom = terms.size() % TERMS_RESERVED_AT_ONCE == TERMS_RESERVED_AT_ONCE - 1;
-      if (unlistedCeiling > 0
-          || (needsRoom && !memory.tryList(TERMS_RESERVED_AT_ONCE * BYTES_PER_TERM))) {
-        unlistedCeiling = Math.max(unlistedCeiling, Math.max(1, term.ceiling()));
-      } else {
-        terms.add(term);
-      }
-    }
+  private Spellings find(Occurrences.Reader reader) {
+    WordQuery query = reader.query;
+    Segment segment = reader.segment;
+    FieldNarrower fields =
+        new FieldNarrower(segment.contents().dictionary(), query.fields::isSearched);
+    Spellings.Builder found = new Spellings.Builder(segment.maxDoc(), query.memory);
+    forEach(
+        segment,
+        query.deadline,
+        term -> {
+          reader.spend((int) term.size());
+          found.add(term, reader.searchesEveryField ? term : fields.narrow(term));
+        });
+    return found.build();
   }
 
   /** Walks those that a segment has. There may be millions. */

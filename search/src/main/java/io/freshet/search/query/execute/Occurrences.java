@@ -80,12 +80,17 @@ abstract class Occurrences {
 
     boolean read(Postings term, int doc, IntsRefBuilder into) {
       boolean isThere = term.positions(doc, into);
-      work += isThere ? 1 + into.length() : 1;
+      spend(isThere ? 1 + into.length() : 1);
+      return isThere;
+    }
+
+    /** Counts positions that were read, and now and then looks at the time. */
+    void spend(int read) {
+      work += read;
       if (work > POSITIONS_BETWEEN_CHECKS) {
         work = 0;
         query.deadline.check();
       }
-      return isThere;
     }
 
     long weigh(int doc, boolean inAnyField) {
@@ -129,8 +134,8 @@ abstract class Occurrences {
   static @Nullable Occurrences of(WordQuery.Form form, Reader reader) {
     Dictionary dictionary = reader.segment.contents().dictionary();
     if (form.loose() != null) {
-      LooseWord.Spellings found = form.loose().in(reader.segment, reader.query);
-      return found.docs() == null ? null : new Loose(reader, found, found.docs(), form);
+      Spellings found = form.loose().in(reader);
+      return found.docs == null ? null : new Loose(reader, found, found.docs, form);
     }
     Postings[] terms = new Postings[form.terms().length];
     for (int i = 0; i < terms.length; i++) {
@@ -208,10 +213,10 @@ abstract class Occurrences {
   private static final class Loose extends Occurrences {
     private final Reader reader;
     private final LooseWord word;
-    private final LooseWord.Spellings found;
+    private final Spellings found;
     private long best;
 
-    Loose(Reader reader, LooseWord.Spellings found, WeightedDocs docs, WordQuery.Form form) {
+    Loose(Reader reader, Spellings found, WeightedDocs docs, WordQuery.Form form) {
       super(reader, docs, form.factor());
       this.reader = reader;
       this.word = requireNonNull(form.loose());
@@ -220,7 +225,7 @@ abstract class Occurrences {
 
     @Override
     DocSet docs() {
-      return docs(reader.searchesEveryField);
+      return bounds;
     }
 
     @Override
@@ -229,13 +234,14 @@ abstract class Occurrences {
         return 0;
       }
       best = 0;
-      for (Postings term : found.terms()) {
-        if (!mayBeatBest(term.ceiling())) {
+      found.forEachRareIn(doc, term -> best = Math.max(best, reader.weigh(term, doc)));
+      for (Spellings.Common next : found.common) {
+        if (!mayBeatBest(next.ceiling())) {
           break;
         }
-        best = Math.max(best, reader.weigh(term, doc));
+        best = Math.max(best, reader.weigh(next.term(), doc));
       }
-      if (found.unlistedCeiling() > 0 && mayBeatBest(found.unlistedCeiling())) {
+      if (found.unlistedCeiling > 0 && mayBeatBest(found.unlistedCeiling)) {
         word.forEach(
             reader.segment,
             reader.query.deadline,

@@ -21,8 +21,8 @@ final class Limits {
   static final int CURSOR_CHARS = 256 << 10;
   static final int TIMEOUT_MILLIS = 60_000;
 
-  /** Terms times fields. */
-  static final int TERM_LOOKUPS = 640;
+  /** Words times languages. Fields do not count, since they all share a word's postings. */
+  static final int STEMMED_WORDS = 640;
 
   private Limits() {}
 }

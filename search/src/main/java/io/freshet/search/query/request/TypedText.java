@@ -8,10 +8,11 @@ import io.freshet.search.index.text.Scripts;
 import io.freshet.search.index.text.TermKind;
 import io.freshet.search.index.text.Token;
 import io.freshet.search.query.wire.Clause;
-import io.freshet.search.query.wire.TextField;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -24,7 +25,7 @@ final class TypedText {
   private static final int MOST_PIECES_OF_A_WORD = 4;
 
   private final String text;
-  private final List<String> languages = new ArrayList<>();
+  private final List<String> languages;
 
   private final List<String> plainWords = new ArrayList<>();
 
@@ -37,13 +38,13 @@ final class TypedText {
   /** The longest marked form of each word, by the word's start. No two share a symbol. */
   private final NavigableMap<Integer, Token> marks = new TreeMap<>();
 
-  TypedText(String text, List<TextField> fields) {
+  /**
+   * @param text in its normal form
+   * @param languages those of the searched fields
+   */
+  TypedText(String text, List<String> languages) {
     this.text = text;
-    for (TextField field : fields) {
-      if (!field.getLanguage().isEmpty() && !languages.contains(field.getLanguage())) {
-        languages.add(field.getLanguage());
-      }
-    }
+    this.languages = languages;
     for (Token token : Token.allOf(text)) {
       if (token.kind() == TermKind.WORD) {
         plainWords.add(token.term());
@@ -54,7 +55,8 @@ final class TypedText {
         if (marks.isEmpty() || !overlap(marks.lastEntry().getValue(), token)) {
           marks.put(words.getLast().start(), token);
         }
-      } else if (words.isEmpty() || !words.getLast().covers(token)) {
+      } else if ((token.kind() == TermKind.WORD || token.kind() == TermKind.PAIR)
+          && (words.isEmpty() || !words.getLast().covers(token))) {
         if (!words.isEmpty() && token.covers(words.getLast())) {
           words.removeLast();
         }
@@ -113,7 +115,7 @@ final class TypedText {
       if (word.end() != whole.start() || !Scripts.BY_DICTIONARY.containsAll(term)) {
         break;
       }
-      whole = new Token(term, TermKind.JOINED, word.position(), word.start(), whole.end());
+      whole = new Token(term, TermKind.JOINED, word.position(), word.start(), whole.end(), term);
       starts.add(whole);
     }
     return starts;
@@ -146,8 +148,7 @@ final class TypedText {
 
   /** Before {@code 's} a joined form ends in s, and only its last part has a form without. */
   private Clause.Builder possessive(Token whole, Token lastPart) {
-    Token owning =
-        new Token(whole.term() + "s", whole.kind(), whole.position(), whole.start(), whole.end());
+    Token owning = whole.as(whole.term() + "s", whole.kind());
     return oneWord(symbolsOnParts(List.of(owning, lastPart.at(whole.position()))));
   }
 
@@ -337,13 +338,27 @@ final class TypedText {
     Clause.Builder clause = plain(tokens);
     if (tokens.stream().anyMatch(which)) {
       for (String language : languages) {
-        clause.addStemmed(
-            plain(
-                Lists.transform(
-                    tokens, word -> which.test(word) ? word.stemmed(text, language) : word)));
+        clause.addAllStemmed(stems(tokens, which, language));
       }
     }
     return clause;
+  }
+
+  /** The words' stems as they are written, then each word's second stem, and so on. */
+  private static Set<Clause> stems(List<Token> tokens, Predicate<Token> which, String language) {
+    Set<Clause> readings = new LinkedHashSet<>();
+    for (int nth = 0, most = 1; nth < most; nth++) {
+      Clause.Builder reading = plain(tokens);
+      for (int i = 0; i < tokens.size(); i++) {
+        if (which.test(tokens.get(i))) {
+          List<String> stems = tokens.get(i).stems(language);
+          reading.setTerms(i, stems.get(nth % stems.size()));
+          most = Math.max(most, stems.size());
+        }
+      }
+      readings.add(reading.build());
+    }
+    return readings;
   }
 
   private static Clause.Builder plain(List<Token> tokens) {

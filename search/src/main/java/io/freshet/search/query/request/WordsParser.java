@@ -10,6 +10,7 @@ import io.freshet.model.config.Language;
 import io.freshet.model.config.Names;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.terms.WholeFields;
+import io.freshet.search.index.text.NormalText;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.TextField;
 import io.freshet.search.query.wire.Words;
@@ -42,33 +43,16 @@ final class WordsParser {
   Words parse(Input body) {
     Words.Builder words = Words.newBuilder();
     words.addAllFields(body.optional("search_in").map(this::fields).orElseGet(this::allFields));
+    if (words.getFieldsList().stream().noneMatch(TextField::getPhrases)) {
+      // Or a viewer who types quotes would find nothing.
+      words.getFieldsBuilderList().forEach(field -> field.setPhrases(true));
+    }
     words.setAny(body.optional("match").map(WordsParser::matchesAny).orElse(false));
     boolean prefix = body.flag("prefix");
     boolean typos = body.flag("typos");
     body.optional("q").ifPresent(q -> addWanted(q, words, prefix, typos));
     body.optional("without").ifPresent(without -> words.addAllUnwanted(unwanted(without, words)));
-    int lookups =
-        words.getFieldsCount()
-            * (lookups(words.getWantedList()) + lookups(words.getUnwantedList()));
-    if (lookups > Limits.TERM_LOOKUPS) {
-      throw body.refuse(
-          "words times searched fields may be at most "
-              + Limits.TERM_LOOKUPS
-              + ", not "
-              + lookups
-              + "; use fewer words, or name fewer fields in 'search_in'");
-    }
     return words.build();
-  }
-
-  private static int lookups(List<Clause> clauses) {
-    int lookups = 0;
-    for (Clause clause : clauses) {
-      lookups +=
-          clause.getTermsCount() + (clause.getPrefix() ? 1 : 0) + Math.min(1, clause.getTypos());
-      lookups += lookups(clause.getStemmedList());
-    }
-    return lookups;
   }
 
   private static boolean matchesAny(Input match) {
@@ -141,35 +125,14 @@ final class WordsParser {
     return clauses.stream().distinct().toList();
   }
 
-  /**
-   * Text inside quotes, or outside them.
-   *
-   * @param last whether more letters may follow it
-   */
-  private record Stretch(TypedText text, boolean quoted, boolean last) {}
-
   private static List<Stretch> stretches(Input input, WordsOrBuilder words) {
-    String[] parts = input.text(Limits.QUERY_CHARS).split("\"", -1);
-    List<Stretch> stretches = new ArrayList<>();
-    int terms = 0;
-    for (int i = 0; i < parts.length; i++) {
-      boolean last = i == parts.length - 1;
-      boolean quoted = i % 2 == 1 && !last;
-      TypedText text = new TypedText(parts[i], words.getFieldsList());
-      terms += text.size();
-      if (quoted
-          && text.size() > 1
-          && words.getFieldsList().stream().noneMatch(TextField::getPhrases)) {
-        throw input.refuse("a phrase needs a searched field that has phrases: true");
-      }
-      if (text.size() > 0) {
-        stretches.add(new Stretch(text, quoted, last));
-      }
-    }
-    if (terms > Limits.TERMS) {
-      throw input.refuse("at most " + Limits.TERMS + " words are allowed, not " + terms);
-    }
-    return stretches;
+    return Stretch.allOf(
+        input,
+        words.getFieldsList().stream()
+            .map(TextField::getLanguage)
+            .filter(language -> !language.isEmpty())
+            .distinct()
+            .toList());
   }
 
   private static void addWanted(Input q, Words.Builder words, boolean prefix, boolean typos) {
@@ -190,7 +153,7 @@ final class WordsParser {
         > Limits.LOOSE_WORDS) {
       throw q.refuse("typos can be forgiven in at most " + Limits.LOOSE_WORDS + " words");
     }
-    if (clauses.isEmpty() && !q.text().isBlank()) {
+    if (clauses.isEmpty() && !new NormalText(q.text()).text().isBlank()) {
       clauses.add(NO_WORD);
     }
     clauses.forEachEntry(

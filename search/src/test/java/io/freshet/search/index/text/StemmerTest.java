@@ -3,6 +3,7 @@ package io.freshet.search.index.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.config.Language;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,9 +32,9 @@ class StemmerTest {
           """)
   void formsOfAWordShareAStem(Language language, String form, String other, String unrelated) {
     Stemmer stemmer = Stemmer.of(language);
-    assertThat(stemmer.stem(form))
-        .isEqualTo(stemmer.stem(other))
-        .isNotEqualTo(stemmer.stem(unrelated));
+    assertThat(stemmer.stems(form).getFirst())
+        .isEqualTo(stemmer.stems(other).getFirst())
+        .isNotEqualTo(stemmer.stems(unrelated).getFirst());
   }
 
   @ParameterizedTest
@@ -41,7 +42,46 @@ class StemmerTest {
   void wordsOfOtherScriptsAndStopWordsKeepStemsOfTheirOwn(Language language) {
     assertThat(
             Stream.of("東京", "京都", "ขนม", "😀", "🍞", "42", "43", "the", "und")
-                .map(Stemmer.of(language)::stem))
+                .map(word -> Stemmer.of(language).stems(word).getFirst()))
         .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PORTUGUESE, botão, botões",
+    "PORTUGUESE, papel, papéis",
+    "PORTUGUESE, pão, pães",
+    "CZECH, nový, nových",
+    "CZECH, hrad, hradům",
+    "CZECH, žena, ženách",
+    "HUNGARIAN, ház, házból",
+    "HUNGARIAN, kéz, kéztől",
+    "HUNGARIAN, könyv, könyvért",
+    "FRENCH, société, sociétés",
+    "ENGLISH, résumé, résumés",
+    "ROMANIAN, casă, casele",
+    "ROMANIAN, lucrează, lucrând",
+    "TURKISH, kitap, kitapları",
+    "TURKISH, göz, gözümüzün",
+    "TURKISH, çocuk, çocuğu",
+    "LATVIAN, māja, mājām",
+    "LITHUANIAN, namas, namų",
+    "FINNISH, kylä, kylässä",
+    "SPANISH, canción, canciones",
+    "GERMAN, Haus, Häuser",
+    "GREEK, δρόμος, δρόμων",
+    "SERBIAN, kuća, kućama",
+    "SWEDISH, båt, båtarna"
+  })
+  void formsFindEachOtherWithOrWithoutTheirAccents(Language language, String one, String other) {
+    Stemmer stemmer = Stemmer.of(language);
+    List<String> spellings = List.of(one, other, Folding.fold(one), Folding.fold(other));
+    for (String stored : spellings) {
+      for (String typed : spellings) {
+        assertThat(stemmer.stems(typed))
+            .as("%s finds %s", typed, stored)
+            .containsAnyElementsOf(stemmer.stems(stored));
+      }
+    }
   }
 }

@@ -28,7 +28,7 @@ class TokenTest {
     assertThat(terms("q3_plan.pdf"))
         .containsExactly("q3", "q3planpdf", "q3plan", "plan", "planpdf", "pdf", ".pdf");
     assertThat(terms("3.14 1,000 7-11 wait...what a+b"))
-        .containsExactly("3.14", "1,000", "7", "11", "wait", "what", "a", "b");
+        .containsExactly("3.14", "1,000", "1000", "7", "11", "wait", "what", "a", "b");
   }
 
   @Test
@@ -49,7 +49,9 @@ class TokenTest {
       String text = new String(run, 0, run.length);
       List<Token> tokens = Token.allOf(" é\r\n" + text);
       assertThat(tokens.subList(1, tokens.size()))
-          .map(at -> new RunAnalyzer.Term(at.term(), at.kind(), at.start() - 4, at.end() - 4))
+          .map(at ->
+              new RunAnalyzer.Term(
+                  at.term(), at.kind(), at.start() - 4, at.end() - 4, at.spelling()))
           .isEqualTo(RunAnalyzer.termsOf(text));
     }
   }
@@ -68,7 +70,7 @@ class TokenTest {
     String text = "a" + marks.repeat(500_000 / marks.length()) + " end";
     long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     List<Token> tokens = Token.allOf(text);
-    tokens.forEach(token -> token.stemmed(text, "ENGLISH"));
+    tokens.forEach(token -> token.stems("ENGLISH"));
     assertThat(
             Duration.ofNanos(
                 ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before))

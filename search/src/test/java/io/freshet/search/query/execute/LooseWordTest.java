@@ -9,12 +9,13 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.json.Json;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.ShardIndexes;
+import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.wire.Clause;
-import io.freshet.search.query.wire.Search;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,13 +49,16 @@ class LooseWordTest {
               memory,
               new Deadline(() -> 0, Duration.ofMinutes(1)));
       WordQuery query =
-          new WordQuery(Search.getDefaultInstance(), shards, new SegmentCache(HEAP_BYTES));
+          new WordQuery(
+              RequestParser.parse(Json.MAPPER.createObjectNode(), CONFIGURATION).search(),
+              shards,
+              new SegmentCache(HEAP_BYTES));
 
-      LooseWord.Spellings found =
+      Spellings found =
           new LooseWord(Clause.newBuilder().addTerms("s").setPrefix(true).build())
-              .in(shards.segments().getLast(), query);
+              .in(new Occurrences.Reader(query, shards.segments().getLast()));
 
-      assertThat(found.docs().size()).isEqualTo(1);
+      assertThat(found.docs.size()).isEqualTo(1);
       assertThat(found.bytes()).isLessThan(HEAP_BYTES / 16);
     }
   }

@@ -1,0 +1,46 @@
+package io.freshet.search.index.terms;
+
+import static io.freshet.search.index.terms.Postings.CODE_BITS;
+
+import java.util.function.IntPredicate;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * Cuts postings down to some of the text fields, for one thread. Unlike {@link FieldSpans}, it
+ * needs no table of all docs, and reads overlays too.
+ */
+public final class FieldNarrower {
+  private final Yardstick yardstick;
+  private final Layout layout;
+  private final IntPredicate counts;
+  private final IntsRefBuilder positions = new IntsRefBuilder();
+  private int index;
+
+  /**
+   * @param counts takes a field's {@link Layout#key}
+   */
+  public FieldNarrower(Dictionary segment, IntPredicate counts) {
+    this.yardstick = segment.yardstick();
+    this.layout = new Layout(segment);
+    this.counts = counts;
+  }
+
+  /** The docs that have the term in these fields, with the codes that these alone give it. */
+  public Postings narrow(Postings term) {
+    IntsRefBuilder kept = new IntsRefBuilder();
+    index = 0;
+    term.forEachDoc(doc -> {
+      term.positionsAt(index++, positions);
+      int code = yardstick.code(layout.at(doc), positions.ints(), positions.length(), counts);
+      if (code > 0) {
+        kept.append(doc << CODE_BITS | code);
+      }
+    });
+    int ceiling = 0;
+    for (int i = 0; i < kept.length(); i++) {
+      ceiling = Math.max(ceiling, kept.intAt(i) & Postings.CODE_MASK);
+    }
+    return new ListPostings(
+        PostingList.ofEntries(kept.ints()), kept.length(), ceiling, NumberLists.NONE);
+  }
+}
