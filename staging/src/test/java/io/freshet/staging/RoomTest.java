@@ -160,6 +160,28 @@ class RoomTest {
         .containsExactly(THROTTLED, APPLIED, APPLIED);
   }
 
+  @Test
+  void aReleaseWaitsWithTheNextRowOfItsItemThatCanHide() {
+    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000));
+    write(LIVE, takedown("old"));
+    Change release = put("old", "moderation", 2);
+
+    assertThat(write(LIVE, release, review(1, Fields.of("up", "e".repeat(12_000)))))
+        .containsOnly(THROTTLED);
+    assertThat(write(LIVE, release, review(1, Fields.of("up", "mended")))).containsOnly(APPLIED);
+  }
+
+  @Test
+  void aLargeWriteIsNotCutBetweenTwoRowsOfAnItemThatCanHide() {
+    List<Change> changes =
+        List.of(review(1, Fields.of("up", "e".repeat(600_000))), put("old", "moderation", 2));
+
+    List<WriteResult> results = cluster.world.await(cluster.staging().write(cluster.configuration(), LIVE, changes));
+
+    assertThat(results).extracting(WriteResult::outcome).containsOnly(APPLIED);
+    assertThat(results.getLast().sequence()).isEqualTo(results.getFirst().sequence());
+  }
+
   private Change takedown(String id) {
     return put(id, "moderation", 1, Fields.of("down"));
   }

@@ -36,6 +36,9 @@ final class ShardWrite {
   private static final int MAX_REQUEST_BYTES = 512 << 10;
   private static final int MAX_BULK_ROWS_PER_REQUEST = 256;
 
+  /** One more change of the largest size still fits a log entry. */
+  private static final int MAX_BYTES_KEPT_TOGETHER = 3 << 20;
+
   /** How often the rest goes again at once, after a log entry took only the start of a request. */
   private static final int MOST_CUTS = 16;
 
@@ -56,6 +59,7 @@ final class ShardWrite {
     final ImmutableIntArray.Builder places = ImmutableIntArray.builder();
     final Batch.Builder batch = Batch.newBuilder();
     int count;
+    int lastPlace;
     int urgent;
     boolean repeatable = true;
     boolean compares;
@@ -67,15 +71,21 @@ final class ShardWrite {
       SenderFields.note(batch, whole.configuration(), change.group());
       whole.beforeCreations().note(beforeCreations, change);
       places.add(place);
+      lastPlace = place;
       count++;
       repeatable &= !(change instanceof Change.Expect expect && expect.once() == null);
       compares |= change instanceof Change.Expect;
       urgent += isUrgent ? 1 : 0;
     }
 
-    boolean isFull() {
-      return encoded.size() + beforeCreations.size() >= MAX_REQUEST_BYTES
-          || (whole.origin().bulk() && count == MAX_BULK_ROWS_PER_REQUEST);
+    boolean endsBefore(Change next) {
+      int bytes = encoded.size() + beforeCreations.size();
+      if (whole.origin().bulk()) {
+        return bytes >= MAX_REQUEST_BYTES || count == MAX_BULK_ROWS_PER_REQUEST;
+      }
+      return bytes >= MAX_REQUEST_BYTES
+          && (bytes >= MAX_BYTES_KEPT_TOGETHER
+              || !Overtaking.belongTogether(whole.configuration(), whole.changes().get(lastPlace), next));
     }
   }
 
@@ -132,7 +142,7 @@ final class ShardWrite {
   }
 
   private void add(int place, boolean urgent) {
-    if (parts.isEmpty() || parts.getLast().isFull()) {
+    if (parts.isEmpty() || parts.getLast().endsBefore(whole.changes().get(place))) {
       parts.add(new Part());
     }
     parts.getLast().add(place, urgent);

@@ -1,5 +1,7 @@
 package io.freshet.staging.rules;
 
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
@@ -62,6 +64,20 @@ public final class Overtaking<R> {
             });
   }
 
+  /**
+   * Whether two neighbours change groups of one item that can both hide it. Either may be a release
+   * that the other has earned, so the first should not be applied alone.
+   */
+  public static boolean belongTogether(Configuration configuration, Change first, Change next) {
+    return first.group() != next.group()
+        && first.id().equals(next.id())
+        && !isUrgent(configuration, first)
+        && !creates(first)
+        && Stream.of(first, next)
+            .map(change -> configuration.group(change.group()))
+            .allMatch(group -> group != null && group.canHide());
+  }
+
   public static boolean creates(Change change) {
     return switch (change.unplaced()) {
       case Change.Create _, Change.AnnounceCreation _ -> true;
@@ -116,8 +132,7 @@ public final class Overtaking<R> {
       return null;
     }
     R first = earlier.values().iterator().next().why();
-    urgent = urgent != null ? urgent : urgentPlaces(configuration, changes);
-    if (!urgent.get(place) || creates(change)) {
+    if (!urgent().get(place) || creates(change)) {
       return first;
     }
     // Ahead of its creation, a takedown would meet the tombstone.
@@ -140,7 +155,25 @@ public final class Overtaking<R> {
           .forEach(at -> takenAlong.remove(going[at]));
       takenAlong.forEach(refused::putIfAbsent);
     }
+    List.copyOf(refused.keySet()).forEach(this::holdBackPartnersOf);
     return refused;
+  }
+
+  private void holdBackPartnersOf(int place) {
+    R why = requireNonNull(refused.get(place));
+    for (int at = place - 1;
+        at >= 0
+            && !refused.containsKey(at)
+            && belongTogether(configuration, changes.get(at), changes.get(at + 1))
+            && !urgent().get(at);
+        at--) {
+      refused.put(at, why);
+    }
+  }
+
+  private BitSet urgent() {
+    urgent = urgent != null ? urgent : urgentPlaces(configuration, changes);
+    return urgent;
   }
 
   /** Any other delete must keep its place: a creation that it overtook might outlive it. */
