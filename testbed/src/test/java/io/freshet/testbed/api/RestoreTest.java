@@ -1,5 +1,7 @@
 package io.freshet.testbed.api;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.freshet.testbed.api.Caller.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -232,6 +234,70 @@ class RestoreTest {
       assertThat(restore.out() + restore.err()).doesNotContain("items stay hidden");
       assertThat(node.send("POST", "/v1/search", "{'fields':[]}").json().findValuesAsString("id"))
           .containsExactlyInAnyOrder("a", "b");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog", "price"})
+  void restoreWaitsForALookupWithoutWhichItemsAreNotServed(String owed) throws Exception {
+    Path backup = dir.resolve("backup");
+    AtomicBoolean works = new AtomicBoolean(false);
+    Object found = Map.of("items", List.of(Map.of("id", "a", "version", 2, "fields", Map.of("n", 2))));
+    try (JsonServer lookup = new JsonServer(_ -> new JsonServer.Reply(works.get() ? 200 : 503, found))) {
+      String yaml =
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {n: long}, lookup: {url: "%1$s", batch_size: 10}}
+            price: {fields: {n: long}, lookup: {url: "%1$s", batch_size: 10}, required: true}
+          """
+              .formatted(lookup.url());
+      try (LocalCluster old = start("old", yaml)) {
+        Caller node = new Caller(old.url(0));
+        node.write(put("a", "catalog", 1, "{}"), put("a", "price", 1, "{}"), "{'id':'a','group':'%s','announce':2}".formatted(owed));
+        node.command("backup", backup);
+      }
+      try (LocalCluster fresh = start("new", yaml)) {
+        Caller node = new Caller(fresh.url(0));
+        CompletableFuture<Caller.Run> restore =
+            CompletableFuture.supplyAsync(() -> node.command("restore", backup), Thread::startVirtualThread);
+        await()
+            .atMost(Duration.ofSeconds(60))
+            .until(() -> restore.isDone() || node.get("/v1/backup/restore/catch-up").body().contains("group " + owed));
+        assertClosed(node);
+        works.set(true);
+        assertThat(restore.get(90, TimeUnit.SECONDS).exitCode()).isZero();
+        assertThat(node.get("/v1/items/a").body()).contains("\"n\":2");
+      }
+    }
+  }
+
+  @Test
+  void anItemWhoseLinkWasEmptiedIsServedAfterARestoreAsBefore() throws Exception {
+    Path backup = dir.resolve("backup");
+    String yaml =
+        """
+        owner: catalog
+        groups:
+          catalog: {fields: {by: keyword, at: keyword}}
+          creator: {link: catalog.by, fields: {n: long}, required: true}
+          place: {link: catalog.at, fields: {n: long}, hide_when: {n: [0]}}
+        """;
+    List<String> served;
+    try (LocalCluster old = start("old", yaml)) {
+      Caller node = new Caller(old.url(0));
+      String both = "{'by':'p','at':'p'}";
+      node.get("/v1/cut?wait_for=" + node.write(put("p", "creator", 1, "{'n':1}"), put("p", "place", 1, "{'n':0}"), put("a", "catalog", 1, both), put("b", "catalog", 1, both)).token());
+      String token = node.write(put("a", "catalog", 2, "{}"), put("b", "catalog", 2, "{'by':'p'}")).token();
+      served = node.send("POST", "/v1/search", "{'wait_for':'" + token + "'}").json().findValuesAsString("id");
+      node.command("backup", backup);
+    }
+    try (LocalCluster fresh = start("new", yaml)) {
+      Caller node = new Caller(fresh.url(0));
+      assertThat(node.command("restore", backup).exitCode()).isZero();
+      assertThat(node.send("POST", "/v1/search", "{}").json().findValuesAsString("id"))
+          .contains("b")
+          .isEqualTo(served);
     }
   }
 

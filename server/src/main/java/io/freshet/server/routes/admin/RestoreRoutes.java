@@ -180,7 +180,11 @@ public final class RestoreRoutes {
                   && (group.derive() != null || group.lookup() != null));
       // A backup has no derived or linked values, so such a group hides items until it is remade.
       boolean hidesUntilRemade = (group.canHide() || group.required()) && !group.inputs().isEmpty();
-      if ((servesUnjudged || hidesUntilRemade) && isOwedFromBefore(age, group, shards)) {
+      boolean hidesUntilLookedUp =
+          group.lookup() != null
+              && !group.serveStale()
+              && (group.canHide() || group.required() || group.id() == configuration.owner());
+      if ((servesUnjudged || hidesUntilRemade || hidesUntilLookedUp) && isOwedFromBefore(age, group, shards)) {
         long owed =
             shards.stream().mapToLong(shard -> shard.owed().getOrDefault(group.id(), 0L)).sum();
         waits.put("group " + group.name(), "it can hide items, and " + owed + " are still owed it");
