@@ -125,7 +125,7 @@ final class OpenQuery<T> {
 
   private void awaitCut(Fence fence) {
     waitFor = fence;
-    obstacle = () -> late("the cut could not be read");
+    obstacle = () -> late("the time ran out while the cut was being read");
     isRanking = false;
     useCut(read.get());
   }
@@ -164,7 +164,7 @@ final class OpenQuery<T> {
       useCut(cuts.soon());
       return;
     }
-    if (failedAttempts == 0) {
+    if (failedAttempts == 0 && remaining().isPositive()) {
       obstacle = () -> late("the search replicas were too slow");
     }
     isRanking = true;
@@ -181,6 +181,10 @@ final class OpenQuery<T> {
   }
 
   private void startOver(String why) {
+    if (!remaining().isPositive()) {
+      // The attempt failed for lack of time, which says nothing of the replicas. The timer is due.
+      return;
+    }
     obstacle = () -> late(why);
     Duration pause = FIRST_PAUSE.multipliedBy(1L << Math.min(failedAttempts++, MOST_DOUBLINGS));
     loop.schedule(
