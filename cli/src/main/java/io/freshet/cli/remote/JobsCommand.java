@@ -1,5 +1,6 @@
 package io.freshet.cli.remote;
 
+import tools.jackson.databind.JsonNode;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
 import picocli.CommandLine.Command;
@@ -22,10 +23,16 @@ public final class JobsCommand extends CommandGroup {
           new TextTable()
               .properties("name", "group", "state")
               .column("progress", job -> Math.round(100 * job.path("progress").asDouble()) + "%")
-              .properties("rows", "outcomes", "updated_at", "input", "error");
+              .column("rows", ListAll::rows)
+.properties("outcomes", "updated_at", "input", "error");
       return print(
           client.call(Request.of("GET", "/v1/jobs")),
           reply -> table.print(reply.path("jobs"), out()));
+    }
+
+    /** An importer writes ahead of its last report. */
+    private static String rows(JsonNode job) {
+      return (job.path("state").asString().equals("done") ? "" : "at least ") + job.path("rows").asLong();
     }
   }
 

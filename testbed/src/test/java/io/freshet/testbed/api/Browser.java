@@ -1,5 +1,6 @@
 package io.freshet.testbed.api;
 
+import org.openqa.selenium.Alert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -68,6 +69,18 @@ final class Browser implements AutoCloseable {
 
   void click(String selector) {
     act(selector, WebElement::click);
+  }
+
+  /** Answers the page's question, and gives its text. */
+  String answer(boolean yes) {
+    Alert question = driver.switchTo().alert();
+    String text = question.getText();
+    if (yes) {
+      question.accept();
+    } else {
+      question.dismiss();
+    }
+    return text;
   }
 
   void type(String selector, String keys) {

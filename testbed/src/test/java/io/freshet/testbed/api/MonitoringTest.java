@@ -85,12 +85,33 @@ class MonitoringTest {
   }
 
   @Test
-  void jobCanBeCancelled() {
+  void jobIsCancelledOnlyAfterAYes() {
     node.send("PUT", "/v1/jobs/nightly", "{'group':'quality','rows':1200,'progress':0.4}");
     open("jobs");
-    browser.await("1,200");
-    browser.click("main button");
+    browser.await("at least 1,200");
+    browser.click("[aria-label='Cancel nightly']");
+    assertThat(browser.answer(false)).contains("nightly", "quality");
+    node.send("PUT", "/v1/jobs/nightly", "{'group':'quality','rows':1300,'progress':0.5}");
+    browser.await("at least 1,300");
+    assertThat(node.get("/v1/jobs/nightly").body()).contains("running");
+
+    browser.click("[aria-label='Cancel nightly']");
+    browser.answer(true);
     browser.await("cancelled");
+  }
+
+  @Test
+  void jobsKeepTheirRowsWhileTheyReportAndOthersBegin() {
+    node.send("PUT", "/v1/jobs/first", "{'group':'quality','rows':7100}");
+    node.send("PUT", "/v1/jobs/second", "{'group':'quality','rows':7200}");
+    open("jobs");
+    browser.await("7,200");
+    String[] before = browser.texts("main td:first-child").toArray(String[]::new);
+    node.send("PUT", "/v1/jobs/first", "{'group':'quality','rows':7300}");
+    node.send("PUT", "/v1/jobs/third", "{'group':'quality','rows':7400,'done':true}");
+    browser.await("7,400");
+    assertThat(browser.texts("main td:first-child")).startsWith(before).endsWith("third");
+    assertThat(browser.texts("main td")).contains("at least 7,300", "7,400");
   }
 
   @Test
@@ -98,9 +119,9 @@ class MonitoringTest {
     node.send("PUT", "/v1/jobs/brief", "{'group':'quality','rows':3400,'progress':0.4}");
     open("jobs");
     browser.await("3,400");
-    browser.run("window.cancel = document.querySelector('main button')");
+    browser.run("window.cancel = document.querySelector(`[aria-label='Cancel brief']`)");
     node.send("PUT", "/v1/jobs/brief", "{'group':'quality','rows':3500,'progress':1,'done':true}");
-    browser.run("window.cancel.click()");
+    browser.run("window.confirm = () => true; window.cancel.click()");
     browser.await("already done");
     node.send("PUT", "/v1/jobs/later", "{'group':'quality','rows':5600,'progress':1,'done':true}");
     browser.await("5,600");

@@ -6,20 +6,33 @@ import { card, count, h, link, styled, table } from "./dom.js";
 const SILENT_AFTER_MS = 60_000;
 const LETTERS_SHOWN = 50;
 
+/** The jobs' names, in the order in which they were first shown, so that no row moves under the pointer. */
+const places = new Set();
+addEventListener("hashchange", () => places.clear());
+
 export async function jobs(_, act) {
   const reply = await call("GET", "v1/jobs");
-  const rows = reply.jobs.map((job) => [
+  const byName = new Map(reply.jobs.map((job) => [job.name, job]));
+  reply.jobs.forEach((job) => places.add(job.name));
+  const rows = [...places].flatMap((name) => byName.get(name) ?? []).map((job) => [
     job.name,
     job.group,
     state(job),
     h("progress", { value: job.progress }),
-    count(job.rows),
+    // An importer writes ahead of its last report.
+    job.state === "done" ? count(job.rows) : `at least ${count(job.rows)}`,
     Object.entries(job.outcomes).map(([outcome, rows]) => `${count(rows)} ${outcome}`).join(", "),
     job.input,
-    job.state === "running" ? h("button", { click: act(() => call("POST", `v1/jobs/${job.name}/cancel`)) }, "Cancel") : "",
+    job.state === "running" ? cancelButton(job, act) : "",
   ]);
   const list = table(["Job", "Group", "State", "Progress", "Rows", "Outcomes", "Input", ""], rows, "Input");
   return { content: [card("Bulk jobs", "", rows.length ? list : styled("quiet", "None yet. Start one with freshet import."))], refreshMs: 2000 };
+}
+
+function cancelButton(job, act) {
+  const cancel = act(() => call("POST", `v1/jobs/${job.name}/cancel`));
+  const question = `Cancel ${job.name}, which loads ${job.input || "rows"} into the group ${job.group}? The rows that it has written stay.`;
+  return h("button", { "aria-label": `Cancel ${job.name}`, click: () => confirm(question) && cancel() }, "Cancel");
 }
 
 function state(job) {
