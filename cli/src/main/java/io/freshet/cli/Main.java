@@ -1,5 +1,9 @@
 package io.freshet.cli;
 
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.TypeConversionException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_DESCRIPTION;
 
@@ -31,6 +35,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     abbreviateSynopsis = true,
     usageHelpWidth = 100)
 public final class Main {
+  private static final Pattern URL = Pattern.compile("[A-Za-z][A-Za-z0-9+.:-]+:/+");
+
   private Main() {}
 
   public static void main(String[] args) {
@@ -56,10 +62,22 @@ public final class Main {
         .setOut(new PrintWriter(new OutputStreamWriter(System.out, UTF_8), true))
         .setErr(new PrintWriter(new OutputStreamWriter(System.err, UTF_8), true))
         .setExpandAtFiles(false)
+        .registerConverter(Path.class, Main::localPath)
         .setExecutionStrategy(Main::runUnlessGarbled)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((refusal, _) -> reportUsage(refusal))
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command.getErr()));
+  }
+
+  /** As a path, {@code s3://bucket/x} would name a local folder {@code s3:}. */
+  private static Path localPath(String text) {
+    Matcher url = URL.matcher(text);
+    if (url.lookingAt()) {
+      // The rest may hold a password.
+      throw new TypeConversionException(
+          "'" + url.group() + "' begins a URL, but this takes a file or a folder on this machine");
+    }
+    return Path.of(text);
   }
 
   /** The JVM puts U+FFFD for each byte of an argument that the locale's encoding does not have. */

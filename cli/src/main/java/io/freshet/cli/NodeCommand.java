@@ -147,6 +147,7 @@ public class NodeCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    NativeLibraries.requireUsableFolder();
     Server server;
     try {
       server = Server.start(settings(), defences());

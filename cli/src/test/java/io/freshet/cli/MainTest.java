@@ -1,5 +1,7 @@
 package io.freshet.cli;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -103,6 +105,26 @@ class MainTest {
   void everyCommandsHelpStartsWithAnExample() {
     assertThat(Main.commandLine().getSubcommands())
         .allSatisfy((_, command) -> assertThat(command.getUsageMessage()).startsWith("Example: "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "backup s3://bucket/x", "restore gs://bucket/x", "import https://me:secret@files.example/a.csv --group g",
+    "init dbfs:/a.csv", "config apply file:///a.yaml", "node --data s3://bucket/x", "cluster stop --dir=hdfs://x"})
+  void aUrlIsNeverTakenForAPath(String command) {
+    assertThat(run(command.split(" "))).isEqualTo(2);
+    assertThat(err.toString()).contains("begins a URL").doesNotContain("secret");
+  }
+
+  @Test
+  void aNodeNamesATemporaryFolderThatItCannotUse(@TempDir Path dir) {
+    String usual = System.setProperty("java.io.tmpdir", dir.resolve("absent").toString());
+    try {
+      assertThat(run("node", "--data", dir.toString(), "--rehearse=-1")).isEqualTo(2);
+    } finally {
+      System.setProperty("java.io.tmpdir", usual);
+    }
+    assertThat(err.toString()).contains("absent cannot be written", "-Djava.io.tmpdir=DIR");
   }
 
   @Test

@@ -27,6 +27,7 @@ public record NodeProcess(long pid, Path data) {
     List<String> command = new ArrayList<>(wrapper);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark(data));
+    command.add("-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"));
     command.addAll(javaArguments);
     Process process =
         new ProcessBuilder(command)
