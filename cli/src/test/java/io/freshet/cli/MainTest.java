@@ -1,7 +1,5 @@
 package io.freshet.cli;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MainTest {
   private final StringWriter out = new StringWriter();
@@ -108,9 +108,16 @@ class MainTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "backup s3://bucket/x", "restore gs://bucket/x", "import https://me:secret@files.example/a.csv --group g",
-    "init dbfs:/a.csv", "config apply file:///a.yaml", "node --data s3://bucket/x", "cluster stop --dir=hdfs://x"})
+  @ValueSource(
+      strings = {
+        "backup s3://bucket/x",
+        "restore gs://bucket/x",
+        "import https://me:secret@files.example/a.csv --group g",
+        "init dbfs:/a.csv",
+        "config apply file:///a.yaml",
+        "node --data s3://bucket/x",
+        "cluster stop --dir=hdfs://x"
+      })
   void aUrlIsNeverTakenForAPath(String command) {
     assertThat(run(command.split(" "))).isEqualTo(2);
     assertThat(err.toString()).contains("begins a URL").doesNotContain("secret");

@@ -176,7 +176,8 @@ class RoomTest {
     List<Change> changes =
         List.of(review(1, Fields.of("up", "e".repeat(600_000))), put("old", "moderation", 2));
 
-    List<WriteResult> results = cluster.world.await(cluster.staging().write(cluster.configuration(), LIVE, changes));
+    List<WriteResult> results =
+        cluster.world.await(cluster.staging().write(cluster.configuration(), LIVE, changes));
 
     assertThat(results).extracting(WriteResult::outcome).containsOnly(APPLIED);
     assertThat(results.getLast().sequence()).isEqualTo(results.getFirst().sequence());

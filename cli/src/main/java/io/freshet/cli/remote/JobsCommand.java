@@ -1,10 +1,10 @@
 package io.freshet.cli.remote;
 
-import tools.jackson.databind.JsonNode;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "jobs",
@@ -24,7 +24,7 @@ public final class JobsCommand extends CommandGroup {
               .properties("name", "group", "state")
               .column("progress", job -> Math.round(100 * job.path("progress").asDouble()) + "%")
               .column("rows", ListAll::rows)
-.properties("outcomes", "updated_at", "input", "error");
+              .properties("outcomes", "updated_at", "input", "error");
       return print(
           client.call(Request.of("GET", "/v1/jobs")),
           reply -> table.print(reply.path("jobs"), out()));
@@ -32,7 +32,8 @@ public final class JobsCommand extends CommandGroup {
 
     /** An importer writes ahead of its last report. */
     private static String rows(JsonNode job) {
-      return (job.path("state").asString().equals("done") ? "" : "at least ") + job.path("rows").asLong();
+      return (job.path("state").asString().equals("done") ? "" : "at least ")
+          + job.path("rows").asLong();
     }
   }
 

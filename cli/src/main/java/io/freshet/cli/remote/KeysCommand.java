@@ -65,7 +65,7 @@ public final class KeysCommand extends CommandGroup {
 
   @Command(
       name = "revoke",
-      header = "Revokes a key. Every node refuses it within 2 seconds.",
+      header = "Revokes a key. Nodes refuse it within 2 seconds, or 5 minutes if they are cut off.",
       description = "Example: freshet keys revoke website")
   static final class Revoke extends RemoteCommand {
     @Parameters(paramLabel = "NAME")
@@ -82,7 +82,11 @@ public final class KeysCommand extends CommandGroup {
                 .forEach(node ->
                     say(
                         node.asString()
-                            + " did not confirm it. If it is running, it may take the key until it reaches the control group or a node that knows."));
+                            + " did not confirm it. If it is running, it may still take the key."));
+            say(
+                "Even a node that is cut off will have stopped reading and writing with it by "
+                    + reply.path("refused_everywhere_by").asString()
+                    + ".");
           });
     }
   }

@@ -1,9 +1,11 @@
 package io.freshet.server.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
@@ -19,8 +21,10 @@ import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -169,29 +173,66 @@ public final class Call {
 
   public CompletableFuture<byte[]> body(int maxBytes) {
     ByteArrayOutputStream body = new ByteArrayOutputStream(256);
-    return stream(
-            maxBytes,
-            chunk -> {
-              if (!memory.tryTake(HeapShare.REQUESTS, chunk.length)) {
-                throw new OverloadedException(
-                    "this node's memory for requests is full; try again shortly");
-              }
-              body.writeBytes(chunk);
-            })
+    LongPredicate room = bytes -> memory.tryTake(HeapShare.REQUESTS, bytes);
+    return stream(maxBytes, room, chunk -> hold(chunk, room, body))
         .thenApply(_ -> body.toByteArray());
   }
 
+  private static void hold(byte[] chunk, LongPredicate room, ByteArrayOutputStream body) {
+    if (!room.test(chunk.length)) {
+      throw new OverloadedException("this node's memory for requests is full; try again shortly");
+    }
+    body.writeBytes(chunk);
+  }
+
   /**
-   * Hands over the body in chunks, on the event loop. Whatever the receiver throws fails the
-   * future, and the rest of the body is dropped.
+   * Hands over the body in chunks, unpacked, on the event loop. Whatever the receiver throws fails
+   * the future, and the rest of the body is dropped. It gives the number of bytes.
+   *
+   * @param room takes memory for so many more packed bytes, if there is any
    */
-  public CompletableFuture<Long> stream(int maxBytes, Consumer<byte[]> receiver) {
+  public CompletableFuture<Long> stream(
+      int maxBytes, LongPredicate room, Consumer<byte[]> receiver) {
+    AtomicLong bytes = new AtomicLong();
+    Consumer<byte[]> bounded =
+        chunk -> {
+          if (bytes.addAndGet(chunk.length) > maxBytes) {
+            throw tooLarge(maxBytes);
+          }
+          receiver.accept(chunk);
+        };
+    return decode(maxBytes, room, bounded)
+        .thenCompose(_ -> {
+          CompletableFuture<Grant> checked = checkKeyAgain();
+          return (checked.isDone() ? checked : checked.whenCompleteAsync((_, _) -> {}, eventLoop()))
+              .thenApply(_ -> bytes.get());
+        });
+  }
+
+  private CompletableFuture<Boolean> decode(
+      int maxBytes, LongPredicate room, Consumer<byte[]> receiver) {
+    String coding = requireNonNullElse(routing.request().getHeader("Content-Encoding"), "");
+    return switch (Ascii.toLowerCase(coding)) {
+      case "gzip", "x-gzip" -> {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream(256);
+        yield receive(maxBytes, chunk -> hold(chunk, room, packed))
+            .thenCompose(_ -> GzippedBody.unpack(packed.toByteArray(), eventLoop(), receiver));
+      }
+      case "br", "compress", "deflate", "zstd" ->
+          failedFuture(
+              new InvalidInputException("a body may be packed with gzip, but not with " + coding));
+      // Some clients name a character set here.
+      default -> receive(maxBytes, receiver);
+    };
+  }
+
+  private CompletableFuture<Boolean> receive(int maxBytes, Consumer<byte[]> receiver) {
     HttpServerRequest request = routing.request();
     String declared = request.getHeader("Content-Length");
     if (declared != null && Long.parseLong(declared) > maxBytes) {
       return failedFuture(tooLarge(maxBytes));
     }
-    CompletableFuture<Long> ended = new CompletableFuture<>();
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
     long timer =
         routing
             .vertx()
@@ -223,20 +264,14 @@ public final class Call {
     });
     request.exceptionHandler(
         _ -> ended.completeExceptionally(new InvalidInputException("the body broke off")));
-    request.endHandler(_ -> ended.complete(request.bytesRead()));
-    return ended
-        .whenComplete((_, _) -> {
-          // The handler would keep all that the receiver has gathered for as long as the body goes
-          // on.
-          request.handler(null);
-          memory.clientIsDone();
-          routing.vertx().cancelTimer(timer);
-        })
-        .thenCompose(bytes -> {
-          CompletableFuture<Grant> checked = checkKeyAgain();
-          return (checked.isDone() ? checked : checked.whenCompleteAsync((_, _) -> {}, eventLoop()))
-              .thenApply(_ -> bytes);
-        });
+    request.endHandler(_ -> ended.complete(true));
+    return ended.whenComplete((_, _) -> {
+      // The handler would keep all that the receiver has gathered for as long as the body goes
+      // on.
+      request.handler(null);
+      memory.clientIsDone();
+      routing.vertx().cancelTimer(timer);
+    });
   }
 
   private static Refusal tooLarge(int maxBytes) {

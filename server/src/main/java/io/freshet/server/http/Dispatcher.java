@@ -31,6 +31,8 @@ import java.util.stream.LongStream;
 
 /** Takes a request through the door to its endpoint, and writes the reply or the error. */
 final class Dispatcher {
+  private static final String PATH_PARAMETER = "\\{(\\w+)}";
+
   private final List<Route> routes;
   private final Door door;
   private final MemoryBudget budget;
@@ -47,8 +49,9 @@ final class Dispatcher {
     Router router = Router.router(vertx);
     for (Route route : routes) {
       Map<Integer, Timer> timers = new ConcurrentHashMap<>();
-      router
-          .route(route.method(), route.path().replaceAll("\\{(\\w+)}", ":$1"))
+      var routed = router.route(route.path().replaceAll(PATH_PARAMETER, ":$1"));
+      route.methods().forEach(routed::method);
+      routed
           // An id is data: "." and ".." must not be resolved as they are in a file's path.
           .useNormalizedPath(false)
           .handler(routing ->
@@ -68,13 +71,7 @@ final class Dispatcher {
                 routing,
                 ErrorCode.NOT_FOUND,
                 Names.unknown("path", String.valueOf(routing.request().path()), paths)));
-    router.errorHandler(
-        405,
-        routing ->
-            refuse(
-                routing,
-                ErrorCode.METHOD_NOT_ALLOWED,
-                "this path does not take " + routing.request().method()));
+    router.errorHandler(405, routing -> refuseMethod(routing.request()));
     router.errorHandler(
         500,
         routing ->
@@ -122,7 +119,9 @@ final class Dispatcher {
   }
 
   private CompletableFuture<Grant> checkKey(Route route, HttpServerRequest request) {
-    return route.permissions().isEmpty() ? completedFuture(Grant.NOTHING) : door.admit(request);
+    return route.permissions().isEmpty()
+        ? completedFuture(Grant.NOTHING)
+        : door.admit(route, request);
   }
 
   private static CompletableFuture<Reply> answer(Route route, RoutingContext routing, Call call) {
@@ -164,6 +163,19 @@ final class Dispatcher {
         throw new InvalidInputException("the parameter " + name + " is given twice");
       }
     }
+  }
+
+  private void refuseMethod(HttpServerRequest request) {
+    String path = String.valueOf(request.path());
+    String allowed =
+        routes.stream()
+            .filter(route -> path.matches(route.path().replaceAll(PATH_PARAMETER, "[^/]+") + "/?"))
+            .flatMap(route -> route.methods().stream())
+            .map(HttpMethod::name)
+            .collect(Collectors.joining(", "));
+    Refusal refusal =
+        new Refusal(ErrorCode.METHOD_NOT_ALLOWED, "this path does not take " + request.method());
+    send(request, refusal.toReply().withHeaders(Map.of("Allow", allowed)));
   }
 
   private void refuse(RoutingContext routing, ErrorCode code, String message) {

@@ -13,12 +13,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** Decides who a request is from. The future fails with a {@link Refusal} if that is nobody. */
 public interface Door {
-  CompletableFuture<Grant> admit(HttpServerRequest request);
+  CompletableFuture<Grant> admit(Route route, HttpServerRequest request);
 
   /** Asks for an API key. Browsers never attach one by themselves, so no origin check is needed. */
   static Door withKeys(Keys keys) {
     String scheme = "Bearer ";
-    return request -> {
+    return (route, request) -> {
       String header = request.getHeader("Authorization");
       if (header == null || !header.regionMatches(true, 0, scheme, 0, scheme.length())) {
         return failedFuture(
@@ -26,7 +26,8 @@ public interface Door {
                 ErrorCode.UNAUTHENTICATED,
                 "send an API key in the header 'Authorization: Bearer KEY'"));
       }
-      return keys.check(header.substring(scheme.length()).strip())
+      String key = header.substring(scheme.length()).strip();
+      return (route.servesRecovery() ? keys.checkForRecovery(key) : keys.check(key))
           .thenApply(grant ->
               grant.orElseThrow(() ->
                   new Refusal(
@@ -39,7 +40,7 @@ public interface Door {
    * gives itself away by its Origin, or by its Host if it has pointed its name at loopback.
    */
   static Door forLoopback() {
-    return request -> {
+    return (_, request) -> {
       String host = request.getHeader("Host");
       String origin = request.getHeader("Origin");
       if (host != null && !namesLoopback(host)) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * @param path as in OpenAPI, such as {@code /v1/items/{id}}
  * @param permissions a caller needs one of them; if there are none, the route is public
  * @param parameters the query parameters that it takes; any other is refused
+ * @param servesRecovery whether it takes a node's last keys however long the control group is away
  * @param precondition may throw, as an endpoint does, before the key is checked
  */
 public record Route(
@@ -20,6 +21,7 @@ public record Route(
     String path,
     Set<Permission> permissions,
     List<String> parameters,
+    boolean servesRecovery,
     Runnable precondition,
     Endpoint endpoint) {
 
@@ -48,20 +50,44 @@ public record Route(
   }
 
   public Route allow(Permission first, Permission... others) {
-    return new Route(method, path, EnumSet.of(first, others), parameters, precondition, endpoint);
+    return new Route(
+        method,
+        path,
+        EnumSet.of(first, others),
+        parameters,
+        servesRecovery,
+        precondition,
+        endpoint);
   }
 
   public Route allowAnyKey() {
     return new Route(
-        method, path, EnumSet.allOf(Permission.class), parameters, precondition, endpoint);
+        method,
+        path,
+        EnumSet.allOf(Permission.class),
+        parameters,
+        servesRecovery,
+        precondition,
+        endpoint);
   }
 
   public Route allowEveryone() {
-    return new Route(method, path, Set.of(), parameters, precondition, endpoint);
+    return new Route(method, path, Set.of(), parameters, servesRecovery, precondition, endpoint);
   }
 
   public Route taking(String... names) {
-    return new Route(method, path, permissions, List.of(names), precondition, endpoint);
+    return new Route(
+        method, path, permissions, List.of(names), servesRecovery, precondition, endpoint);
+  }
+
+  /** Only for what neither shows nor changes an item. */
+  public Route forRecovery() {
+    return new Route(method, path, permissions, parameters, true, precondition, endpoint);
+  }
+
+  /** Every {@code GET} also answers {@code HEAD}. */
+  List<HttpMethod> methods() {
+    return method.equals(HttpMethod.GET) ? List.of(method, HttpMethod.HEAD) : List.of(method);
   }
 
   /** The check comes before any that the route has already. */
@@ -71,10 +97,10 @@ public record Route(
           check.run();
           precondition.run();
         };
-    return new Route(method, path, permissions, parameters, both, endpoint);
+    return new Route(method, path, permissions, parameters, servesRecovery, both, endpoint);
   }
 
   private static Route of(HttpMethod method, String path, Endpoint endpoint) {
-    return new Route(method, path, Set.of(Permission.ADMIN), List.of(), () -> {}, endpoint);
+    return new Route(method, path, Set.of(Permission.ADMIN), List.of(), false, () -> {}, endpoint);
   }
 }

@@ -33,13 +33,17 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>A request is checked against a copy at most {@link #MAX_AGE} old, so a revocation takes no
  * longer. A busy node refreshes its copy ahead of that, and an idle one now and then. While the
- * control group cannot be reached, the last copy stands, also after a restart, less what other
- * nodes know to be revoked. A node that has never read them accepts none: even the first admin key
- * may have been revoked.
+ * control group cannot be reached, the last copy stands for {@link #LEASE}, less what other nodes
+ * know to be revoked. A node that has never read them accepts none: even the first admin key may
+ * have been revoked.
  */
 public final class Keys {
   public static final int MAX_KEYS = 1000;
   public static final String FIRST_ADMIN = "admin";
+
+  /** How long a key works after the control group last vouched for it, here or to a peer. */
+  public static final Duration LEASE = Duration.ofMinutes(5);
+
   static final Duration MAX_AGE = Duration.ofSeconds(2);
   private static final Duration REFRESH_AGE = Duration.ofSeconds(1);
 
@@ -83,6 +87,7 @@ public final class Keys {
   private volatile Copy copy;
   private CompletableFuture<Copy> refresh;
   private final Revocations revocations;
+  private final KeyAges ages;
 
   /** Revoked since the last read began, which may therefore still find them. */
   private final Set<String> revokedDuringRead = new HashSet<>();
@@ -104,7 +109,8 @@ public final class Keys {
     copy = new Copy(saved.read(firstAdmin.grant()), loop.nanoTime() - MAX_AGE.toNanos(), true);
     refresh = completedFuture(copy);
     askedAt = copy.readAt();
-    revocations = new Revocations(environment, cluster, new OwnKnowledge());
+    ages = new KeyAges(loop);
+    revocations = new Revocations(environment, cluster, ages, new OwnKnowledge());
     loop.execute(() -> {
       // So that an outage soon after the first start finds keys saved.
       loop.schedule(MAX_AGE, this::refresh);
@@ -125,6 +131,26 @@ public final class Keys {
   /** What the key may do; empty if it is unknown or revoked. Fails if that cannot be told. */
   public CompletableFuture<Optional<Grant>> check(String key) {
     String digest = Secrets.digest(key);
+    return lookUp(digest)
+        .thenApply(grant -> {
+          if (grant.isPresent()
+              && ages.of(digest).filter(age -> age.compareTo(LEASE) < 0).isEmpty()) {
+            throw new UnavailableException(
+                "the key cannot be checked, because this node has not heard from the control group"
+                    + " in the last "
+                    + LEASE.toMinutes()
+                    + " minutes, or since its start. Only status, metrics and vouch work until it does");
+          }
+          return grant;
+        });
+  }
+
+  /** As {@link #check}, but past the lease too, so that an operator can see and end an outage. */
+  public CompletableFuture<Optional<Grant>> checkForRecovery(String key) {
+    return lookUp(Secrets.digest(key));
+  }
+
+  private CompletableFuture<Optional<Grant>> lookUp(String digest) {
     Copy known = copy;
     long now = loop.nanoTime();
     if (!known.byDigest().containsKey(digest)) {
@@ -363,6 +389,7 @@ public final class Keys {
             : Map.copyOf(Maps.filterKeys(read, key -> !revokedDuringRead.contains(key)));
     if (byDigest != null) {
       saved.save(byDigest);
+      ages.noteRead(byDigest.keySet(), readAt);
       revocations.noteRead(copy.byDigest().keySet(), byDigest.keySet());
     }
     copy = new Copy(requireNonNullElse(byDigest, copy.byDigest()), readAt, byDigest != null);

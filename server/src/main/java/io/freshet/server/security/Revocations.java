@@ -26,15 +26,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Carries revocations between nodes, past the control group. A node that cannot reach that group
  * goes on with its last keys, so it asks the nodes that it would write to which of them are
- * revoked. Keys are named by their digests. Any thread may call.
+ * revoked, and how lately the others were in force. Keys are named by their digests. Any thread may
+ * call.
  */
 final class Revocations {
   private static final Rpc.Method<StringValue, StringValue> ASK =
-      new Rpc.Method<>("keys.ask.v1", StringValue.parser(), StringValue.parser());
+      new Rpc.Method<>("keys.ask.v2", StringValue.parser(), StringValue.parser());
   private static final Rpc.Method<StringValue, Empty> TELL =
       new Rpc.Method<>("keys.tell.v1", StringValue.parser(), Empty.parser());
 
@@ -42,6 +44,9 @@ final class Revocations {
   private static final Duration TIME_TO_READ = Duration.ofMillis(500);
   private static final Duration TIME_TO_ANSWER = Duration.ofMillis(900);
   private static final Splitter DIGESTS = Splitter.on(',').omitEmptyStrings();
+
+  /** An answer lists {@code digest=verdict}. A verdict is this word, or an age in nanoseconds. */
+  private static final String REVOKED = "revoked";
 
   /** What a node knows by itself. */
   interface Own {
@@ -53,13 +58,15 @@ final class Revocations {
 
   private final Environment env;
   private final ClusterView cluster;
+  private final KeyAges ages;
   private final Own own;
   private final Set<String> revoked = new LinkedHashSet<>();
   private final AtomicInteger nextNode = new AtomicInteger();
 
-  Revocations(Environment env, ClusterView cluster, Own own) {
+  Revocations(Environment env, ClusterView cluster, KeyAges ages, Own own) {
     this.env = env;
     this.cluster = cluster;
+    this.ages = ages;
     this.own = own;
     env.loop()
         .execute(() -> {
@@ -97,7 +104,8 @@ final class Revocations {
 
   /** Completes once the nodes that can be reached have said which of these keys are revoked. */
   CompletableFuture<Void> askAbout(Set<String> digests) {
-    List<NodeId> nodes = others(node -> node.roles().contains(Role.STAGING));
+    List<NodeId> nodes = informants();
+    long askedAt = env.loop().nanoTime();
     int first = nextNode.getAndAdd(MOST_NODES_ASKED);
     StringValue question = StringValue.of(String.join(",", digests));
     return CompletableFuture.allOf(
@@ -109,23 +117,51 @@ final class Revocations {
                         ASK,
                         question,
                         TIME_TO_ANSWER)
-                    .thenAccept(answer -> learn(DIGESTS.splitToList(answer.getValue())))
+                    .thenAccept(answer -> take(answer.getValue(), askedAt))
                     .exceptionally(_ -> null))
             .toArray(CompletableFuture[]::new));
+  }
+
+  /** The staging nodes, and as many others as one round has room for. */
+  private List<NodeId> informants() {
+    Predicate<NodeInfo> stages = node -> node.roles().contains(Role.STAGING);
+    List<NodeId> staging = others(stages);
+    return Stream.concat(staging.stream(), others(stages.negate()).stream())
+        .limit(Math.max(staging.size(), MOST_NODES_ASKED))
+        .toList();
   }
 
   private CompletableFuture<StringValue> answer(List<String> digests) {
     return own.lacking(digests)
         .applyToEither(
             Futures.delay(env.loop(), TIME_TO_READ).thenApply(_ -> List.of()),
-            lacking -> {
-              synchronized (this) {
-                return StringValue.of(
+            lacking ->
+                StringValue.of(
                     digests.stream()
-                        .filter(digest -> revoked.contains(digest) || lacking.contains(digest))
-                        .collect(Collectors.joining(",")));
-              }
-            });
+                        .flatMap(digest ->
+                            verdict(digest, lacking)
+                                .map(verdict -> digest + "=" + verdict)
+                                .stream())
+                        .collect(Collectors.joining(","))));
+  }
+
+  private synchronized Optional<String> verdict(String digest, List<String> lacking) {
+    return revoked.contains(digest) || lacking.contains(digest)
+        ? Optional.of(REVOKED)
+        : ages.of(digest).map(age -> Long.toString(age.toNanos()));
+  }
+
+  private void take(String answer, long askedAt) {
+    DIGESTS
+        .withKeyValueSeparator('=')
+        .split(answer)
+        .forEach((digest, verdict) -> {
+          if (verdict.equals(REVOKED)) {
+            learn(List.of(digest));
+          } else {
+            ages.noteInForce(digest, askedAt - Long.parseLong(verdict));
+          }
+        });
   }
 
   private void learn(List<String> digests) {

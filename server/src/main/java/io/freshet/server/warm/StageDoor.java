@@ -75,7 +75,7 @@ final class StageDoor implements Closeable {
     listener =
         new HttpListener(
             routes,
-            request ->
+            (_, request) ->
                 isKey(String.valueOf(request.getHeader("Authorization")))
                     ? completedFuture(Grant.LOOPBACK)
                     : failedFuture(

@@ -709,7 +709,17 @@ paths:
       x-roles: [admin]
       parameters: [{$ref: "#/components/parameters/name"}]
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200":
+          description: The key is revoked.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revoked, unconfirmed, refused_everywhere_by]
+                properties:
+                  revoked: {type: string}
+                  unconfirmed: {type: array, items: {type: string}, description: The nodes that may not have heard of it.}
+                  refused_everywhere_by: {type: string, format: date-time, description: When even a node that is cut off will have stopped reading and writing with the key.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
@@ -1052,7 +1062,7 @@ components:
         input: {type: string}
         state: {enum: [running, done, cancelled, failed]}
         error: {type: string}
-        rows: {type: integer}
+        rows: {type: integer, description: "As last reported. Unless the job is done, more may have been written."}
         progress: {type: number, minimum: 0, maximum: 1}
         outcomes: {type: object, additionalProperties: {type: integer}}
         token: {type: string}

@@ -169,18 +169,8 @@ class KeysTest {
   void nodeThatIsCutOffFromTheControlGroupHearsOfARevocationFromAStagingNode() {
     String secret = here.create(READER).join();
     Keys gateway = new Keys(world.node("gateway").restart(), view, ownLink, Secrets.digest(ADMIN));
-    for (String name : List.of("elsewhere", "gateway")) {
-      NodeId id = new NodeId(name);
-      nodes.put(
-          id,
-          new NodeInfo(
-              id,
-              Set.of(name.equals("gateway") ? Role.GATEWAY : Role.STAGING),
-              "",
-              "",
-              true,
-              false));
-    }
+    join(Role.STAGING, "elsewhere");
+    join(Role.GATEWAY, "gateway");
     ownLink.entries.putAll(metadata.entries);
     assertThat(gateway.check(secret).join()).isPresent();
     ownLink.down = true;
@@ -213,10 +203,61 @@ class KeysTest {
     here.revoke("admin").join();
     world.runFor(Duration.ofMinutes(1));
     metadata.down = true;
+    join(Role.STAGING, "here");
     Keys restarted = start("elsewhere", ADMIN);
-    assertThatThrownBy(() -> restarted.check(ADMIN).join())
-        .hasCauseInstanceOf(UnavailableException.class);
-    assertThat(restarted.check(secret).join()).contains(OPERATOR);
+    assertThatThrownBy(() -> world.await(restarted.check(ADMIN)))
+        .isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> world.await(restarted.checkForRecovery(ADMIN)))
+        .isInstanceOf(UnavailableException.class);
+    assertThat(world.await(restarted.check(secret))).contains(OPERATOR);
+  }
+
+  @Test
+  void nodesThatAreCutOffTogetherCannotKeepEachOthersKeysAlive() {
+    join(Role.STAGING, "here", "elsewhere");
+    List<Keys> both = List.of(here, elsewhere);
+    both.forEach(keys -> keys.check(ADMIN).join());
+    metadata.down = true;
+    for (Duration left = Keys.LEASE; left.isPositive(); left = left.minusSeconds(10)) {
+      assertThat(both).allMatch(keys -> world.await(keys.check(ADMIN)).isPresent());
+      world.runFor(Duration.ofSeconds(10));
+    }
+    both.forEach(this::assertServesOnlyRecovery);
+
+    metadata.down = false;
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(both).allMatch(keys -> world.await(keys.check(ADMIN)).isPresent());
+  }
+
+  @Test
+  void aRestartDoesNotRenewTheLease() {
+    world.runFor(Duration.ofMinutes(1));
+    metadata.down = true;
+    world.runFor(Keys.LEASE);
+    assertServesOnlyRecovery(start("elsewhere", ADMIN));
+  }
+
+  @Test
+  void aPeerThatReachesTheControlGroupRenewsTheLease() {
+    Keys gateway = new Keys(world.node("gateway").restart(), view, ownLink, Secrets.digest(ADMIN));
+    join(Role.SEARCH, "elsewhere");
+    gateway.check(ADMIN).join();
+    ownLink.down = true;
+    world.runFor(Keys.LEASE.multipliedBy(3));
+    assertThat(world.await(gateway.check(ADMIN))).isPresent();
+  }
+
+  private void assertServesOnlyRecovery(Keys keys) {
+    assertThatThrownBy(() -> world.await(keys.check(ADMIN)))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("5 minutes");
+    assertThat(world.await(keys.checkForRecovery(ADMIN))).isPresent();
+  }
+
+  private void join(Role role, String... names) {
+    Stream.of(names)
+        .map(NodeId::new)
+        .forEach(id -> nodes.put(id, new NodeInfo(id, Set.of(role), "", "", true, false)));
   }
 
   @Test
@@ -225,9 +266,9 @@ class KeysTest {
     metadata.down = true;
     String renewed = Secrets.newKey();
     Keys restarted = start("elsewhere", renewed);
-    assertThatThrownBy(() -> restarted.check(ADMIN).join())
+    assertThatThrownBy(() -> restarted.checkForRecovery(ADMIN).join())
         .hasCauseInstanceOf(UnavailableException.class);
-    assertThat(restarted.check(renewed).join()).isPresent();
+    assertThat(restarted.checkForRecovery(renewed).join()).isPresent();
   }
 
   @Test
@@ -260,8 +301,7 @@ class KeysTest {
   @Test
   void aReadFromBeforeARevocationDoesNotBringTheKeyBack() {
     String secret = here.create(READER).join();
-    NodeId id = new NodeId("elsewhere");
-    nodes.put(id, new NodeInfo(id, Set.of(Role.GATEWAY), "", "", true, false));
+    join(Role.GATEWAY, "elsewhere");
     CompletableFuture<Boolean> slowRead = new CompletableFuture<>();
     metadata.readsWaitFor = slowRead;
     elsewhere.check(secret);

@@ -85,7 +85,8 @@ final class ShardWrite {
       }
       return bytes >= MAX_REQUEST_BYTES
           && (bytes >= MAX_BYTES_KEPT_TOGETHER
-              || !Overtaking.belongTogether(whole.configuration(), whole.changes().get(lastPlace), next));
+              || !Overtaking.belongTogether(
+                  whole.configuration(), whole.changes().get(lastPlace), next));
     }
   }
 

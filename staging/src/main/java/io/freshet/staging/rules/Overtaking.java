@@ -1,7 +1,7 @@
 package io.freshet.staging.rules;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package io.freshet.testbed.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.networknt.schema.InputFormat;
@@ -107,10 +108,14 @@ final class Caller {
 
   /** Single quotes in the body stand for double ones. */
   Answer send(String method, String target, String body, String... headers) {
+    return send(method, target, body.replace('\'', '"').getBytes(UTF_8), headers);
+  }
+
+  Answer send(String method, String target, byte[] body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + target))
             .timeout(Duration.ofMinutes(2))
-            .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     if (headers.length > 0) {
       request.headers(headers);
     }

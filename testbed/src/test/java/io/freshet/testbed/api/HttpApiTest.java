@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.testbed.api.Caller.Answer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -13,12 +14,15 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,6 +71,41 @@ class HttpApiTest {
     Answer found =
         node.send("POST", "/v1/search", "{'q':'pumpernickel','wait_for':'" + answer.token() + "'}");
     assertThat(found.json().at("/hits/0/groups/engagement/fields/views").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void gzippedChangesAreAppliedOnlyIfTheBodyIsWhole() throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(packed)) {
+      for (int i = 0; i < 3000; i++) {
+        out.write(
+            (put("packed" + i, "quality", 1, "{}").replace('\'', '"') + "\n")
+                .getBytes(StandardCharsets.UTF_8));
+      }
+    }
+    byte[] cutShort = Arrays.copyOf(packed.toByteArray(), packed.size() - 1);
+    assertThat(node.send("POST", "/v1/changes", cutShort, "Content-Encoding", "gzip").body())
+        .contains("cut short");
+    assertThat(
+            node.send("POST", "/v1/changes", packed.toByteArray(), "Content-Encoding", "gzip")
+                .outcomes())
+        .hasSize(3000)
+        .contains("applied")
+        .isSubsetOf("applied", "throttled");
+  }
+
+  @Test
+  void aShortTimeoutIsNotBlamedOnAMissingReplica() {
+    assertThat(
+            IntStream.range(0, 600)
+                .parallel()
+                .mapToObj(i ->
+                    node.send(
+                            "POST",
+                            "/v1/search",
+                            "{'q':'bread','timeout_ms':%d}".formatted(1 + i % 3))
+                        .body()))
+        .noneMatch(body -> body.contains("no search replica"));
   }
 
   @Test

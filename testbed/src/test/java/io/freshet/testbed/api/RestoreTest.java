@@ -1,7 +1,5 @@
 package io.freshet.testbed.api;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.freshet.testbed.api.Caller.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -31,6 +29,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup that exits 0 can be restored, and the cluster answers no query until it is whole. */
 @Timeout(300)
@@ -242,8 +242,10 @@ class RestoreTest {
   void restoreWaitsForALookupWithoutWhichItemsAreNotServed(String owed) throws Exception {
     Path backup = dir.resolve("backup");
     AtomicBoolean works = new AtomicBoolean(false);
-    Object found = Map.of("items", List.of(Map.of("id", "a", "version", 2, "fields", Map.of("n", 2))));
-    try (JsonServer lookup = new JsonServer(_ -> new JsonServer.Reply(works.get() ? 200 : 503, found))) {
+    Object found =
+        Map.of("items", List.of(Map.of("id", "a", "version", 2, "fields", Map.of("n", 2))));
+    try (JsonServer lookup =
+        new JsonServer(_ -> new JsonServer.Reply(works.get() ? 200 : 503, found))) {
       String yaml =
           """
           owner: catalog
@@ -254,16 +256,22 @@ class RestoreTest {
               .formatted(lookup.url());
       try (LocalCluster old = start("old", yaml)) {
         Caller node = new Caller(old.url(0));
-        node.write(put("a", "catalog", 1, "{}"), put("a", "price", 1, "{}"), "{'id':'a','group':'%s','announce':2}".formatted(owed));
+        node.write(
+            put("a", "catalog", 1, "{}"),
+            put("a", "price", 1, "{}"),
+            "{'id':'a','group':'%s','announce':2}".formatted(owed));
         node.command("backup", backup);
       }
       try (LocalCluster fresh = start("new", yaml)) {
         Caller node = new Caller(fresh.url(0));
         CompletableFuture<Caller.Run> restore =
-            CompletableFuture.supplyAsync(() -> node.command("restore", backup), Thread::startVirtualThread);
+            CompletableFuture.supplyAsync(
+                () -> node.command("restore", backup), Thread::startVirtualThread);
         await()
             .atMost(Duration.ofSeconds(60))
-            .until(() -> restore.isDone() || node.get("/v1/backup/restore/catch-up").body().contains("group " + owed));
+            .until(() ->
+                restore.isDone()
+                    || node.get("/v1/backup/restore/catch-up").body().contains("group " + owed));
         assertClosed(node);
         works.set(true);
         assertThat(restore.get(90, TimeUnit.SECONDS).exitCode()).isZero();
@@ -287,9 +295,20 @@ class RestoreTest {
     try (LocalCluster old = start("old", yaml)) {
       Caller node = new Caller(old.url(0));
       String both = "{'by':'p','at':'p'}";
-      node.get("/v1/cut?wait_for=" + node.write(put("p", "creator", 1, "{'n':1}"), put("p", "place", 1, "{'n':0}"), put("a", "catalog", 1, both), put("b", "catalog", 1, both)).token());
-      String token = node.write(put("a", "catalog", 2, "{}"), put("b", "catalog", 2, "{'by':'p'}")).token();
-      served = node.send("POST", "/v1/search", "{'wait_for':'" + token + "'}").json().findValuesAsString("id");
+      node.get(
+          "/v1/cut?wait_for="
+              + node.write(
+                      put("p", "creator", 1, "{'n':1}"),
+                      put("p", "place", 1, "{'n':0}"),
+                      put("a", "catalog", 1, both),
+                      put("b", "catalog", 1, both))
+                  .token());
+      String token =
+          node.write(put("a", "catalog", 2, "{}"), put("b", "catalog", 2, "{'by':'p'}")).token();
+      served =
+          node.send("POST", "/v1/search", "{'wait_for':'" + token + "'}")
+              .json()
+              .findValuesAsString("id");
       node.command("backup", backup);
     }
     try (LocalCluster fresh = start("new", yaml)) {

@@ -12,6 +12,8 @@ import io.freshet.server.http.Route;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.Permission;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,8 +32,9 @@ public final class KeyRoutes {
 
   /**
    * @param unconfirmed the nodes that may not have heard of it
+   * @param refusedEverywhereBy when even a node that is cut off will have stopped taking the key
    */
-  private record Revoked(String revoked, List<String> unconfirmed) {}
+  private record Revoked(String revoked, List<String> unconfirmed, Instant refusedEverywhereBy) {}
 
   private final @Nullable Keys keys;
 
@@ -70,7 +73,10 @@ public final class KeyRoutes {
             throw new Refusal(ErrorCode.NOT_FOUND, "there is no key named " + Names.quote(name));
           }
           return Reply.value(
-              new Revoked(name, unconfirmed.get().stream().map(NodeId::address).toList()));
+              new Revoked(
+                  name,
+                  unconfirmed.get().stream().map(NodeId::address).toList(),
+                  Instant.now().plus(Keys.LEASE).plusSeconds(1).truncatedTo(ChronoUnit.SECONDS)));
         });
   }
 

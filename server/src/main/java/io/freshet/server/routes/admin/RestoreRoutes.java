@@ -184,7 +184,8 @@ public final class RestoreRoutes {
           group.lookup() != null
               && !group.serveStale()
               && (group.canHide() || group.required() || group.id() == configuration.owner());
-      if ((servesUnjudged || hidesUntilRemade || hidesUntilLookedUp) && isOwedFromBefore(age, group, shards)) {
+      if ((servesUnjudged || hidesUntilRemade || hidesUntilLookedUp)
+          && isOwedFromBefore(age, group, shards)) {
         long owed =
             shards.stream().mapToLong(shard -> shard.owed().getOrDefault(group.id(), 0L)).sum();
         waits.put("group " + group.name(), "it can hide items, and " + owed + " are still owed it");

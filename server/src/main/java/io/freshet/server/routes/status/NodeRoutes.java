@@ -38,9 +38,10 @@ public final class NodeRoutes {
         Route.get("/health/live", _ -> live()).allowEveryone(),
         Route.get("/health/ready", _ -> ready()).allowEveryone().provided(backend::requireOpen),
         Route.get("/v1/node", _ -> completedFuture(Reply.value(Usage.of(backend.environment()))))
-            .allow(Permission.MONITOR),
-        Route.post("/v1/node/vouch", _ -> vouch()),
-        Route.get("/metrics", this::metrics).allow(Permission.MONITOR));
+            .allow(Permission.MONITOR)
+            .forRecovery(),
+        Route.post("/v1/node/vouch", _ -> vouch()).forRecovery(),
+        Route.get("/metrics", this::metrics).allow(Permission.MONITOR).forRecovery());
   }
 
   private CompletableFuture<Reply> metrics(Call call) {

@@ -24,7 +24,7 @@ public final class StatusRoutes {
   }
 
   public List<Route> routes() {
-    return List.of(Route.get("/v1/status", this::status).allow(Permission.MONITOR));
+    return List.of(Route.get("/v1/status", this::status).allow(Permission.MONITOR).forRecovery());
   }
 
   private CompletableFuture<Reply> status(Call call) {

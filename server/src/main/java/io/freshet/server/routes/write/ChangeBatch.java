@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -137,7 +138,9 @@ final class ChangeBatch implements BulkTurns.Rows {
 
   /** Reads the body. Live changes are parsed as they arrive. */
   CompletableFuture<Void> read() {
-    return call.stream(MAX_BODY_BYTES, this::accept).thenRun(splitter::finish);
+    AtomicLong packed = new AtomicLong();
+    return call.stream(MAX_BODY_BYTES, more -> tryHold(more, packed.addAndGet(more)), this::accept)
+        .thenRun(splitter::finish);
   }
 
   /** Whether the node's memory had room for none of its lines. */
@@ -219,11 +222,15 @@ final class ChangeBatch implements BulkTurns.Rows {
   }
 
   private boolean tryHold(long bytes) {
+    return tryHold(bytes, bytesRead);
+  }
+
+  private boolean tryHold(long bytes, long position) {
     if (bulk) {
       return call.memory().tryTake(HeapShare.BULK_WRITES, bytes);
     }
     return call.memory().tryTake(HeapShare.LIVE_WRITES, bytes)
-        || (bytesRead <= URGENT_BYTES && call.memory().tryTake(HeapShare.URGENT_WRITES, bytes));
+        || (position <= URGENT_BYTES && call.memory().tryTake(HeapShare.URGENT_WRITES, bytes));
   }
 
   private void add(byte[] bytes, int offset, int length) {
