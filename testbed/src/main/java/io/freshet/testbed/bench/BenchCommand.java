@@ -156,6 +156,8 @@ public final class BenchCommand implements Subcommand {
         verify < 1 || timeout < 1 || !(scale > 0),
         "--verify, --timeout and --scale must be above 0");
     refuseIf(
+        !(load.bulkRate > 0) || load.bulkRows < 1, "--bulk-rate and --bulk-rows must be above 0");
+    refuseIf(
         recall < 0 || (recall > 0 && load.noVectors), "--recall takes a count, and needs vectors");
     refuseIf(
         remote.awaitReady && (remote.resume == null || remote.configure),
@@ -167,7 +169,7 @@ public final class BenchCommand implements Subcommand {
         noDefence && (remote.isRemote() || local.release != null),
         "--no-defence needs nodes that this build starts");
     refuseIf(
-        scenario != null && load.bulk,
+        scenario != null && load.hasBulk(),
         "a --scenario brings its own bulk load, so leave out --bulk");
     refuseIf(
         !remote.isRemote() && (load.parts > 1 || remote.resume != null || remote.loadOnly),
@@ -335,8 +337,8 @@ public final class BenchCommand implements Subcommand {
   private void runBeside(Driver driver, Window window, @Nullable Scenario scenario) {
     if (scenario != null) {
       scenario.run(driver, window);
-    } else if (load.bulk) {
-      driver.bulkLoad(window, Driver.UNTIL_TIME_IS_UP, LoadOptions.BULK_CONNECTIONS);
+    } else if (load.hasBulk()) {
+      driver.bulkLoad(window, load.bulkRows, LoadOptions.BULK_CONNECTIONS, load.bulkRate);
     }
   }
 

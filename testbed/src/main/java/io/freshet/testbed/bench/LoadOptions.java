@@ -1,7 +1,9 @@
 package io.freshet.testbed.bench;
 
+import io.freshet.testbed.load.Driver;
 import io.freshet.testbed.load.Phase;
 import io.freshet.testbed.load.Plan;
+import io.freshet.testbed.workload.Content;
 import io.freshet.testbed.workload.Mix;
 import java.time.Duration;
 import java.util.List;
@@ -29,8 +31,14 @@ final class LoadOptions {
 
   @Option(
       names = "--mix",
-      description = "quillmarket (the default), or text for catalog edits alone.")
+      description =
+          "quillmarket (the default), text for catalog edits alone, or long for texts of 1 to 60 KB.")
   Mix mix = Mix.QUILLMARKET;
+
+  @Option(
+      names = "--full-vectors",
+      description = "Gives embeddings a float's full precision, not four decimals.")
+  boolean fullVectors;
 
   @Option(
       names = "--queries",
@@ -39,9 +47,23 @@ final class LoadOptions {
   double queries = 100;
 
   @Option(
+      names = "--fetch-every",
+      paramLabel = "N",
+      description = "One query in N fetches its hits, and the others ask for ids (default: 1).")
+  int fetchEvery = 1;
+
+  @Option(
       names = "--bulk",
       description = "Loads bulk rows beside the changes, as fast as they are admitted.")
   boolean bulk;
+
+  @Option(names = "--bulk-rate", description = "As --bulk, at so many rows a second.")
+  double bulkRate = Phase.FLAT_OUT;
+
+  @Option(
+      names = "--bulk-rows",
+      description = "As --bulk, with so many rows. The run lasts until they are in.")
+  long bulkRows = Driver.UNTIL_TIME_IS_UP;
 
   @Option(
       names = "--seconds",
@@ -80,7 +102,12 @@ final class LoadOptions {
   }
 
   Plan plan() {
-    return new Plan(seed, items, part, parts, connections);
+    return new Plan(
+        seed, items, part, parts, connections, new Content(mix == Mix.LONG, fullVectors));
+  }
+
+  boolean hasBulk() {
+    return bulk || bulkRate != Phase.FLAT_OUT || bulkRows != Driver.UNTIL_TIME_IS_UP;
   }
 
   List<Phase> phases() {
@@ -92,6 +119,7 @@ final class LoadOptions {
                 queries,
                 rate == 0 ? 0 : probes,
                 !noVectors,
+                fetchEvery,
                 Duration.ofSeconds(warmUp),
                 Duration.ofSeconds(seconds)))
         .toList();

@@ -94,7 +94,8 @@ final class WorkloadFeed implements Feed {
     Measurement phase =
         requireNonNull(driver)
             .run(
-                new Phase(Mix.QUILLMARKET, changesPerSecond, 0, PROBES, true, Duration.ZERO, time));
+                new Phase(
+                    Mix.QUILLMARKET, changesPerSecond, 0, PROBES, true, 1, Duration.ZERO, time));
     Measurement.Times freshness = phase.freshness();
     return "%,.0f live changes a second".formatted(phase.perSecond(Measurement.CHANGES))
         + (freshness == null

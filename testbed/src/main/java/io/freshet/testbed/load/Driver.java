@@ -217,6 +217,12 @@ public final class Driver {
    * @param rows for all load machines together, or {@link #UNTIL_TIME_IS_UP}
    */
   public void bulkLoad(Window window, long rows, int connections) {
+    bulkLoad(window, rows, connections, Phase.FLAT_OUT);
+  }
+
+  /** The same, at no more than {@code rate} rows a second from all load machines together. */
+  public void bulkLoad(Window window, long rows, int connections, double rate) {
+    long due = System.nanoTime();
     try (Tasks requests = new Tasks(connections)) {
       for (long left = rows; left > 0; left -= plan.items()) {
         long readAt = progress.next();
@@ -226,6 +232,7 @@ public final class Driver {
                 plan.owned(first, first + (int) Math.min(left, plan.items())).iterator(),
                 Plan.BATCH);
         do {
+          Tasks.sleepUntil(due);
           requests.awaitRoom();
           if (rows == UNTIL_TIME_IS_UP && window.timeIsUp()) {
             // Now, while the cluster is still busy with the last batches.
@@ -233,6 +240,7 @@ public final class Driver {
             return;
           }
           List<Integer> items = Iterators.getNext(batches, List.of());
+          due += (long) (items.size() * 1e9 * plan.parts() / rate);
           requests.start(() -> sendRows(items, ChangeStream.version(readAt), window));
         } while (batches.hasNext());
       }

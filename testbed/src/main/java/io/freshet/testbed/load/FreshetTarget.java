@@ -98,7 +98,10 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
   @Override
   public Http.Reply search(int node, Search search) {
     ObjectNode body = search.toJson();
-    body.putArray("fields").add(Group.CATALOG.label());
+    ArrayNode fields = body.putArray("fields");
+    if (search.fetches()) {
+      fields.add(Group.CATALOG.label());
+    }
     return ask(http.forViewers(), node, body);
   }
 

@@ -9,6 +9,7 @@ import java.time.Duration;
  *
  * @param probes for each source
  * @param vectors whether a tenth of the queries are vector queries
+ * @param fetchEvery one query in so many fetches its hits, and the others ask for ids only
  */
 public record Phase(
     Mix mix,
@@ -16,6 +17,7 @@ public record Phase(
     double queries,
     double probes,
     boolean vectors,
+    int fetchEvery,
     Duration warmUp,
     Duration length) {
   /**
@@ -32,19 +34,22 @@ public record Phase(
       throw new InvalidInputException(
           "rates and times cannot be negative, nor can a run last 0 seconds");
     }
+    if (fetchEvery < 1) {
+      throw new InvalidInputException("--fetch-every must be at least 1");
+    }
     probes = changes == FLAT_OUT ? 0 : probes;
   }
 
   /** Live changes and their probes, and no queries. */
   public static Phase of(Mix mix, double changes, Duration warmUp, Duration length) {
-    return new Phase(mix, changes, 0, changes == 0 ? 0 : DEFAULT_PROBES, false, warmUp, length);
+    return new Phase(mix, changes, 0, changes == 0 ? 0 : DEFAULT_PROBES, false, 1, warmUp, length);
   }
 
   public Phase withQueries(double rate) {
-    return new Phase(mix, changes, rate, probes, vectors, warmUp, length);
+    return new Phase(mix, changes, rate, probes, vectors, fetchEvery, warmUp, length);
   }
 
   public Phase withProbes(double rate) {
-    return new Phase(mix, changes, queries, rate, vectors, warmUp, length);
+    return new Phase(mix, changes, queries, rate, vectors, fetchEvery, warmUp, length);
   }
 }

@@ -2,6 +2,7 @@ package io.freshet.testbed.load;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.testbed.workload.Catalogue;
+import io.freshet.testbed.workload.Content;
 import java.time.Duration;
 import java.util.stream.IntStream;
 
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
  * @param part from 0 to {@code parts - 1}
  * @param connections how many batches of live changes may be unanswered
  */
-public record Plan(long seed, int items, int part, int parts, int connections) {
+public record Plan(long seed, int items, int part, int parts, int connections, Content content) {
   /** The most changes in one request. */
   public static final int BATCH = 2000;
 
@@ -29,8 +30,12 @@ public record Plan(long seed, int items, int part, int parts, int connections) {
     }
   }
 
+  public Plan(long seed, int items, int part, int parts, int connections) {
+    this(seed, items, part, parts, connections, Content.PLAIN);
+  }
+
   public Catalogue catalogue() {
-    return new Catalogue(seed);
+    return new Catalogue(seed, content);
   }
 
   boolean owns(int item) {

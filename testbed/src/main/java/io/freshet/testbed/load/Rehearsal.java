@@ -44,6 +44,7 @@ public final class Rehearsal {
               Phase.FLAT_OUT,
               Phase.DEFAULT_PROBES,
               true,
+              1,
               Duration.ZERO,
               length);
       return driver.run(

@@ -1,9 +1,12 @@
 package io.freshet.testbed.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.testbed.load.Findings.Check;
 import io.freshet.testbed.load.Target.Served;
 import io.freshet.testbed.workload.ChangeStream;
 import io.freshet.testbed.workload.Group;
+import io.freshet.testbed.workload.Items;
 import io.freshet.testbed.workload.QueryStream;
 import io.freshet.testbed.workload.Search;
 import java.time.Duration;
@@ -51,7 +54,9 @@ record Viewers(
         boolean check = due >= nextCheck;
         nextCheck = check ? due + 1_000_000_000 / CHECKS_A_SECOND : nextCheck;
         long number = issued.getAndIncrement() * plan.parts() + plan.part();
-        open.start(() -> ask(stream.at(number), due, check));
+        boolean fetches = count % phase.fetchEvery() == 0;
+        open.start(
+            () -> ask(fetches ? stream.at(number) : stream.at(number).forIdsOnly(), due, check));
       }
     }
   }
@@ -82,7 +87,10 @@ record Viewers(
     }
   }
 
-  private static boolean passesFilters(Served hit, Search search) {
+  private boolean passesFilters(Served hit, Search search) {
+    if (!search.fetches()) {
+      return search.admits(plan.catalogue().listing(requireNonNull(Items.number(hit.id()))));
+    }
     Target.Shown catalog = hit.groups().get(Group.CATALOG);
     JsonNode fields = catalog == null ? null : catalog.fields();
     return fields != null

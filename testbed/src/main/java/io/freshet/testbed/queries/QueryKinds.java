@@ -89,7 +89,7 @@ final class QueryKinds {
 
   private ObjectNode search(String words, boolean sorted) {
     String category = Catalogue.category(dice.nextInt(Catalogue.CATEGORIES));
-    return new Search(List.of(words), null, category, null, sorted).toJson();
+    return new Search(List.of(words), null, category, null, sorted, true).toJson();
   }
 
   private String words(int count) {

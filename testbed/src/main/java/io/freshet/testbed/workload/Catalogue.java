@@ -9,7 +9,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
 /** What each group of each item holds at each version. */
-public record Catalogue(long seed) {
+public record Catalogue(long seed, Content content) {
   public static final int DIMENSIONS = 128;
   public static final int CATEGORIES = 20;
   public static final String PROBE_CATEGORY = "probe";
@@ -17,6 +17,7 @@ public record Catalogue(long seed) {
   public static final String TAKEN_DOWN = "taken_down";
 
   private static final int TOPICS = 1000;
+  private static final int WORDS_IN_A_KB = 130;
   private static final int CREATORS = 100_000;
   private static final long FIRST_PUBLISHED =
       Instant.parse("2016-01-01T00:00:00Z").getEpochSecond();
@@ -40,6 +41,10 @@ public record Catalogue(long seed) {
 
   /** The part of an item's catalog group that no version changes. */
   public record Listing(int creator, String category, long seconds, Instant published) {}
+
+  public Catalogue(long seed) {
+    this(seed, Content.PLAIN);
+  }
 
   public Listing listing(int item) {
     Dice traits = new Dice(seed, item, ITEM_TRAITS);
@@ -86,7 +91,9 @@ public record Catalogue(long seed) {
         Listing listing = listing(item);
         yield List.of(
             text(marked(title(dice), item, version)),
-            text(Vocabulary.words(dice, dice.nextInt(20, 41))),
+            text(
+                Vocabulary.words(
+                    dice, content.longTexts() ? wordsUpToKb(dice, 5) : dice.nextInt(20, 41))),
             "c" + listing.creator(),
             listing.category(),
             listing.seconds(),
@@ -109,8 +116,10 @@ public record Catalogue(long seed) {
         List<String> tags = Vocabulary.words(dice, dice.nextInt(2, 7));
         yield List.of(marked(tags.stream().distinct().toList(), item, version));
       }
-      case TRANSCRIPT ->
-          List.of(text(marked(Vocabulary.words(dice, dice.nextInt(15, 26)), item, version)));
+      case TRANSCRIPT -> {
+        int words = content.longTexts() ? wordsUpToKb(dice, 60) : dice.nextInt(15, 26);
+        yield List.of(text(marked(Vocabulary.words(dice, words), item, version)));
+      }
       case RIGHTS -> {
         int first = dice.nextInt(REGIONS.size() - 4);
         yield List.of(marked(REGIONS.subList(first, first + dice.nextInt(2, 6)), item, version));
@@ -184,6 +193,9 @@ public record Catalogue(long seed) {
     float[] vector = new float[DIMENSIONS];
     for (int i = 0; i < DIMENSIONS; i++) {
       vector[i] = (centre.nextInt(-1200, 1201) + dice.nextInt(-900, 901)) / 10_000f;
+      if (content.fullVectors()) {
+        vector[i] += dice.nextFloat() / 10_000;
+      }
     }
     return vector;
   }
@@ -198,6 +210,11 @@ public record Catalogue(long seed) {
     }
     int roll = new Dice(seed, item, Group.MODERATION.id(), version).nextInt(100);
     return roll < 3 ? TAKEN_DOWN : roll < 12 ? "limited" : ALLOWED;
+  }
+
+  /** From 1 KB up, with each doubling as likely as the next. */
+  private static int wordsUpToKb(Dice dice, int most) {
+    return (int) (WORDS_IN_A_KB * StrictMath.pow(most, dice.nextDouble()));
   }
 
   private static List<String> title(Dice dice) {

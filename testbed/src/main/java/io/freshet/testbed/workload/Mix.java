@@ -5,5 +5,7 @@ public enum Mix {
   /** All 12 groups in their shares. Half the items are drawn by Zipf's law, and half evenly. */
   QUILLMARKET,
   /** Only the catalog's text, spread evenly: nothing to merge, and every change is reindexed. */
-  TEXT
+  TEXT,
+  /** All 12 groups in their shares, spread evenly over items that have long texts. */
+  LONG
 }

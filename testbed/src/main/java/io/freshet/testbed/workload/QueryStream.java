@@ -21,8 +21,9 @@ public record QueryStream(long seed, boolean vectors) {
     String category = Catalogue.category(dice.nextInt(Catalogue.CATEGORIES));
     Integer longest = dice.percent(33) ? dice.pick(List.of(240, 1200, 2400)) : null;
     return vectors && tenth == 0
-        ? new Search(List.of(), new Catalogue(seed).nearAnyTopic(dice), category, longest, false)
+        ? new Search(
+            List.of(), new Catalogue(seed).nearAnyTopic(dice), category, longest, false, true)
         : new Search(
-            Vocabulary.words(dice, dice.nextInt(1, 4)), null, category, longest, tenth == 1);
+            Vocabulary.words(dice, dice.nextInt(1, 4)), null, category, longest, tenth == 1, true);
   }
 }

@@ -12,14 +12,20 @@ import tools.jackson.databind.node.ObjectNode;
  * @param words all must match; none for a vector query
  * @param longestSeconds the longest duration wanted, if there is a limit
  * @param sorted by views, in place of relevance boosted by quality
+ * @param fetches whether it asks for its hits' catalog group, and not only for their ids
  */
 public record Search(
     List<String> words,
     float @Nullable [] vector,
     String category,
     @Nullable Integer longestSeconds,
-    boolean sorted) {
+    boolean sorted,
+    boolean fetches) {
   public static final int PAGE = 10;
+
+  public Search forIdsOnly() {
+    return new Search(words, vector, category, longestSeconds, sorted, false);
+  }
 
   /** Whether an item passes the filters. */
   public boolean admits(Catalogue.Listing listing) {

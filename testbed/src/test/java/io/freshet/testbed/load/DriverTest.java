@@ -64,6 +64,13 @@ class DriverTest {
   }
 
   @Test
+  void aPacedBulkLoadSendsNoRowEarly() {
+    Driver driver = loaded(Flaw.NONE);
+    Measurement phase = driver.run(PHASE, window -> driver.bulkLoad(window, 3 * ITEMS, 2, ITEMS));
+    assertThat(phase.figure(Measurement.SECONDS)).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
   void throttledWritesAreSentAgain() {
     assertThat(failedChecks(Flaw.THROTTLES)).isEmpty();
   }

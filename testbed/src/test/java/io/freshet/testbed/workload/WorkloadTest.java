@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.base.Utf8;
 import io.freshet.cli.cluster.Quillmarket;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
@@ -12,9 +13,11 @@ import io.freshet.model.config.GroupSpec;
 import java.io.StringWriter;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JsonGenerator;
@@ -97,6 +100,18 @@ class WorkloadTest {
       assertThat(catalogue.matches(served, -3, group, 8)).as(group.label()).isTrue();
       assertThat(catalogue.matches(served, -3, group, 9)).as(group.label()).isFalse();
     }
+  }
+
+  @Test
+  void longTranscriptsSpanOneToSixtyKilobytes() {
+    Catalogue wordy = new Catalogue(7, new Content(true, false));
+    IntSummaryStatistics bytes =
+        IntStream.range(0, 300)
+            .mapToObj(item -> (String) wordy.values(item, Group.TRANSCRIPT, 1).getFirst())
+            .mapToInt(Utf8::encodedLength)
+            .summaryStatistics();
+    assertThat(bytes.getMin()).isBetween(800, 1300);
+    assertThat(bytes.getMax()).isBetween(52_000, 68_000);
   }
 
   @Test
