@@ -3,6 +3,7 @@ package io.freshet.client;
 import io.freshet.client.rotation.Urgency;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -90,6 +91,21 @@ public final class FreshetClient implements AutoCloseable {
         CHANGES.with("bulk", job).with("correct", fence).with("replaces", replaces),
         Urgency.PATIENT,
         lines);
+  }
+
+  /**
+   * Sends bulk rows with any of the parameters that {@code /v1/changes} takes for them.
+   *
+   * @param parameters such as {@code reload}, for the rows of a complete import; null ones are left
+   *     out
+   */
+  public List<WriteResult> writeBulkWith(
+      String job, Map<String, @Nullable String> parameters, List<byte[]> lines) {
+    Request request = CHANGES.with("bulk", job);
+    for (Map.Entry<String, @Nullable String> parameter : parameters.entrySet()) {
+      request = request.with(parameter.getKey(), parameter.getValue());
+    }
+    return gateways.write(request, Urgency.PATIENT, lines);
   }
 
   /**

@@ -18,6 +18,8 @@ import io.freshet.sources.audit.SourceAudits;
 import io.freshet.sources.kafka.Doubts;
 import io.freshet.sources.postgres.FoldedFields;
 import io.freshet.sources.postgres.LeftSlots;
+import io.freshet.sources.reload.ImportSweep;
+import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.sources.resolve.NextValues;
 import io.freshet.sources.stream.DeadLetters;
@@ -169,6 +171,12 @@ public final class Sources implements AutoCloseable {
   /** Compares one page of staging with its source, and repairs it. The first has no cursor. */
   public CompletableFuture<SourceAudits.Answer> audit(@Nullable String cursor) {
     return inBackground(() -> deployed().audits.page(cursor));
+  }
+
+  public CompletableFuture<ImportSweep.Page> sweep(
+      ImportSweep sweep, Sweep.Cursor cursor, Sweep.Scope scope) {
+    Activity activity = new Activity(sweep.group().name(), "sweep", environment.meters());
+    return inBackground(() -> sweep.page(deployed().context, activity, cursor, scope));
   }
 
   /** How far each group's background audit has come. */

@@ -141,6 +141,11 @@ public interface Staging {
   /** Every shard's sequence, at or past each write acknowledged before this call. */
   CompletableFuture<Fence> fence();
 
+  /** A fence's sequence for a shard, which may have been split off since. */
+  default long sequenceOf(Fence fence, int shard) {
+    return fence.sequence(shard);
+  }
+
   /** Rows and tombstones changed after a sequence, in id order from {@code from} on. */
   CompletableFuture<Page> scan(int shard, long changedAfter, @Nullable ItemId from, int limit);
 

@@ -79,6 +79,22 @@ public final class ImportCommand extends RemoteCommand {
       description = "Replaces what an earlier import wrote at this mistyped version.")
   private @Nullable String replaces;
 
+  @Option(
+      names = "--complete",
+      description = "The input has every row of the group: withdraws the values that it lacks.")
+  private boolean complete;
+
+  @Option(
+      names = "--fence",
+      paramLabel = "FENCE",
+      description = "With --complete: a fence from before the export. Later writes are kept.")
+  private @Nullable String fence;
+
+  @Option(
+      names = "--yes",
+      description = "With --complete: also withdraws other writers' values, or most of the group.")
+  private boolean yes;
+
   @Mixin private FileOptions options = new FileOptions();
 
   // Declared here because this command's --version displaces the standard pair.
@@ -96,9 +112,19 @@ public final class ImportCommand extends RemoteCommand {
       throw new InvalidInputException(
           "give exactly one of --version, --version-column and --as-of; without one, a bulk row could overwrite a newer value");
     }
+    if (!complete && (yes || fence != null)) {
+      throw new InvalidInputException("--yes and --fence need --complete");
+    }
+    if (asOf != null && fence != null) {
+      throw new InvalidInputException("--as-of is the export's fence already; leave out --fence");
+    }
     JsonNode schema = client.call(Request.of("GET", "/v1/config"));
     Target target =
         Target.of(schema, group, parseVersion("--version", version), versionColumn, asOf, options);
+    if (complete && version != null && schema.path("groups").path(group).has("connector")) {
+      throw new InvalidInputException(
+          "rows at version 0 replace no value of a connector's, so --complete needs --version-column");
+    }
     Correction correction =
         correct || replaces != null
             ? Correction.begin(
@@ -107,6 +133,7 @@ public final class ImportCommand extends RemoteCommand {
     ProgressBar bar = new ProgressBar(err());
     JobRecord job;
     JsonNode done;
+    Completion completion;
     try (FreshetClient patient = connect(PATIENCE);
         Input input = new Input(path, target.columns(), options)) {
       job =
@@ -116,11 +143,23 @@ public final class ImportCommand extends RemoteCommand {
               jobName(input, target, schema),
               group,
               path.toAbsolutePath().toString());
-      done = new Importer(patient, input, target, correction, job, bar).run();
+      completion =
+          complete ? new Completion(patient, job, asOf != null ? asOf : fence, version, yes) : null;
+      done =
+          new Importer(patient, input, target, correction, completion, job, bar)
+              .run(() -> job.count(Outcome.INVALID) == 0 && !isLost(job));
     } finally {
       bar.clear();
     }
     print(done, this::describe);
+    boolean isUnswept = completion != null && completion.summary().isEmpty();
+    if (completion != null) {
+      err()
+          .println(
+              isUnswept
+                  ? "Nothing was withdrawn, since not all of the input was taken."
+                  : completion.summary());
+    }
     boolean lost = isLost(job);
     if (lost) {
       err()
@@ -139,7 +178,7 @@ public final class ImportCommand extends RemoteCommand {
                   ? "A row in conflict differs from one imported at the same version. If this file is the right one, import it with --correct."
                   : "A row in conflict differs from one imported under the same fence. Take a new fence, export again, and import that.");
     }
-    return job.failures() == 0 && !lost ? 0 : 1;
+    return job.failures() == 0 && !lost && !isUnswept ? 0 : 1;
   }
 
   /**
@@ -147,6 +186,10 @@ public final class ImportCommand extends RemoteCommand {
    * items apply even where the rest of the group is stuck at a mistyped version.
    */
   private boolean isLost(JobRecord job) {
+    // The rows of a complete import may all tie with the stream's, which wins a tie.
+    if (complete && versionColumn != null) {
+      return false;
+    }
     long stored = job.count(Outcome.APPLIED) + job.count(Outcome.DUPLICATE);
     long superseded = job.count(Outcome.SUPERSEDED);
     return stored == 0
@@ -175,7 +218,13 @@ public final class ImportCommand extends RemoteCommand {
     String hash =
         Hashing.sha256()
             .hashString(
-                input.fingerprint() + target + correct + replaces + " " + schema.path("version"),
+                input.fingerprint()
+                    + target
+                    + correct
+                    + replaces
+                    + " "
+                    + schema.path("version")
+                    + (complete ? " complete " + fence : ""),
                 UTF_8)
             .toString();
     return "import-" + hash.substring(0, NAME_HASH_CHARS);

@@ -11,12 +11,15 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -43,6 +46,7 @@ final class Importer {
   private final Input input;
   private final Target target;
   private final @Nullable Correction correction;
+  private final @Nullable Completion completion;
   private final JobRecord job;
   private final ProgressBar bar;
   private final Deque<Batch> underWay = new ArrayDeque<>();
@@ -58,9 +62,11 @@ final class Importer {
       Input input,
       Target target,
       @Nullable Correction correction,
+      @Nullable Completion completion,
       JobRecord job,
       ProgressBar bar) {
     this.correction = correction;
+    this.completion = completion;
     this.client = client;
     this.input = input;
     this.target = target;
@@ -69,8 +75,12 @@ final class Importer {
     resumedAt = job.rows();
   }
 
-  /** Returns the finished job, once all of it is searchable. */
-  JsonNode run() {
+  /**
+   * Returns the finished job, once all of it is searchable.
+   *
+   * @param mayBeSwept is asked once every row has its outcome
+   */
+  JsonNode run(BooleanSupplier mayBeSwept) {
     if (resumedAt > 0) {
       bar.note("Resuming job %s after %,d rows.".formatted(job.name(), resumedAt));
     }
@@ -82,6 +92,9 @@ final class Importer {
     boolean finished;
     try {
       finished = sendFrom(first);
+      if (finished && !cancelled && completion != null && mayBeSwept.getAsBoolean()) {
+        await(CompletableFuture.runAsync(completion::sweep, Thread::startVirtualThread));
+      }
     } catch (RuntimeException e) {
       job.reportFailure(progress, e);
       throw e;
@@ -147,9 +160,12 @@ final class Importer {
   }
 
   private List<WriteResult> write(List<byte[]> lines) {
-    return correction == null
-        ? client.writeBulk(job.name(), target.asOf(), lines)
-        : client.correctBulk(job.name(), correction.fence(), correction.replaces(), lines);
+    Map<String, @Nullable String> parameters = new HashMap<>();
+    parameters.put("as_of", target.asOf());
+    parameters.put("correct", correction == null ? null : correction.fence());
+    parameters.put("replaces", correction == null ? null : correction.replaces());
+    parameters.put("reload", completion == null ? null : completion.reload());
+    return client.writeBulkWith(job.name(), parameters, lines);
   }
 
   /** A file that breaks off ends the input, so that the rows before it are settled first. */

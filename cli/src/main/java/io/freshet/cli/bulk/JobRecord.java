@@ -10,6 +10,7 @@ import io.freshet.model.json.Json;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,6 +25,7 @@ final class JobRecord {
   private final Map<WriteResult.Outcome, Long> outcomes = new EnumMap<>(WriteResult.Outcome.class);
   private final Tokens tokens = new Tokens();
   private @Nullable Version lostTo;
+  private @Nullable String reload;
 
   /**
    * Takes up where an earlier run of the job stopped, unless that one finished.
@@ -46,11 +48,24 @@ final class JobRecord {
                       WriteResult.Outcome.valueOf(outcome.toUpperCase(Locale.ROOT)),
                       count.asLong()));
           tokens.add(job.path("token").stringValue(null));
+          reload = job.path("reload").stringValue(null);
         });
   }
 
   String name() {
     return name;
+  }
+
+  String group() {
+    return group;
+  }
+
+  /** A resumed job keeps its reload, since the rows that it skips were marked under that. */
+  String reloadOr(Supplier<String> begin) {
+    if (reload == null) {
+      reload = begin.get();
+    }
+    return reload;
   }
 
   /** How many rows, from the start of the input, have their final outcome. */
@@ -120,7 +135,8 @@ final class JobRecord {
             .put("input", input)
             .put("rows", rows())
             .put("progress", progress)
-            .put("token", token());
+            .put("token", token())
+            .put("reload", reload);
     ObjectNode counts = report.putObject("outcomes");
     outcomes.forEach(
         (outcome, count) -> counts.put(outcome.name().toLowerCase(Locale.ROOT), count));

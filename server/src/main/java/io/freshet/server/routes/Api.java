@@ -19,6 +19,7 @@ import io.freshet.server.routes.status.StatusRoutes;
 import io.freshet.server.routes.write.ChangeRoutes;
 import io.freshet.server.routes.write.JobRoutes;
 import io.freshet.server.routes.write.OutcomeCounters;
+import io.freshet.server.routes.write.ReloadRoutes;
 import io.freshet.server.security.Keys;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ public final class Api {
       gateway.addAll(new JobRoutes(backend).routes());
       gateway.addAll(new ConfigRoutes(backend).routes());
       gateway.addAll(new AuditRoutes(backend).routes());
+      gateway.addAll(new ReloadRoutes(backend).routes());
       gateway.addAll(new ClusterRoutes(backend.admin()).routes());
       gateway.addAll(new SourceRoutes(backend).routes());
       gateway.addAll(new BackupRoutes(backend).routes());

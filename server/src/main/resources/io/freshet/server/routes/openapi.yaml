@@ -22,6 +22,7 @@ paths:
         - {name: as_of, in: query, schema: {type: string}, description: The fence of bulk rows without a version.}
         - {name: correct, in: query, schema: {type: string}, description: A fence. The puts also replace wrong values that were written before it.}
         - {name: replaces, in: query, schema: {type: string}, description: "With correct, the wrong values' version, or `any`. The default is each line's own."}
+        - {name: reload, in: query, schema: {type: string}, description: "From `POST /v1/reloads`. The bulk rows are marked as seen, so that its sweep spares them."}
       requestBody:
         required: true
         content:
@@ -144,6 +145,49 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [fence], properties: {fence: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/reloads:
+    post:
+      operationId: beginReload
+      summary: Begins a complete import. Give the answer to its writes, and then to its sweep.
+      x-roles: [write]
+      parameters:
+        - {name: fence, in: query, schema: {type: string}, description: A fence from before the export. The default is one taken now.}
+      responses:
+        "200":
+          description: The reload.
+          content:
+            application/json:
+              schema: {type: object, required: [reload], properties: {reload: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sweep:
+    post:
+      operationId: sweepPage
+      summary: Counts or withdraws one page of the values that a complete import lacks.
+      x-roles: [write]
+      parameters:
+        - {name: group, in: query, required: true, schema: {type: string}}
+        - {name: reload, in: query, required: true, schema: {type: string}, description: The one under which every row was sent.}
+        - {name: version, in: query, schema: {type: string}, description: The version at which all rows were read. Higher ones are kept.}
+        - {name: withdraw, in: query, schema: {enum: [none, imported, all], default: none}, description: "With `all`, the last page also ends the group's gaps from before the reload."}
+        - {name: cursor, in: query, schema: {type: string}, description: From the last page; none for the first.}
+      responses:
+        "200":
+          description: One page. The last has no cursor.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [kept, missing_imported, missing_other, takedowns, ended_gaps]
+                properties:
+                  kept: {type: integer}
+                  missing_imported: {type: integer, description: Values of earlier imports that this one lacks.}
+                  missing_other: {type: integer, description: Values of other writers that it lacks.}
+                  takedowns: {type: integer, description: "Takedowns that it lacks, and that stand. They are not counted with `none`."}
+                  ended_gaps: {type: integer}
+                  cursor: {type: string}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/audit:
@@ -303,6 +347,7 @@ paths:
                 progress: {type: number}
                 outcomes: {type: object, additionalProperties: {type: integer}}
                 token: {type: [string, "null"]}
+                reload: {type: [string, "null"], description: A complete import keeps its reload here for a run that resumes it.}
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
@@ -1066,6 +1111,7 @@ components:
         progress: {type: number, minimum: 0, maximum: 1}
         outcomes: {type: object, additionalProperties: {type: integer}}
         token: {type: string}
+        reload: {type: string}
         updated_at: {type: string, format: date-time}
     Schema:
       type: object

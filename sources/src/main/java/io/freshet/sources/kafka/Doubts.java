@@ -24,15 +24,11 @@ public final class Doubts {
   /** The questions that an operator has said yes to. Only they say what is to be withdrawn. */
   public static List<Letter> approvedAmong(Context context, String source, List<Letter> letters)
       throws InterruptedException {
-    List<Letter> questions =
-        letters.stream()
-            .filter(letter -> letter.position().startsWith(Truncations.QUESTION))
-            .toList();
+    List<Letter> questions = letters.stream().filter(Questions::isQuestion).toList();
     return questions.isEmpty() || isApproved(context, source) ? questions : List.of();
   }
 
   private static boolean isApproved(Context context, String source) throws InterruptedException {
-    Sweep.Approval approval = Sweep.approval(context, source).get();
-    return approval != null && approval != Sweep.Approval.WANTED;
+    return Questions.approval(context, source).get() == Questions.Approval.GIVEN;
   }
 }

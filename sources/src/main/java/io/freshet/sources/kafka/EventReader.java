@@ -221,6 +221,7 @@ final class EventReader {
       noteIf(Trait.CREATION, changesId);
       long lsn = place.sourcePosition();
       noteIf(Trait.TRUNCATION, envelope.is("t"));
+      traits.addAll(SnapshotLog.traitsOf(envelope));
       noteIf(Trait.PRECEDES_TOMBSTONE, envelope.is("d"));
       noteIf(Trait.CREATION, envelope.is("c") || (owns && mapping.isCreation(document)));
       noteIf(

@@ -5,6 +5,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
+import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
@@ -16,7 +17,6 @@ import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
 import io.freshet.sources.support.Task;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,6 +70,10 @@ public final class KafkaSource implements Source {
           ByteArrayDeserializer.class.getName());
 
   final List<String> topics;
+
+  /** The tables that share a topic; empty if each topic has one. */
+  final List<String> tables;
+
   final GroupSpec group;
   final EventReader reader;
   final boolean isOnlyWriter;
@@ -84,7 +88,16 @@ public final class KafkaSource implements Source {
   public KafkaSource(String name, Setting block, Configuration configuration) {
     this.name = name;
     block.allowOnly(
-        "type", "on_gap", "brokers", "topic", "group", "format", "paths", "properties", "connect");
+        "type",
+        "on_gap",
+        "brokers",
+        "topic",
+        "tables",
+        "group",
+        "format",
+        "paths",
+        "properties",
+        "connect");
     group = Settings.writtenGroup(block.get("group"), configuration);
     isOnlyWriter =
         configuration.sources().values().stream()
@@ -93,6 +106,7 @@ public final class KafkaSource implements Source {
             == 1;
     topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
     reader = reader(block, group, configuration);
+    tables = tables(block);
     connectCheck = block.get("connect").isGiven() ? new ConnectCheck(block.get("connect")) : null;
     isDebezium = Settings.text(block.get("format"), "").equals("debezium");
     properties = Settings.textMap(block.get("properties"));
@@ -104,6 +118,17 @@ public final class KafkaSource implements Source {
     properties.put(
         "bootstrap.servers",
         block.get("brokers").values().stream().map(Setting::text).collect(Collectors.joining(",")));
+  }
+
+  private static List<String> tables(Setting block) {
+    Setting tables = block.get("tables");
+    if (!tables.isGiven()) {
+      return List.of();
+    }
+    if (!block.get("format").isGiven() || !block.get("format").text().equals("debezium")) {
+      throw tables.error("needs format: debezium");
+    }
+    return tables.values().stream().map(Setting::text).distinct().toList();
   }
 
   private static String topic(Setting name) {
@@ -153,24 +178,24 @@ public final class KafkaSource implements Source {
   @Override
   public Running start(Context context, Activity activity) {
     Gaps gaps = new Gaps(context, activity, group.id());
-    Sweep sweep = new Sweep(this, context, activity, gaps);
-    activity.isBusyWhile(() -> sweep.work() != null);
+    Sweeper sweeper = new Sweeper(this, context, activity, gaps);
+    activity.isBusyWhile(() -> sweeper.work() != null);
     Checkpoint checkpoint = new Checkpoint(context, name);
     Task gapWatch = Task.light("kafka-gaps-" + name, activity, gaps::watch);
-    Task sweeper = Task.heavy("kafka-sweep-" + name, activity, sweep::run);
+    Task sweeps = Task.heavy("kafka-sweep-" + name, activity, sweeper::run);
     Task topicReader =
         Task.heavy(
             "kafka-" + name,
             activity,
             () -> {
               while (true) {
-                new TopicReader(this, context, activity, checkpoint, sweep, gaps).run();
+                new TopicReader(this, context, activity, checkpoint, sweeper, gaps).run();
               }
             });
     return () -> {
-      sweeper.interrupt();
+      sweeps.interrupt();
       topicReader.close();
-      sweeper.close();
+      sweeps.close();
       gapWatch.close();
     };
   }
@@ -256,7 +281,7 @@ public final class KafkaSource implements Source {
           KafkaEvent event = KafkaEvent.of(letter, streams, group.lookup() != null);
           return event == null
               ? letter.unread()
-              : GoneRows.replayed(letter, reader.read(event), GoneRows.mayHide(context, group));
+              : OutdatedLetters.replayed(letter, reader.read(event), Sweep.mayHide(context, group));
         })
         .toList();
   }
@@ -271,7 +296,7 @@ public final class KafkaSource implements Source {
   /** Approves the sweep that a dead letter has asked about. */
   @Override
   public void resume(Context context) throws InterruptedException {
-    Sweep.approve(context, new Activity(name, kind(), new SimpleMeterRegistry()));
+    Questions.approve(context, name);
   }
 
   /**
@@ -302,6 +327,10 @@ public final class KafkaSource implements Source {
     settings.putAll(expand(secrets));
     settings.putAll(FIXED);
     return settings;
+  }
+
+  Topics topics(Activity activity) {
+    return new Topics(admin(activity.secrets()), topics, activity);
   }
 
   Admin admin(Secrets secrets) {

@@ -55,7 +55,7 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity, G
   }
 
   /** By the deletes' positions. */
-  private Map<String, ItemId> findIds(List<Reading> deletes) {
+  private Map<String, ItemId> findIds(List<Reading> deletes) throws InterruptedException {
     Map<ByteBuffer, List<ReadEvent>> byKey = new HashMap<>();
     Set<TopicPartition> partitions = new HashSet<>();
     for (Reading delete : deletes) {
@@ -66,20 +66,18 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity, G
     }
     Map<String, ItemId> ids = new HashMap<>();
     try (TopicScan topics = new TopicScan(source, activity.secrets())) {
-      var _ =
-          topics.readEvents(
-              topics.partitions().stream().filter(partitions::contains).toList(),
-              Map.of(),
-              event -> {
-                for (ReadEvent delete : byKey.getOrDefault(keyOf(event), List.of())) {
-                  if (delete.follows(event.position())) {
-                    Target target = source.reader.read(event).target();
-                    if (target != null) {
-                      ids.put(delete.position(), target.id());
-                    }
-                  }
+      topics.read(
+          topics.oldest(topics.partitions().stream().filter(partitions::contains).toList()),
+          event -> {
+            for (ReadEvent delete : byKey.getOrDefault(keyOf(event), List.of())) {
+              if (delete.follows(event.position())) {
+                Target target = source.reader.read(event).target();
+                if (target != null) {
+                  ids.put(delete.position(), target.id());
                 }
-              });
+              }
+            }
+          });
     }
     return ids;
   }

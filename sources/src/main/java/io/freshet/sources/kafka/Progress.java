@@ -18,10 +18,13 @@ import org.jspecify.annotations.Nullable;
  * reader last stood at the end. So none is lost unless both are older than the retention.
  */
 final class Progress {
+  /** A connector that is running proves more often than this that it has read everything. */
+  private static final long SHORTEST_OUTAGE_MILLIS = 10_000;
+
   private final long stream;
   private final TopicPartition partition;
   private final Topics topics;
-  private final Sweep sweep;
+  private final Sweeper sweeper;
   private final Bookmark start;
   private long next;
   private Optional<Integer> leaderEpoch;
@@ -35,10 +38,10 @@ final class Progress {
   private boolean hasMarkers;
   private boolean mayHaveLostAnId;
 
-  Progress(TopicPartition partition, OffsetAndMetadata offset, Topics topics, Sweep sweep) {
+  Progress(TopicPartition partition, OffsetAndMetadata offset, Topics topics, Sweeper sweeper) {
     this.partition = partition;
     this.topics = topics;
-    this.sweep = sweep;
+    this.sweeper = sweeper;
     start = Bookmark.parse(offset.metadata());
     stream = Bookmark.streamOf(start.life(), partition.partition());
     next = offset.offset();
@@ -51,7 +54,7 @@ final class Progress {
     holeUntil = start.trail().holeUntil();
     hasMarkers = start.trail().hasMarkers();
     if (start.sweepOwed()) {
-      sweep.callFor();
+      sweeper.callFor();
     }
   }
 
@@ -60,19 +63,27 @@ final class Progress {
    *
    * @param end where the partition ends now
    */
-  void pass(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata reached, long end) {
+  void pass(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata reached, long end)
+      throws InterruptedException {
     long now = System.currentTimeMillis();
     if (reached.offset() - next > records.size()) {
-      // Half of it, since the producers' clocks are not this node's.
-      if (now - Math.max(beganAt, eventAt) > topics.tombstoneMillis(partition.topic()) / 2) {
-        callForSweep();
-      }
       long expected = next;
       for (ConsumerRecord<byte[], byte[]> record : records) {
         noteHole(expected, record.offset(), end);
         expected = record.offset() + 1;
       }
       noteHole(expected, reached.offset(), end);
+      long retention = topics.tombstoneMillis(partition.topic());
+      // Half of it, since the producers' clocks are not this node's.
+      if (now - Math.max(beganAt, eventAt) > retention / 2) {
+        boolean hadCaughtUp = beganAt > 0 && eventAt >= beganAt;
+        if (hasMetAHole
+            && hadCaughtUp
+            && now - eventAt > Math.max(retention, SHORTEST_OUTAGE_MILLIS)) {
+          sweeper.callForAfterGap(partition, next);
+        }
+        callForSweep();
+      }
     }
     next = reached.offset();
     leaderEpoch = reached.leaderEpoch();
@@ -163,7 +174,7 @@ final class Progress {
 
   private void callForSweep() {
     beganAt = System.currentTimeMillis();
-    sweep.callFor();
+    sweeper.callFor();
   }
 
   /** The offset to commit once all that was read is durable. */
@@ -176,7 +187,7 @@ final class Progress {
             start.reader(),
             start.filling(),
             trail,
-            sweep.isOwed() || mayHaveLostAnId);
+            sweeper.isOwed() || mayHaveLostAnId);
     return new OffsetAndMetadata(next, leaderEpoch, bookmark.metadata());
   }
 

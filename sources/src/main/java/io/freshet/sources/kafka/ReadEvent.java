@@ -39,6 +39,15 @@ record ReadEvent(
     /** It is a letter's, whose row has ended since. */
     ROW_IS_GONE,
     TRUNCATION,
+
+    /** A row of a snapshot that reads its table in one go. */
+    OF_SNAPSHOT,
+    FIRST_OF_SNAPSHOT,
+    LAST_OF_SNAPSHOT,
+
+    /** Its snapshot was asked for by a signal. */
+    ON_DEMAND,
+
     /** A delete whose old row holds a made-up id. */
     NAMELESS
   }

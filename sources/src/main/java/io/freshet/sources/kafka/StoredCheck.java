@@ -11,6 +11,7 @@ import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.VersionJson;
 import io.freshet.sources.kafka.ReadEvent.Trait;
+import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Target;
@@ -102,7 +103,7 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable B
     ReadEvent event = (ReadEvent) reading.event();
     Cell cell = row.cell(group.id());
     if (isOfAGoneRow(reading)) {
-      return GoneRows.completed(reading, cell, GoneRows.mayHide(context, group));
+      return OutdatedLetters.completed(reading, cell, Sweep.mayHide(context, group));
     }
     if (!isVersionless(reading)) {
       return row.isDeleted() ? reading : withBase(reading, event, cell, uncompacted);

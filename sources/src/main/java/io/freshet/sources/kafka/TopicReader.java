@@ -47,7 +47,7 @@ final class TopicReader {
   private final Context context;
   private final Activity activity;
   private final Checkpoint checkpoint;
-  private final Sweep sweep;
+  private final Sweeper sweeper;
   private final Gaps gaps;
   private final Sink sink;
   private final Bases bases;
@@ -61,19 +61,19 @@ final class TopicReader {
       Context context,
       Activity activity,
       Checkpoint checkpoint,
-      Sweep sweep,
+      Sweeper sweeper,
       Gaps gaps) {
     this.source = source;
     this.context = context;
     this.activity = activity;
     this.checkpoint = checkpoint;
-    this.sweep = sweep;
+    this.sweeper = sweeper;
     this.gaps = gaps;
     sink =
         new Sink(
             context, Origin.live(activity.name()), activity, source.isOnlyWriter ? source : null);
     bases = new Bases(source, activity.secrets());
-    check = new StoredCheck(context, source.group, sweep::callFor, bases);
+    check = new StoredCheck(context, source.group, sweeper::callFor, bases);
     consumer =
         source.connect(
             activity.secrets(),
@@ -86,7 +86,7 @@ final class TopicReader {
     try (sink;
         bases;
         Topics topics = new Topics(admin, source.topics, activity);
-        TopicEnds ends = new TopicEnds(admin, source.topics, activity, sweep::hasReadUpTo)) {
+        TopicEnds ends = new TopicEnds(admin, source.topics, activity, sweeper::hasReadUpTo)) {
       Commits commits = new Commits(consumer, checkpoint, start(topics));
       while (!topics.haveChanged()) {
         List<Reading> readings = poll(topics);
@@ -114,7 +114,7 @@ final class TopicReader {
         new StartingPoints(source, context, topics, checkpoint, gaps, group).find(consumer);
     starts.forEach((partition, start) -> {
       consumer.seek(partition, start);
-      progress.put(partition, new Progress(partition, start, topics, sweep));
+      progress.put(partition, new Progress(partition, start, topics, sweeper));
     });
     return starts;
   }
@@ -125,7 +125,7 @@ final class TopicReader {
 
   private void showState() {
     // A sweep reports its gap before it ends, so it is asked first.
-    String work = sweep.work();
+    String work = sweeper.work();
     Activity.State state =
         Objects.requireNonNullElse(
             gaps.state(),
@@ -161,7 +161,7 @@ final class TopicReader {
           KafkaEvent event =
               at.eventOf(record, isCurrent, mayOvertake, source.group.lookup() != null);
           bytes += event.bytes();
-          read(event, at, readings);
+          read(event, record.timestamp(), at, readings);
         }
         at.sweepForLostIds();
       }
@@ -219,19 +219,29 @@ final class TopicReader {
     requireNonNull(progress.get(partition)).skipTo(offset);
   }
 
-  private void read(KafkaEvent event, Progress at, List<Reading> readings) {
+  private void read(KafkaEvent event, long sentAt, Progress at, List<Reading> readings)
+      throws InterruptedException {
     boolean followsADelete = source.reader.followsADelete(event);
     if (followsADelete && at.hasJustDeleted(event.key())) {
       return;
     }
     Reading reading = source.reader.read(event);
     at.after(reading.event(), event.key());
+    if (reading.event() instanceof ReadEvent row && row.is(ReadEvent.Trait.OF_SNAPSHOT)) {
+      sweeper.snapshots.note(row, sentAt, () -> sumOfOldestOffsets(event.topic()));
+    }
     if (followsADelete && reading.change() == null) {
       // Compaction has taken the delete, and its tombstone alone does not say enough.
-      sweep.callFor();
+      sweeper.callFor();
     } else {
       readings.addAll(reading.parts());
     }
+  }
+
+  private long sumOfOldestOffsets(String topic) {
+    return TopicReload.sum(
+        consumer.beginningOffsets(
+            Sets.filter(progress.keySet(), partition -> partition.topic().equals(topic))));
   }
 
   /** The future completes once these events, and all before them, are durable. */
@@ -240,9 +250,9 @@ final class TopicReader {
     for (int creation : creationsThatMayFollowANamelessDelete(readings)) {
       take(readings.subList(from, creation));
       from = creation;
-      if (sweep.mayHaveNamelessDeletes()) {
+      if (sweeper.mayHaveNamelessDeletes()) {
         sink.flush();
-        sweep.settleNamelessDeletes();
+        sweeper.settleNamelessDeletes();
       }
     }
     take(readings.subList(from, readings.size()));
@@ -252,7 +262,7 @@ final class TopicReader {
   private List<Integer> creationsThatMayFollowANamelessDelete(List<Reading> readings)
       throws InterruptedException {
     if (source.group.id() != context.configuration().owner()
-        || (!sweep.mayHaveNamelessDeletes() && readings.stream().noneMatch(TopicReader::isChore))
+        || (!sweeper.mayHaveNamelessDeletes() && readings.stream().noneMatch(TopicReader::isChore))
         || readings.stream().noneMatch(ReusedIds::isInsert)) {
       return List.of();
     }
@@ -279,7 +289,7 @@ final class TopicReader {
     }
     if (readings.stream().anyMatch(TopicReader::isChore)) {
       sink.flush();
-      sweep.noteChores();
+      sweeper.noteChores();
     }
   }
 }

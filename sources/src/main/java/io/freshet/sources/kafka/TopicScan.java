@@ -1,19 +1,17 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.model.ItemId;
-import io.freshet.runtime.UnavailableException;
-import io.freshet.sources.stream.Target;
+import com.google.common.collect.Maps;
 import io.freshet.sources.support.Secrets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 
-/** Reads which ids a source's topics hold. It joins no consumer group, and commits nothing. */
+/** Reads a source's topics beside its stream. It joins no consumer group, and commits nothing. */
 final class TopicScan implements AutoCloseable {
   private final KafkaSource source;
   private final KafkaConsumer<byte[], byte[]> consumer;
@@ -23,30 +21,29 @@ final class TopicScan implements AutoCloseable {
     consumer = source.connectAlone(secrets, Map.of());
   }
 
-  /**
-   * Visits the id of each event that is no tombstone, up to the present end.
-   *
-   * @param from a partition that is not in it is read from its oldest event
-   * @return the offsets at which to go on
-   */
-  Map<TopicPartition, Long> read(Map<TopicPartition, Long> from, Consumer<ItemId> visitor) {
-    return readAll(
-        from,
-        event -> {
-          Target target = source.reader.read(event).target();
-          if (target != null) {
-            visitor.accept(target.id());
-          }
-        });
+  interface Visitor {
+    void visit(KafkaEvent event) throws InterruptedException;
   }
 
-  /** The same for the events themselves. */
-  Map<TopicPartition, Long> readAll(Map<TopicPartition, Long> from, Consumer<KafkaEvent> visitor) {
-    List<TopicPartition> partitions = partitions();
-    if (!partitions.stream().map(TopicPartition::topic).toList().containsAll(source.topics)) {
-      throw new UnavailableException("a topic is missing");
-    }
-    return readEvents(partitions, from, visitor);
+  Map<TopicPartition, Long> oldest(Collection<TopicPartition> partitions) {
+    return consumer.beginningOffsets(partitions);
+  }
+
+  Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
+    return consumer.endOffsets(partitions);
+  }
+
+  /** Each partition's first offset with this timestamp or a later one, or else its end. */
+  Map<TopicPartition, Long> offsetsAt(Collection<TopicPartition> partitions, long millis) {
+    Map<TopicPartition, Long> offsets = new HashMap<>(ends(partitions));
+    consumer
+        .offsetsForTimes(Maps.toMap(partitions, _ -> Math.max(0, millis)))
+        .forEach((partition, first) -> {
+          if (first != null) {
+            offsets.merge(partition, first.offset(), Math::min);
+          }
+        });
+    return offsets;
   }
 
   /** Those of the topics that exist. */
@@ -54,26 +51,19 @@ final class TopicScan implements AutoCloseable {
     return source.partitions(consumer);
   }
 
-  /** The same in these partitions. */
-  Map<TopicPartition, Long> readEvents(
-      List<TopicPartition> partitions,
-      Map<TopicPartition, Long> from,
-      Consumer<KafkaEvent> visitor) {
-    consumer.assign(partitions);
-    consumer
-        .beginningOffsets(partitions)
-        .forEach(
-            (partition, oldest) -> consumer.seek(partition, from.getOrDefault(partition, oldest)));
-    Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
-    Map<TopicPartition, Long> left = new HashMap<>(ends);
+  /** Visits each event that is no tombstone, from these offsets up to the present ends. */
+  void read(Map<TopicPartition, Long> from, Visitor visitor) throws InterruptedException {
+    consumer.assign(from.keySet());
+    from.forEach(consumer::seek);
+    Map<TopicPartition, Long> left = new HashMap<>(ends(from.keySet()));
     while (true) {
       left.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
       if (left.isEmpty()) {
-        return ends;
+        return;
       }
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
         if (record.value() != null) {
-          visitor.accept(KafkaEvent.of(record, KafkaEvent.Past.UNKNOWN, false));
+          visitor.visit(KafkaEvent.of(record, KafkaEvent.Past.UNKNOWN, false));
         }
       }
     }

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -31,6 +32,7 @@ import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /**
  * A source's topics as one reader found them. It watches for what a consumer passes in silence:
@@ -92,14 +94,34 @@ final class Topics implements AutoCloseable {
     if (!transactional.contains(partition)
         && (askedAt == null || System.nanoTime() - askedAt > CHECK_GAP_NANOS)) {
       producersAskedAt.put(partition, System.nanoTime());
-      if (await(admin.describeProducers(List.of(partition)).partitionResult(partition))
-          .activeProducers()
-          .stream()
-          .anyMatch(producer -> producer.coordinatorEpoch().orElse(-1) >= 0)) {
+      if (hasTransactionalProducer(partition)) {
         transactional.add(partition);
       }
     }
     return transactional.contains(partition);
+  }
+
+  /** A broker before 2.8 cannot say. Every hole is then taken for compaction's, which is safe. */
+  private boolean hasTransactionalProducer(TopicPartition partition) {
+    try {
+      return await(admin.describeProducers(List.of(partition)).partitionResult(partition))
+          .activeProducers()
+          .stream()
+          .anyMatch(producer -> producer.coordinatorEpoch().orElse(-1) >= 0);
+    } catch (UnsupportedVersionException e) {
+      return false;
+    }
+  }
+
+  /** The partitions of some topics, by the streams that their events' places name. */
+  Map<Long, TopicPartition> streams(Predicate<String> which) {
+    Map<Long, TopicPartition> streams = new HashMap<>();
+    partitions().stream()
+        .filter(partition -> which.test(partition.topic()))
+        .forEach(partition ->
+            streams.put(
+                Bookmark.streamOf(life(partition.topic()), partition.partition()), partition));
+    return streams;
   }
 
   /**

@@ -106,7 +106,7 @@ final class Connector implements Running {
       throws SQLException, InterruptedException {
     String backend = Integer.toString(replication.unwrap(PGConnection.class).getBackendPID());
     try (Task _ = Task.light("postgres-guard", activity, () -> guard(replication, backend))) {
-      return slots.open(replication, catalog.fingerprint(), activity);
+      return slots.open(replication, catalog, activity);
     }
   }
 

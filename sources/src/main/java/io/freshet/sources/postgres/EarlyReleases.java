@@ -10,6 +10,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
@@ -157,7 +158,7 @@ record EarlyReleases(Context context, Session session, List<Table> tables, Set<I
   }
 
   private boolean hides(Table table, Row row) {
-    return table.keepsHidden(context.configuration(), row)
+    return Sweep.keepsHidden(context.configuration(), table.group(), row)
         || (table.group().canHide() && row.cell(table.group().id()).owed() != null);
   }
 

@@ -9,6 +9,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.SourceGaps;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import java.sql.Connection;
@@ -62,6 +63,7 @@ final class Slots {
   record Opened(Epoch epoch, long position, String server) {}
 
   private final Metadata metadata;
+  private final SourceGaps gaps;
   private final Stored<Long> lastEpoch;
   private final Stored<Epoch> stored;
   private final String source;
@@ -70,6 +72,7 @@ final class Slots {
   Slots(Context context, String source) {
     this.source = source;
     metadata = context.metadata();
+    gaps = context.gaps();
     lastEpoch = new Stored<>(metadata, "sources/last-epoch", Long.class);
     stored = new Stored<>(metadata, EPOCHS + source, Epoch.class);
     prefix =
@@ -115,7 +118,7 @@ final class Slots {
   }
 
   /** The epoch to read in: the stored one if its slot has missed nothing, or else a new one. */
-  Opened open(Connection replication, String fingerprint, Activity activity)
+  Opened open(Connection replication, Catalog catalog, Activity activity)
       throws SQLException, InterruptedException {
     List<String> system =
         Database.query(
@@ -123,7 +126,7 @@ final class Slots {
                 "IDENTIFY_SYSTEM",
                 row -> List.of(row.getString(1), row.getString(2), row.getString(3)))
             .getFirst();
-    String origin = system.get(0) + "/" + system.get(1) + "/" + fingerprint;
+    String origin = system.get(0) + "/" + system.get(1) + "/" + catalog.fingerprint();
     String server = Database.column(replication, "select pg_postmaster_start_time()").getFirst();
     Epoch epoch = current();
     if (epoch != null && epoch.start() > 0) {
@@ -154,6 +157,17 @@ final class Slots {
     }
     LOG.info("source {} takes a snapshot, since {}", source, flaw);
     activity.enter("starting", "");
+    if (epoch != null
+        && epoch.start() > 0
+        && (rewound || slotAt == null || slotAt > epoch.acknowledged())) {
+      for (Table table : catalog.tables()) {
+        gaps.open(
+            source,
+            table.group().id(),
+            name(epoch),
+            "its slot no longer has every unread change; a new snapshot will make up for that");
+      }
+    }
     if (epoch != null && (rewound || !epoch.trail().server().equals(server))) {
       noteLastCommitTime(replication, epoch, rewound);
     }

@@ -1,6 +1,10 @@
 package io.freshet.sources.postgres;
 
+import com.google.common.collect.Iterables;
+import io.freshet.model.Gap;
 import io.freshet.model.Version;
+import io.freshet.model.config.Names;
+import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Backoff;
 import io.freshet.staging.Origin;
@@ -13,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the tables as bulk work, in short queries that resume after a crash, and then sweeps away
@@ -29,6 +34,8 @@ final class Snapshot {
   private final Session session;
   private final Sink sink;
   private long nextSweepAt = System.nanoTime();
+  private long standingTakedowns;
+  private String example = "";
 
   Snapshot(Session session) {
     this.session = session;
@@ -40,8 +47,15 @@ final class Snapshot {
   }
 
   void run() throws SQLException, InterruptedException {
+    // Each was opened before this epoch began.
+    List<Gap> gaps = session.context.gaps().ofSource(session.activity.name());
     while (true) {
       Epoch epoch = session.update(same -> same);
+      if (!gaps.isEmpty()
+          && (epoch.phase() == Epoch.Phase.STREAM || epoch.phase() == Epoch.Phase.SWEEP_PAUSED)) {
+        session.context.gaps().end(gaps);
+        gaps = List.of();
+      }
       switch (epoch.phase()) {
         case SNAPSHOT -> {
           copyTables(epoch.cursor());
@@ -145,10 +159,42 @@ final class Snapshot {
     }
   }
 
+  /** Gives what the user has to decide; null if there is nothing. */
+  private @Nullable String sweepTables(Epoch epoch) throws InterruptedException {
+    standingTakedowns = 0;
+    for (Table table : session.tables) {
+      LeftBehind rows =
+          new LeftBehind(
+              epoch.floor(table.group().id()), Sweep.mayHide(session.context, table.group()));
+      Sweep.Standing standing =
+          takedowns -> {
+            if (epoch.phase() == Epoch.Phase.SWEEP_APPROVED) {
+              return takedowns.entrySet().stream()
+                  .map(each -> rows.pardon(each.getKey(), each.getValue()))
+                  .toList();
+            }
+            standingTakedowns += takedowns.size();
+            example =
+                Names.quote(Iterables.getLast(takedowns.keySet()).toString())
+                    + " in "
+                    + table.name();
+            return List.of();
+          };
+      var _ =
+          new Sweep(session.context, session.activity, table.group(), rows, standing)
+              .run(Sweep.Scope.GONE);
+    }
+    return standingTakedowns == 0
+        ? null
+        : ("%d takedowns, such as that of %s, have lost their rows without a DELETE. They stand,"
+                + " and live changes go on. Put the rows back, or resume the source to lift them")
+            .formatted(standingTakedowns, example);
+  }
+
   /** While it is paused it looks again now and then, since the rows may have come back. */
   private void sweep(Epoch epoch) throws InterruptedException {
     long began = System.nanoTime();
-    String question = new Sweep(session, epoch).run();
+    String question = sweepTables(epoch);
     nextSweepAt =
         System.nanoTime() + Math.max(SHORTEST_SWEEP_GAP_NANOS, 10 * (System.nanoTime() - began));
     Epoch.Phase next = question == null ? Epoch.Phase.STREAM : Epoch.Phase.SWEEP_PAUSED;

@@ -9,9 +9,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
-import io.freshet.model.Row;
 import io.freshet.model.Version;
-import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
@@ -22,7 +20,6 @@ import io.freshet.sources.stream.Event;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
-import io.freshet.staging.rules.Hiding;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -217,13 +214,6 @@ record Table(
   /** Whether a cell of its group holds a takedown. */
   boolean hides(Cell cell) {
     return cell.fields() != null && group().hides(Conversions.convert(group(), cell.fields()));
-  }
-
-  /** Whether the group's value hides the item, by itself or through a link or a derivation. */
-  boolean keepsHidden(Configuration configuration, Row row) {
-    return hides(row.cell(group().id()))
-        || !Hiding.inputs(configuration, row, group(), cell -> cell.valueOrEmpty(_ -> Fields.EMPTY))
-            .isEmpty();
   }
 
   static Table feeding(int group, List<Table> tables) {

@@ -69,10 +69,7 @@ public final class LookupCheck implements Check {
   public Page page(Place place, int rows, Mode mode) throws InterruptedException {
     Place.Cells cells = place.scan(context, group, rows);
     Map<ItemId, CompletableFuture<Found>> answers = new LinkedHashMap<>();
-    cells
-        .byId()
-        .keySet()
-        .forEach(id -> answers.put(id, replica.ask(id, Endpoint.Priority.RETRY, PATIENCE)));
+    cells.byId().keySet().forEach(id -> answers.put(id, ask(id)));
     List<Change.Versioned> newer = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     for (Map.Entry<ItemId, Cell> held : cells.byId().entrySet()) {
@@ -92,7 +89,11 @@ public final class LookupCheck implements Check {
         cells.next());
   }
 
-  private Optional<Change.Versioned> repair(ItemId id, Cell cell, Found found) {
+  CompletableFuture<Found> ask(ItemId id) {
+    return replica.ask(id, Endpoint.Priority.RETRY, PATIENCE);
+  }
+
+  Optional<Change.Versioned> repair(ItemId id, Cell cell, Found found) {
     Version version = found.version();
     Version known = Version.max(cell.latest(), cell.marks().absentAt());
     if (version != null && version.isAfter(known)) {

@@ -36,6 +36,9 @@ public final class LookupSettings {
   final int primaryPerSecond;
   final int auditPerSecond;
 
+  /** How far the copy at {@code url} may be behind. */
+  final Duration longestLag;
+
   /** The primary's host and port, as written; empty if there is no primary. */
   final String primaryServer;
 
@@ -52,6 +55,7 @@ public final class LookupSettings {
             "primary_url",
             "primary_per_second",
             "audit_per_second",
+            "lag_ms",
             "batch_size",
             "concurrency",
             "timeout_ms",
@@ -68,6 +72,7 @@ public final class LookupSettings {
     primary = primaryUrl.isGiven() ? reader.apply(primaryUrl) : null;
     primaryPerSecond = Settings.integer(budget, 1, 1_000_000, 100);
     auditPerSecond = Settings.auditRate(block);
+    longestLag = Duration.ofMillis(Settings.integer(block.get("lag_ms"), 0, 86_400_000, 30_000));
     primaryServer = primaryUrl.isGiven() ? serverOf(primaryUrl.text()) : "";
   }
 

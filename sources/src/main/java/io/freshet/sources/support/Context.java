@@ -99,12 +99,16 @@ public record Context(
     return spec != null && spec.link() != null;
   }
 
+  /**
+   * A split may move rows to a new shard during a scan, so the shards are counted again at its end.
+   */
+  public boolean hasShard(int shard) throws InterruptedException {
+    return shard < shards() || shard < Task.await(staging.fence()).sequences().size();
+  }
+
   /** Visits the rows of all shards, parents' included. A row that a split moves may come twice. */
   public void scan(PageVisitor visitor) throws InterruptedException {
-    // A split may move rows to a new shard meanwhile, so the shards are counted again at the end.
-    for (int shard = 0;
-        shard < shards() || shard < Task.await(staging.fence()).sequences().size();
-        shard++) {
+    for (int shard = 0; hasShard(shard); shard++) {
       ItemId from = null;
       do {
         Staging.Page page = Task.await(staging.scanWithParents(shard, 0, from, 1000));

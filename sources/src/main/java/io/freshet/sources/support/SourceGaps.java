@@ -89,8 +89,21 @@ public final class SourceGaps {
    * @param mended as they were read before the reload began. Any that were opened since stay
    */
   public void end(Collection<Gap> mended) throws InterruptedException {
+    var _ = edit(gaps -> removeFrom(gaps, mended));
+  }
+
+  /** Ends gaps, and in the same step opens the lesser one that their reload has left. */
+  public void replace(Collection<Gap> mended, Gap left) throws InterruptedException {
+    var _ =
+        edit(gaps -> {
+          removeFrom(gaps, mended);
+          addTo(gaps, left);
+        });
+  }
+
+  private static void removeFrom(List<Gap> gaps, Collection<Gap> mended) {
     List<Gap> ended = mended.stream().map(gap -> gap.withAccepted(true)).toList();
-    var _ = edit(gaps -> gaps.removeIf(gap -> ended.contains(gap.withAccepted(true))));
+    gaps.removeIf(gap -> ended.contains(gap.withAccepted(true)));
   }
 
   /** Lets viewers be served in spite of the source's present gaps, which stay open. */

@@ -204,6 +204,11 @@ public final class StagingClient implements Staging {
   }
 
   @Override
+  public long sequenceOf(Fence fence, int shard) {
+    return requireNonNull(cluster.map()).sharding().sequenceOf(fence, shard);
+  }
+
+  @Override
   public CompletableFuture<Page> scanMarks(int shard, int group, @Nullable ItemId from, int limit) {
     return ask(StagingMethods.SCAN, about(shard, from).setOnlyGroup(group).setLimit(limit))
         .thenApply(ReadReplies::toPage);

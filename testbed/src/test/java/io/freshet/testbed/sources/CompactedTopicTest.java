@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
@@ -87,10 +88,32 @@ class CompactedTopicTest extends KafkaFixture {
     discard(rig.letters("events").getFirst());
 
     Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
-    assertThat(rig.sources.backups().doubt("events")).contains("withdrawing");
+    assertThat(rig.sources.backups().doubt("events")).contains("withdraw");
     gate.complete(null);
     rig.expect("imported", "catalog", "withdrawn");
     Rig.eventually(() -> assertThat(rig.sources.backups().doubt("events")).isNull());
+  }
+
+  @Test
+  void outageThatOutlastsTombstonesIsAGapUntilItsSweepHasEnded() throws Exception {
+    start("group: catalog");
+    send(0, "gone", EMPTY);
+    settle();
+    // Its bookmark then shows that the first reading has ended.
+    send(0, "kept", EMPTY);
+    settle();
+    rig.stop();
+    send(0, "gone", null);
+    compactUntil("gone", 0);
+    Thread.sleep(Duration.ofSeconds(10));
+    CompletableFuture<Void> gate = rig.holdBack(Change.Withdraw.class::isInstance);
+    rig.start();
+    Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
+
+    assertThat(rig.gaps()).anyMatch(gap -> !gap.accepted());
+    gate.complete(null);
+    Rig.eventually(() -> assertThat(rig.gaps()).allMatch(Gap::accepted));
+    assertThat(rig.shown("gone", "catalog")).isEqualTo("withdrawn");
   }
 
   @Test
@@ -267,7 +290,7 @@ class CompactedTopicTest extends KafkaFixture {
 
     assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().remaining()).isZero();
     assertThat(Stream.of("gone", "never served", "kept").map(id -> rig.shown(id, "catalog")))
-        .containsExactly("withdrawn", "absent", "{'title':'new'}");
+        .containsExactly("withdrawn", "withdrawn", "{'title':'new'}");
   }
 
   @Test

@@ -423,48 +423,6 @@ class EventsTest extends KafkaFixture {
   }
 
   @Test
-  void truncationSparesTheOtherTablesOfItsTopic() {
-    start(BY_REVISION);
-    String insert = "{'op':'c','after':{'id':'%s','rev':1,'title':null},'source':{'table':'%1$s'}}";
-    send(0, null, insert.formatted("old"));
-    send(0, null, insert.formatted("new"));
-    send(0, null, "{'op':'t','source':{'table':'old'}}");
-    settle();
-
-    rig.expect("old", "catalog", "withdrawn");
-    rig.expectState("events", "running", "");
-    assertThat(rig.shown("new", "catalog")).isEqualTo("{}");
-  }
-
-  @Test
-  void truncationAsksAboutEachTableThatMayBeItsOwnUnderAnEarlierName() {
-    start(BY_REVISION);
-    for (String id : List.of("idle", "videos", "films", "other")) {
-      send(
-          0,
-          null,
-          "{'op':'c','after':{'id':'%s','rev':1,'title':null},'source':{'table':'%1$s'}}"
-              .formatted(id));
-    }
-    send(0, null, "{'op':'t','source':{'table':'films'}}");
-    settle();
-
-    rig.expectState("events", "paused", "renamed");
-    assertThat(rig.letters("events"))
-        .extracting(letter -> letter.position().substring(0, letter.position().indexOf(':')))
-        .containsExactly("missed", "missed", "spared");
-    assertThat(rig.shown("videos", "catalog")).isEqualTo("{}");
-    rig.letters("events").stream()
-        .filter(letter -> letter.reason().contains("'idle'"))
-        .forEach(this::discard);
-    rig.sources.resume("events").join();
-
-    rig.expectState("events", "running", "");
-    assertThat(Stream.of("idle", "videos", "films", "other").map(id -> rig.shown(id, "catalog")))
-        .containsExactly("{}", "withdrawn", "withdrawn", "{}");
-  }
-
-  @Test
   void missingTopicHoldsUpNoTruncation() {
     rig = new Rig(yaml(BY_REVISION).replace(topic, "[nowhere, " + topic + "]"), folder).start();
     change(0, "c", 1, "a", "'rev':1,'title':'old'");

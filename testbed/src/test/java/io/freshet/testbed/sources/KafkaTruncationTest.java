@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.sources.DeadLetter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a truncation leaves is said, and pauses the source only once. */
+/** A topic has one table unless its source lists several, and what a truncation leaves is said. */
 class KafkaTruncationTest extends KafkaFixture {
   private static final String CATALOG =
       "group: catalog, format: debezium, paths: {version: source.lsn}";
@@ -33,15 +35,6 @@ class KafkaTruncationTest extends KafkaFixture {
     settle();
   }
 
-  /** The only letter is the one that pauses nothing, and it names this row. */
-  private void expectOnlySpared(String id) {
-    assertThat(rig.letters("events"))
-        .singleElement()
-        .satisfies(letter -> assertThat(letter.position()).startsWith("spared:"))
-        .satisfies(letter -> assertThat(letter.reason()).contains("'" + id + "'"));
-    rig.expectState("events", "running", "");
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"spam", "a reason that is too long to be kept in the row itself"})
   void takedownThatStandsIsALetter(String reason) {
@@ -62,120 +55,83 @@ class KafkaTruncationTest extends KafkaFixture {
   }
 
   @Test
-  void idleTablePausesTheSourceOnce() {
-    start(CATALOG);
-    event("c", "idle", "kept");
-    event("c", "nightly", "a");
-    truncate("nightly");
-    assertThat(rig.letters("events")).singleElement().asString().contains("renamed");
-    discard(rig.letters("events").getFirst());
-    restart(yaml(CATALOG));
-
-    event("c", "nightly", "a");
-    truncate("nightly");
-
-    expectOnlySpared("kept");
-    assertThat(rig.shown("a", "catalog")).isEqualTo("withdrawn");
-    assertThat(rig.shown("kept", "catalog")).isEqualTo("{}");
-  }
-
-  @Test
-  void tableThatWasWrittenBesideTheTruncatedOneNeverPausesTheSource() {
-    start(CATALOG);
-    event("c", "nightly", "a");
-    event("c", "idle", "kept");
-    for (int night = 0; night < 3; night++) {
-      truncate("nightly");
-      expectOnlySpared("kept");
-      discard(rig.letters("events").getFirst());
-      event("c", "nightly", "a");
-    }
-  }
-
-  @Test
-  void tableThatTookTheTruncatedOnesNameIsALetter() {
-    start(CATALOG);
-    event("c", "videos", "a");
-    event("c", "videos_new", "copy");
-    truncate("videos");
-    rig.letters("events").forEach(this::discard);
-    event("c", "videos", "later");
-    truncate("videos");
-
-    expectOnlySpared("copy");
-  }
-
-  @Test
-  void rowsOfAFormerNameAreALetterAndGoWithATruncationUnderThatName() {
+  void truncationEndsTheTopicsEarlierRowsUnderAnyName() {
     start(CATALOG);
     event("c", "videos", "first");
-    event("c", "films", "added");
-    truncate("videos");
-    expectOnlySpared("added");
-    assertThat(rig.sources.replay("events", ALL, false).join().remaining()).isOne();
-    assertThat(rig.shown("added", "catalog")).isEqualTo("{}");
-
-    int truncated = lsn;
-    event("c", "videos", "newer");
-    event("c", "films", "of a new table");
+    event("c", "films", "renamed");
+    event("c", "videos_new", "copy");
+    int truncated = ++lsn;
+    event("c", "films", "later");
     send(
         1,
         null,
-        "{'op':'t','source':{'table':'films','lsn':%d,'ts_ms':%1$d}}".formatted(truncated));
+        "{'op':'t','source':{'table':'videos','lsn':%d,'ts_ms':%1$d}}".formatted(truncated));
     settle();
 
-    assertThat(rig.shown("added", "catalog")).isEqualTo("withdrawn");
-    assertThat(rig.shown("newer", "catalog")).isEqualTo("{}");
-    assertThat(rig.shown("of a new table", "catalog")).isEqualTo("{}");
-    expectOnlySpared("added");
+    assertThat(shown("first", "renamed", "copy", "later"))
+        .containsExactly("withdrawn", "withdrawn", "withdrawn", "{}");
+    assertThat(rig.letters("events")).isEmpty();
+    rig.expectState("events", "running", "");
+  }
+
+  @Test
+  void listedTablesAreDifferentOnes() {
+    start(CATALOG + ", tables: [idle, nightly]");
+    event("c", "idle", "kept");
+    event("c", "nightly", "a");
+    truncate("nightly");
+
+    assertThat(shown("kept", "a")).containsExactly("{}", "withdrawn");
+    assertThat(rig.letters("events")).isEmpty();
+    rig.expectState("events", "running", "");
+  }
+
+  @Test
+  void listedNameMayHaveItsSchema() {
+    start(CATALOG + ", tables: [eu.videos, us.videos]");
+    String origin = "'source':{'db':'shop','schema':'%s','table':'videos','lsn':%d,'ts_ms':%2$d}}";
+    send(0, null, "{'op':'c','after':{'id':'eu','title':null}," + origin.formatted("eu", 1));
+    send(0, null, "{'op':'c','after':{'id':'us','title':null}," + origin.formatted("us", 2));
+    send(0, null, "{'op':'t'," + origin.formatted("us", 3));
+    settle();
+
+    assertThat(shown("eu", "us")).containsExactly("{}", "withdrawn");
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @Test
+  void truncationOfAnUnlistedTableIsSaid() {
+    start(CATALOG + ", tables: [idle, videos]");
+    event("c", "videos", "a");
+    truncate("films");
+
+    rig.expectState("events", "paused", "not among the source's tables");
+    assertThat(shown("a")).containsExactly("{}");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void discardAfterResumeCancelsNoWithdrawal(boolean byPosition) {
-    start(CATALOG);
+    start(CATALOG + ", tables: [idle, films]");
+    event("c", "idle", "kept");
     event("c", "videos", "old");
     event("c", "films", "a");
     truncate("films");
     DeadLetter question = rig.letters("events").getFirst();
+    assertThat(shown("old")).containsExactly("{}");
     CompletableFuture<Void> gate = rig.holdBack(Change.Withdraw.class::isInstance);
-
     rig.sources.resume("events").join();
+
     DeadLetter.Selection which =
         byPosition ? new DeadLetter.Selection(question.position(), "", 1) : ALL;
     assertThat(rig.sources.discard("events", which).join().discarded()).isZero();
     gate.complete(null);
-
     rig.expect("old", "catalog", "withdrawn");
     rig.expectState("events", "running", "");
+    assertThat(shown("kept")).containsExactly("{}");
   }
 
-  @Test
-  void questionThatIsStillOpenOutlastsTheNextTruncation() {
-    start(CATALOG);
-    event("c", "videos", "old");
-    event("c", "films", "a");
-    truncate("films");
-    truncate("films");
-
-    rig.expectState("events", "paused", "renamed");
-    rig.sources.resume("events").join();
-    rig.expect("old", "catalog", "withdrawn");
-  }
-
-  @Test
-  void tableThatGotItsNameBackIsAskedAboutIfARowWasSentUnderBoth() {
-    start(CATALOG);
-    event("c", "videos", "first");
-    event("c", "videos", "edited");
-    settle();
-    event("u", "films", "edited");
-    event("c", "films", "added");
-    truncate("videos");
-
-    assertThat(rig.letters("events")).singleElement().asString().contains("renamed");
-    rig.sources.resume("events").join();
-    rig.expect("edited", "catalog", "withdrawn");
-    rig.expect("added", "catalog", "withdrawn");
+  private List<String> shown(String... ids) {
+    return Stream.of(ids).map(id -> rig.shown(id, "catalog")).toList();
   }
 }

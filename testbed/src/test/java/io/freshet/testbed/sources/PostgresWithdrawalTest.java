@@ -8,6 +8,7 @@ import io.freshet.model.Change;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,24 @@ class PostgresWithdrawalTest extends PostgresFixture {
     rig.expect("b", "verdict", "{}");
     rig.expectState("db", "running", "");
     rig.expect("a", "verdict", "{'state':'banned'}");
+  }
+
+  @Test
+  void lostSlotIsAGapUntilItsSweepHasEnded() throws InterruptedException {
+    sql(ROWS);
+    startWithoutAudit(yaml());
+    assertThat(rig.gaps()).isEmpty();
+    loseSlot();
+    sql("delete from videos where id = 'a'");
+    CompletableFuture<Void> gate = rig.holdBack(Change.Withdraw.class::isInstance);
+    rig.start();
+    Rig.eventually(() -> assertThat(gate.getNumberOfDependents()).isPositive());
+
+    assertThat(rig.gaps()).hasSize(1);
+    gate.complete(null);
+    rig.expectState("db", "running", "");
+    assertThat(rig.gaps()).isEmpty();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("withdrawn");
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
@@ -19,6 +20,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.SourceStatus;
 import io.freshet.sources.Sources;
+import io.freshet.sources.support.SourceGaps;
 import io.freshet.staging.LetterStore;
 import io.freshet.staging.Origin;
 import java.nio.file.Path;
@@ -190,6 +192,10 @@ final class Rig implements AutoCloseable {
       SourceStatus status = status(name);
       assertThat(status.state() + ": " + status.detail()).startsWith(state).contains(detail);
     });
+  }
+
+  List<Gap> gaps() throws InterruptedException {
+    return new SourceGaps(node.metadata()).all();
   }
 
   List<DeadLetter> letters(String source) {

@@ -148,6 +148,10 @@ final class ChangeBatch implements BulkTurns.Rows {
     return lines.isEmpty() && outOfRoom;
   }
 
+  List<Line> lines() {
+    return lines;
+  }
+
   /** All of a live request's, in their order. */
   List<Change> changes() {
     return lines.stream().filter(line -> line.change != null).map(Slices::changeOf).toList();

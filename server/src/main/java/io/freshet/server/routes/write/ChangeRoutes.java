@@ -55,7 +55,7 @@ public final class ChangeRoutes {
     return List.of(
         Route.post("/v1/changes", this::write)
             .allow(Permission.WRITE)
-            .taking("source", "bulk", "as_of", "correct", "replaces"));
+            .taking("source", "bulk", "as_of", "correct", "replaces", "reload"));
   }
 
   private CompletableFuture<Reply> write(Call call) {
@@ -68,7 +68,13 @@ public final class ChangeRoutes {
     Origin origin = origin(call);
     Fence asOf = Fences.read(backend.map(), call.parameter("as_of"));
     Fence correct = Fences.read(backend.map(), call.parameter("correct"));
-    UnaryOperator<Change> meant = corrections(configuration, correct, call.parameter("replaces"));
+    UnaryOperator<Change> corrected =
+        corrections(configuration, correct, call.parameter("replaces"));
+    ReloadToken reload = reload(call, origin);
+    UnaryOperator<Change> meant =
+        reload == null
+            ? corrected
+            : row -> reload.meaning(backend.map(), configuration, corrected.apply(row));
     boolean restores =
         BackupRoutes.RESTORE_JOB.equals(call.parameter("bulk"))
             && call.grant().isAdmin()
@@ -87,10 +93,30 @@ public final class ChangeRoutes {
             _ ->
                 origin.bulk()
                     ? submitBulk(call, configuration, origin, batch)
+                        .thenComposeAsync(
+                            done ->
+                                reload == null
+                                    ? completedFuture(done)
+                                    : markSeen(call, origin, batch, asOf.merge(correct)),
+                            call.eventLoop())
                     : submit(call, configuration, origin.slicing(batch.changes()), batch),
             call.eventLoop())
         .thenCompose(_ -> batch.proveRefusals(proof))
         .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)));
+  }
+
+  private @Nullable ReloadToken reload(Call call, Origin origin) {
+    String token = call.parameter("reload");
+    if (token != null && !origin.bulk()) {
+      throw new InvalidInputException("reload is for bulk rows; name the job with bulk=NAME");
+    }
+    return token == null ? null : ReloadToken.read(backend.map(), token);
+  }
+
+  private CompletableFuture<Boolean> markSeen(
+      Call call, Origin origin, ChangeBatch batch, Fence writtenAt) {
+    SeenRows rows = new SeenRows(batch.lines(), !writtenAt.sequences().isEmpty());
+    return bulkTurns.send(backend.configuration(), origin, rows, call.eventLoop());
   }
 
   private static Origin origin(Call call) {
@@ -131,18 +157,8 @@ public final class ChangeRoutes {
   /** A parameter's fence, as its sequence in each item's shard. */
   private ToLongFunction<ItemId> byItem(String parameter, Fence fence) {
     ClusterMap map = backend.map();
-    if (map.sharding().isBehind(fence)) {
-      throw new UnavailableException(
-          parameter + " names a new shard that this node has not heard of yet");
-    }
-    if (!map.sharding().isWhole(fence)) {
-      throw new InvalidInputException(
-          parameter
-              + " must name each of the "
-              + map.shards().size()
-              + " shards; take it from `freshet fence`");
-    }
-    return id -> map.sharding().sequenceOf(fence, map.shardOf(id));
+    Fence whole = Fences.whole(map, parameter, fence);
+    return id -> map.sharding().sequenceOf(whole, map.shardOf(id));
   }
 
   /** A fence from the future would let bulk rows overwrite live writes that the file lacks. */
@@ -155,10 +171,7 @@ public final class ChangeRoutes {
         .fence()
         .thenApply(now -> {
           reached = now;
-          if (!now.covers(asOf)) {
-            throw new InvalidInputException(
-                "the fence is ahead of this cluster, so it is not from this cluster's `freshet fence`");
-          }
+          Fences.requireReached(now, asOf);
           return asOf;
         });
   }

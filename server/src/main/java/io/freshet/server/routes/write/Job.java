@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param progress from 0 to 1
  * @param outcomes how many of those rows had each outcome
  * @param token what a search waits for to see those rows
+ * @param reload for a complete import, what a resumed run must go on with
  * @param updatedAt when the last report came
  * @param error why it failed
  */
@@ -26,6 +27,7 @@ record Job(
     double progress,
     SortedMap<String, Long> outcomes,
     @Nullable String token,
+    @Nullable String reload,
     Instant updatedAt,
     @Nullable String error) {
   static final String RUNNING = "running";
@@ -48,12 +50,14 @@ record Job(
             progress,
             outcomes,
             token,
+            reload,
             updatedAt,
             "its importer no longer reports")
         : this;
   }
 
   Job cancelled() {
-    return new Job(name, group, input, CANCELLED, rows, progress, outcomes, token, updatedAt, null);
+    return new Job(
+        name, group, input, CANCELLED, rows, progress, outcomes, token, reload, updatedAt, null);
   }
 }

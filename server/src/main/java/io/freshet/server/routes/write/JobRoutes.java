@@ -67,6 +67,7 @@ public final class JobRoutes {
       @Nullable Double progress,
       @Nullable SortedMap<String, Long> outcomes,
       @Nullable String token,
+      @Nullable String reload,
       @Nullable String error) {}
 
   private final Backend backend;
@@ -262,6 +263,9 @@ public final class JobRoutes {
         Math.clamp(Objects.requireNonNullElse(report.progress(), 0.0), 0, 1),
         outcomes,
         report.token() == null ? null : token(report.token()),
+        report.reload() == null
+            ? null
+            : ReloadToken.read(backend.map(), report.reload()).write(backend.map()),
         Instant.now(),
         report.error() == null ? null : Ascii.truncate(report.error(), MAX_TEXT_CHARS, "..."));
   }

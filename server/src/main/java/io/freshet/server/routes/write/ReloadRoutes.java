@@ -1,0 +1,159 @@
+package io.freshet.server.routes.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import io.freshet.model.config.Restoring;
+import io.freshet.model.json.ChangeReader;
+import io.freshet.model.json.Json;
+import io.freshet.model.json.VersionJson;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.server.http.Call;
+import io.freshet.server.http.ErrorCode;
+import io.freshet.server.http.Refusal;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Fences;
+import io.freshet.server.security.Permission;
+import io.freshet.sources.reload.ImportSweep;
+import io.freshet.sources.reload.Sweep;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The start of a complete import, and its sweep, a page for each call. */
+public final class ReloadRoutes {
+  private static final Pattern CURSOR = Pattern.compile("([0-9]{1,6})\\.((?:[0-9a-f]{2})*+)");
+
+  private record Page(
+      long kept,
+      long missingImported,
+      long missingOther,
+      int takedowns,
+      int endedGaps,
+      @Nullable String cursor) {}
+
+  private final Backend backend;
+
+  public ReloadRoutes(Backend backend) {
+    this.backend = backend;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.post("/v1/reloads", this::begin).allow(Permission.WRITE).taking("fence"),
+        Route.post("/v1/sweep", this::sweep)
+            .allow(Permission.WRITE)
+            .taking("group", "reload", "version", "withdraw", "cursor"));
+  }
+
+  private CompletableFuture<Reply> begin(Call call) {
+    String given = call.parameter("fence");
+    ClusterMap map = backend.map();
+    Fence ofExport =
+        given == null ? Fence.NONE : Fences.whole(map, "fence", Fences.read(map, given));
+    long now = System.currentTimeMillis();
+    return backend
+        .staging()
+        .fence()
+        .thenApply(head -> {
+          Fences.requireReached(head, ofExport);
+          ReloadToken token = new ReloadToken(given == null ? head : ofExport, now, given != null);
+          return Reply.value(Map.of("reload", token.write(map)));
+        });
+  }
+
+  private CompletableFuture<Reply> sweep(Call call) {
+    ReloadToken reload = ReloadToken.read(backend.map(), call.parameter("reload"));
+    ImportSweep sweep =
+        new ImportSweep(
+            group(call),
+            reload.fence(),
+            reload.beganAtMillis(),
+            version(call.parameter("version")));
+    Sweep.Cursor cursor = cursor(call.parameter("cursor"));
+    Sweep.Scope scope = scope(call.parameter("withdraw"));
+    return backend
+        .staging()
+        .fence()
+        .thenCompose(head -> {
+          Fences.requireReached(head, reload.fence());
+          return backend.sources().sweep(sweep, cursor, scope);
+        })
+        .thenApply(ReloadRoutes::reply);
+  }
+
+  private GroupSpec group(Call call) {
+    Configuration configuration = backend.configuration();
+    GroupSpec group = ChangeReader.group(configuration, Call.groupName(call.parameter("group")));
+    if (!call.grant().isAdmin() && !call.grant().mayWrite(group.name())) {
+      throw new Refusal(
+          ErrorCode.FORBIDDEN,
+          "the key " + Names.quote(call.grant().name()) + " may not write group " + group.name());
+    }
+    if (group.derive() != null || "postgres".equals(configuration.connectorOf(group))) {
+      throw new InvalidInputException(
+          "group "
+              + group.name()
+              + " is derived or filled from PostgreSQL, so no import holds its rows");
+    }
+    if (configuration.restoring() == Restoring.LOADING) {
+      throw new UnavailableException("the cluster takes no sweep while a backup is loaded into it");
+    }
+    return group;
+  }
+
+  private static @Nullable Version version(@Nullable String text) {
+    return text == null ? null : VersionJson.read(Json.readTree(text.getBytes(UTF_8)));
+  }
+
+  private static Sweep.Scope scope(@Nullable String withdraw) {
+    return switch (withdraw == null ? "none" : withdraw) {
+      case "none" -> Sweep.Scope.NOTHING;
+      case "imported" -> Sweep.Scope.GONE;
+      case "all" -> Sweep.Scope.GONE_AND_UNSURE;
+      default -> throw new InvalidInputException("withdraw must be none, imported or all");
+    };
+  }
+
+  private static Sweep.Cursor cursor(@Nullable String text) {
+    Matcher parts = CURSOR.matcher(text == null ? "0." : text);
+    if (!parts.matches()) {
+      throw new InvalidInputException("the cursor is not one that /v1/sweep gave");
+    }
+    byte[] id = HexFormat.of().parseHex(parts.group(2));
+    return new Sweep.Cursor(
+        Integer.parseInt(parts.group(1)), id.length == 0 ? null : ItemId.fromUtf8(id));
+  }
+
+  private static Reply reply(ImportSweep.Page page) {
+    Sweep.Tally tally = page.swept().tally();
+    Sweep.Cursor next = page.swept().next();
+    String cursor =
+        next == null
+            ? null
+            : next.shard()
+                + "."
+                + (next.from() == null ? "" : HexFormat.of().formatHex(next.from().utf8()));
+    return Reply.value(
+        new Page(
+            tally.kept(),
+            tally.gone(),
+            tally.unsure(),
+            page.takedowns(),
+            page.endedGaps(),
+            cursor));
+  }
+}

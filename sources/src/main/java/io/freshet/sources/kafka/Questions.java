@@ -1,0 +1,86 @@
+package io.freshet.sources.kafka;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import io.freshet.model.InvalidInputException;
+import io.freshet.sources.stream.DeadLetters;
+import io.freshet.sources.stream.Letter;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Stored;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a source's sweeps have left for an operator to decide. Each question is a dead letter. To
+ * resume the source says yes to them all, and to discard one says no.
+ */
+record Questions(Context context, Activity activity, Gaps gaps) {
+  /** Starts the name of a reload's question. */
+  static final String RELOAD = "sweep-";
+
+  static final String ON_RELOADS = Gaps.PREFIX + RELOAD;
+  static final String ON_TRUNCATIONS = Gaps.PREFIX + Letter.TRUNCATION;
+  private static final int MAX_OPEN = 100;
+
+  /** Kept in the control group from the first question until the yes has been acted on. */
+  enum Approval {
+    WANTED,
+    /** 0.4.0 had two kinds of yes. */
+    @JsonAlias("GIVEN_FOR_SWEEP")
+    GIVEN
+  }
+
+  static Stored<Approval> approval(Context context, String source) {
+    return new Stored<>(context.metadata(), "sources/sweep/" + source, Approval.class);
+  }
+
+  /** Takes an operator's yes to the questions that are open now. */
+  static void approve(Context context, String source) throws InterruptedException {
+    approval(context, source)
+        .update(now -> {
+          if (now == null) {
+            throw new InvalidInputException("source " + source + " is not waiting for a decision");
+          }
+          return Approval.GIVEN;
+        });
+  }
+
+  static boolean isQuestion(Letter letter) {
+    return letter.position().startsWith(ON_RELOADS) || letter.position().startsWith(ON_TRUNCATIONS);
+  }
+
+  void askAboutReload(String name, String doubt) throws InterruptedException {
+    approval(context, activity.name()).update(_ -> Approval.WANTED);
+    gaps.report(RELOAD + name, withChoices(doubt));
+  }
+
+  void askAboutTruncation(ReadEvent truncation) throws InterruptedException {
+    approval(context, activity.name()).update(_ -> Approval.WANTED);
+    gaps.report(
+        truncation,
+        withChoices(
+            "the table was truncated. Values that are not known to be from before that were kept"));
+  }
+
+  private static String withChoices(String doubt) {
+    return doubt + ". To withdraw them, resume the source. To keep them, discard this letter";
+  }
+
+  boolean areOpen() throws InterruptedException {
+    return !aboutReload("").isEmpty()
+        || !new DeadLetters(context, activity).startingWith(ON_TRUNCATIONS, 1).isEmpty();
+  }
+
+  /** The open questions about the reloads whose names start so. */
+  List<Letter> aboutReload(String name) throws InterruptedException {
+    DeadLetters letters = new DeadLetters(context, activity);
+    List<Letter> open = new ArrayList<>();
+    // Before 0.4.0 they had no prefix.
+    for (String prefix : List.of(ON_RELOADS, RELOAD)) {
+      letters.startingWith(prefix, MAX_OPEN).stream()
+          .filter(letter -> letter.position().startsWith(prefix + name))
+          .forEach(open::add);
+    }
+    return open;
+  }
+}

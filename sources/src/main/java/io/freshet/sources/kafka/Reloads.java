@@ -1,0 +1,241 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.model.Gap;
+import io.freshet.sources.reload.Evidence;
+import io.freshet.sources.reload.Sweep;
+import io.freshet.sources.resolve.LookupReload;
+import io.freshet.sources.stream.DeadLetters;
+import io.freshet.sources.stream.Letter;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Stored;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The ways in which a Kafka source learns all the rows that it should have: from its compacted
+ * topics, from a snapshot of Debezium's, or from its group's lookup. Each ends in a sweep, and then
+ * ends the gaps that it has made up for. The {@link Sweeper}'s thread uses it.
+ */
+record Reloads(KafkaSource source, Context context, Activity activity, Questions questions) {
+  private static final String COMPACTION_GAP = "compacted:";
+  private static final String UNDECIDED_GAP = "undecided";
+  private static final String UNLISTED_GAP = "unknown-ids";
+  private static final String COMPACTED = "deletes may have been compacted away unread";
+  private static final String LOOKUP = "lookup:";
+
+  /** A compacted topic is known to be whole, so it may lose so many without a question. */
+  private static final int FEW_ROWS = 100;
+
+  /** How far a reload is believed. */
+  private enum Trust {
+    /** It may be partial, so it withdraws nothing without a yes. */
+    NONE,
+    UNLESS_MOST_ARE_GONE,
+    UNLESS_MANY_AND_MOST_ARE_GONE,
+    APPROVED
+  }
+
+  private enum Result {
+    NOTHING_DONE,
+    OTHER_WRITERS_LEFT,
+    DONE
+  }
+
+  Sweep sweep(Evidence evidence) {
+    return new Sweep(
+        context, activity, source.group, evidence, new StandingTakedowns(context, activity));
+  }
+
+  void openCompactionGap(TopicPartition partition, long offset) throws InterruptedException {
+    String position = KafkaEvent.position(partition.topic(), partition.partition(), offset);
+    context.gaps().open(source.name, source.group.id(), COMPACTION_GAP + position, COMPACTED);
+  }
+
+  boolean canEndACompactionGap() throws InterruptedException {
+    return !openGaps(COMPACTION_GAP).isEmpty() && isWholeInTopics();
+  }
+
+  /** Each reads its rows again, since a yes may come long after its question. */
+  void settleApproved(SnapshotLog log) throws InterruptedException {
+    List<Letter> approved = questions.aboutReload("");
+    if (!questions.aboutReload(source.group.name()).isEmpty() && isWholeInTopics()) {
+      fromCompactedTopics(true);
+    }
+    for (Snapshot snapshot : log.judged()) {
+      if (!questions.aboutReload(snapshot.name()).isEmpty()) {
+        fromSnapshot(snapshot, log, true);
+      }
+    }
+    if (!questions.aboutReload(LOOKUP).isEmpty() && source.group.lookup() != null) {
+      fromLookup(Trust.APPROVED);
+    }
+    new DeadLetters(context, activity).remove(approved);
+  }
+
+  void fromCompactedTopics(boolean approved) throws InterruptedException {
+    if (!isWholeInTopics()) {
+      questions
+          .gaps()
+          .report(
+              "compacted-" + source.group.name(),
+              COMPACTED
+                  + ". Freshet cannot find them, as the topics may not hold every item: each needs cleanup.policy=compact"
+                  + " alone and the right to describe it, and no other source may write the group. Run"
+                  + " import --complete, and discard this letter");
+      return;
+    }
+    List<Gap> mended = openGaps(COMPACTION_GAP);
+    try (TopicReload topics = new TopicReload(source, context, activity)) {
+      end(
+          mended,
+          settle(
+              topics.ofAllEvents(),
+              approved ? Trust.APPROVED : Trust.UNLESS_MANY_AND_MOST_ARE_GONE,
+              source.group.name(),
+              "the topics"));
+    }
+  }
+
+  private boolean isWholeInTopics() {
+    try (Topics topics = source.topics(activity)) {
+      return source.isOnlyWriter && topics.keepEveryKey();
+    }
+  }
+
+  void fromSnapshot(Snapshot snapshot, SnapshotLog log, boolean approved)
+      throws InterruptedException {
+    List<Gap> open = openGaps("");
+    // It may be filtered, and then asks about most of the table for no reason.
+    if (snapshot.isOnDemand() && open.isEmpty() && !approved) {
+      return;
+    }
+    try (TopicReload topic = new TopicReload(source, context, activity)) {
+      TopicReload.Extent extent = topic.extentOf(snapshot);
+      if (extent == null) {
+        return;
+      }
+      boolean isWhole =
+          !snapshot.isOnDemand()
+              && (extent.isKnownWhole() || open.stream().noneMatch(snapshot::mayHaveLostRowsIn));
+      Trust trust = approved ? Trust.APPROVED : isWhole ? Trust.UNLESS_MOST_ARE_GONE : Trust.NONE;
+      Evidence evidence =
+          topic.ofSnapshot(snapshot, extent, extent.beginsTheTopic() && open.isEmpty());
+      Result result = settle(evidence, trust, snapshot.name(), "Debezium's snapshot");
+      if (result != Result.NOTHING_DONE) {
+        log.noteSwept(snapshot);
+        end(log.mendedAmong(open), result);
+      }
+    }
+  }
+
+  /** Says whether there was a gap to make up for. */
+  boolean fromLookup() throws InterruptedException {
+    if (source.group.lookup() == null) {
+      return false;
+    }
+    long newest = losses().stream().mapToLong(Gap::openedAtMillis).max().orElse(0);
+    // A no to its question must not start it again.
+    Stored<Long> answered =
+        new Stored<>(context.metadata(), "sources/looked-up/" + source.name, Long.class);
+    if (newest == 0 || Objects.equals(answered.get(), newest)) {
+      return false;
+    }
+    fromLookup(Trust.UNLESS_MOST_ARE_GONE);
+    answered.update(_ -> newest);
+    return true;
+  }
+
+  private void fromLookup(Trust trust) throws InterruptedException {
+    List<Gap> mended = losses();
+    Result result =
+        settle(LookupReload.run(context, source.group, activity), trust, LOOKUP, "the lookup");
+    boolean namesItsOwnIds =
+        source.group.id() == context.configuration().owner() || source.group.link() != null;
+    if (result != Result.NOTHING_DONE && namesItsOwnIds && !mended.isEmpty()) {
+      context
+          .gaps()
+          .replace(
+              mended,
+              accepted(
+                  UNLISTED_GAP,
+                  "the lookup has brought every known id up to date, but cannot list the ids that only lost events named. To add those, run import --complete"));
+    } else {
+      end(mended, result);
+    }
+  }
+
+  private List<Gap> losses() throws InterruptedException {
+    return openGaps("").stream()
+        .filter(gap -> !Set.of(UNDECIDED_GAP, UNLISTED_GAP).contains(gap.cause()))
+        .toList();
+  }
+
+  private Result settle(Evidence evidence, Trust trust, String name, String where)
+      throws InterruptedException {
+    Sweep sweep = sweep(evidence);
+    if (trust == Trust.APPROVED) {
+      var _ = sweep.run(Sweep.Scope.GONE_AND_UNSURE);
+      return Result.DONE;
+    }
+    Sweep.Tally tally = sweep.run(Sweep.Scope.NOTHING);
+    new DeadLetters(context, activity).remove(questions.aboutReload(name));
+    if (trust == Trust.NONE) {
+      questions.askAboutReload(
+          name,
+          "%s may be partial, and ends the gap only with your yes. It lacks %d items, which were kept"
+              .formatted(where, tally.missing()));
+      return Result.NOTHING_DONE;
+    }
+    if (tally.isMostlyGone() && (trust == Trust.UNLESS_MOST_ARE_GONE || tally.gone() > FEW_ROWS)) {
+      questions.askAboutReload(
+          name, "Most of the group's items are no longer in " + where + ", and were kept");
+      return Result.NOTHING_DONE;
+    }
+    if (tally.gone() > 0) {
+      var _ = sweep.run(Sweep.Scope.GONE);
+    }
+    if (tally.unsure() == 0) {
+      return Result.DONE;
+    }
+    questions.askAboutReload(
+        name,
+        "Some items that an import, a request, another table or an earlier release wrote are not in "
+            + where
+            + ", and were kept");
+    return Result.OTHER_WRITERS_LEFT;
+  }
+
+  /**
+   * While other writers' values await a decision, viewers are served, and replies name the source.
+   */
+  private void end(List<Gap> mended, Result result) throws InterruptedException {
+    if (result == Result.DONE) {
+      context.gaps().end(mended);
+    } else if (result == Result.OTHER_WRITERS_LEFT && !mended.isEmpty()) {
+      context
+          .gaps()
+          .replace(
+              mended,
+              accepted(
+                  UNDECIDED_GAP,
+                  "values of other writers may have lost their rows; see the source's dead letters"));
+    }
+  }
+
+  void endUndecidedGap() throws InterruptedException {
+    context.gaps().end(openGaps(UNDECIDED_GAP));
+  }
+
+  private Gap accepted(String cause, String reason) {
+    return new Gap(source.name, source.group.id(), cause, reason, System.currentTimeMillis(), true);
+  }
+
+  private List<Gap> openGaps(String cause) throws InterruptedException {
+    return context.gaps().ofSource(source.name).stream()
+        .filter(gap -> gap.group() == source.group.id() && gap.cause().startsWith(cause))
+        .toList();
+  }
+}

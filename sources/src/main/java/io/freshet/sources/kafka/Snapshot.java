@@ -1,0 +1,61 @@
+package io.freshet.sources.kafka;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.freshet.model.Change;
+import io.freshet.model.Gap;
+
+/**
+ * One table's rows in one of Debezium's snapshots, from the first to the last.
+ *
+ * @param oldest the sum of the topic's oldest offsets, from before any of the rows was staged
+ */
+record Snapshot(String topic, Marker first, Marker last, long oldest) {
+  private static final String MOVE = "moved:";
+
+  /**
+   * The event of a first or a last row.
+   *
+   * @param sentAt its record's timestamp
+   * @param readAt when the connector read it
+   * @param onDemand whether a signal has asked for the snapshot, and so may have filtered it
+   */
+  record Marker(Change.Place place, long sentAt, long readAt, boolean onDemand) {
+    boolean isBefore(Marker other) {
+      if (place.stream() == other.place.stream()) {
+        return place.offset() < other.place.offset();
+      }
+      return sentAt != other.sentAt
+          ? sentAt < other.sentAt
+          : place.sourceMillis() < other.place.sourceMillis();
+    }
+  }
+
+  int table() {
+    return last.place().table();
+  }
+
+  /** What its question is called. */
+  String name() {
+    return "snapshot:" + topic + ":" + table() + ":";
+  }
+
+  @JsonIgnore
+  boolean isOnDemand() {
+    return first.onDemand() || last.onDemand();
+  }
+
+  boolean mayHaveLostRowsIn(Gap gap) {
+    return !isMove(gap) && gap.openedAtMillis() >= Math.min(first.sentAt(), first.readAt());
+  }
+
+  /** Whether it makes up for the gap, given that it is whole. A move shows in its very rows. */
+  boolean mends(Gap gap) {
+    return isMove(gap)
+        ? Long.parseLong(gap.cause().substring(MOVE.length())) <= last.place().sourceMillis()
+        : gap.openedAtMillis() <= last.readAt();
+  }
+
+  private static boolean isMove(Gap gap) {
+    return gap.cause().startsWith(MOVE);
+  }
+}

@@ -1,0 +1,218 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.control.Metadata;
+import io.freshet.model.Gap;
+import io.freshet.sources.kafka.ReadEvent.Trait;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Stored;
+import io.freshet.sources.support.Task;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Finds where Debezium's snapshots begin and end, and keeps that in the control group. The first
+ * and the last row may be in any partitions, so they are read in any order. The reader notes the
+ * rows, and the {@link Sweeper} the rest.
+ */
+final class SnapshotLog {
+  private static final int PAGE = 500;
+
+  /**
+   * What has been read of a table's rows since its last snapshot was judged.
+   *
+   * @param oldest as in {@link Snapshot}
+   * @param hasOthers whether any row was not a last one
+   */
+  record Rows(
+      long oldest,
+      Snapshot.@Nullable Marker first,
+      Snapshot.@Nullable Marker last,
+      boolean hasOthers) {
+    Rows with(ReadEvent row, Snapshot.Marker marker) {
+      return new Rows(
+          oldest,
+          row.is(Trait.FIRST_OF_SNAPSHOT) ? later(first, marker) : first,
+          row.is(Trait.LAST_OF_SNAPSHOT) ? later(last, marker) : last,
+          hasOthers || !row.is(Trait.LAST_OF_SNAPSHOT));
+    }
+
+    private static Snapshot.Marker later(Snapshot.@Nullable Marker known, Snapshot.Marker read) {
+      return known == null || known.isBefore(read) ? read : known;
+    }
+
+    /** Null unless both its ends were read. The only row of a table is marked as its last. */
+    @Nullable Snapshot snapshot(String topic) {
+      Snapshot.Marker start = hasOthers ? first : last;
+      return start == null || last == null || last.isBefore(start)
+          ? null
+          : new Snapshot(topic, start, last, oldest);
+    }
+  }
+
+  /**
+   * @param judged its last snapshot that was swept, asked about or found to be of no use
+   */
+  record Table(
+      String topic, @Nullable Rows rows, @Nullable Snapshot judged, @Nullable Snapshot swept) {}
+
+  private final KafkaSource source;
+  private final Context context;
+  private final Runnable onEnd;
+  private final String prefix;
+
+  /** By key. It spares all but a few rows a call to the control group. */
+  private final Map<String, Table> known = new HashMap<>();
+
+  SnapshotLog(KafkaSource source, Context context, Runnable onEnd) {
+    this.source = source;
+    this.context = context;
+    this.onEnd = onEnd;
+    prefix = "sources/snapshots/" + source.name + "/" + source.group.id() + "/";
+  }
+
+  /** An incremental snapshot has no first row and no last, so it is never known to be whole. */
+  static Set<Trait> traitsOf(Envelope envelope) {
+    if (!envelope.is("r") || envelope.isOfIncrementalSnapshot()) {
+      return Set.of();
+    }
+    Set<Trait> traits = EnumSet.of(Trait.OF_SNAPSHOT);
+    switch (envelope.payload.path("source").path("snapshot").asString("")) {
+      case "first", "first_in_data_collection" -> traits.add(Trait.FIRST_OF_SNAPSHOT);
+      case "last", "last_in_data_collection" -> traits.add(Trait.LAST_OF_SNAPSHOT);
+      default -> {}
+    }
+    if (showsStream(envelope.payload.path("source"))) {
+      traits.add(Trait.ON_DEMAND);
+    }
+    return traits;
+  }
+
+  /** The snapshot with which a connector starts names no earlier commit, and no MySQL server. */
+  private static boolean showsStream(JsonNode origin) {
+    return origin.path("sequence").asString("").startsWith("[\"")
+        || origin.path("server_id").asLong(0) != 0;
+  }
+
+  /**
+   * Call it before the row is staged. It returns once what the row shows is durable.
+   *
+   * @param oldest gives the sum of the topic's oldest offsets
+   */
+  synchronized void note(ReadEvent row, long sentAt, LongSupplier oldest)
+      throws InterruptedException {
+    String topic = row.event().topic();
+    String key = keyOf(topic, row.inStream().table());
+    Snapshot.Marker marker =
+        new Snapshot.Marker(
+            row.inStream(), sentAt, System.currentTimeMillis(), row.is(Trait.ON_DEMAND));
+    UnaryOperator<Table> noting =
+        table -> {
+          if (table.judged() != null && !table.judged().last().isBefore(marker)) {
+            return table;
+          }
+          Rows rows =
+              table.rows() != null ? table.rows() : new Rows(oldest.getAsLong(), null, null, false);
+          return new Table(topic, rows.with(row, marker), table.judged(), table.swept());
+        };
+    Table before = known.get(key);
+    if (before == null || !noting.apply(before).equals(before)) {
+      Rows rows = update(topic, key, noting).rows();
+      if (rows != null && rows.last() != null) {
+        onEnd.run();
+      }
+    }
+  }
+
+  Set<Snapshot.Marker> unjudgedEnds() throws InterruptedException {
+    Set<Snapshot.Marker> ends = new HashSet<>();
+    for (Table table : tables()) {
+      if (table.rows() != null && table.rows().last() != null) {
+        ends.add(table.rows().last());
+      }
+    }
+    return ends;
+  }
+
+  /** Call it once every partition is read past those ends, since their first rows may come late. */
+  List<Snapshot> endingAt(Set<Snapshot.Marker> ends) throws InterruptedException {
+    return each(table -> table.rows() == null ? null : table.rows().snapshot(table.topic()))
+        .stream()
+        .filter(snapshot -> ends.contains(snapshot.last()))
+        .toList();
+  }
+
+  List<Snapshot> judged() throws InterruptedException {
+    return each(Table::judged);
+  }
+
+  void noteJudged(Snapshot snapshot) throws InterruptedException {
+    update(
+        snapshot,
+        table -> {
+          boolean hasNext =
+              table.rows() != null && !snapshot.equals(table.rows().snapshot(table.topic()));
+          return new Table(table.topic(), hasNext ? table.rows() : null, snapshot, table.swept());
+        });
+  }
+
+  void noteSwept(Snapshot snapshot) throws InterruptedException {
+    update(snapshot, table -> new Table(table.topic(), table.rows(), table.judged(), snapshot));
+  }
+
+  /** A gap names no table, so each of the source's needs a snapshot that makes up for it. */
+  List<Gap> mendedAmong(List<Gap> gaps) throws InterruptedException {
+    List<Snapshot> swept = each(Table::swept);
+    return gaps.stream()
+        .filter(gap -> {
+          List<String> topics =
+              swept.stream().filter(each -> each.mends(gap)).map(Snapshot::topic).toList();
+          return topics.containsAll(source.topics) && topics.size() >= source.tables.size();
+        })
+        .toList();
+  }
+
+  private List<Snapshot> each(Function<Table, @Nullable Snapshot> which)
+      throws InterruptedException {
+    return tables().stream().flatMap(table -> Stream.ofNullable(which.apply(table))).toList();
+  }
+
+  private List<Table> tables() throws InterruptedException {
+    List<Table> tables = new ArrayList<>();
+    for (String after = prefix; ; ) {
+      List<Metadata.Entry> page = Task.await(context.metadata().list(prefix, after, PAGE));
+      if (page.isEmpty()) {
+        return tables;
+      }
+      page.forEach(entry -> tables.add(Stored.decode(entry, Table.class)));
+      after = page.getLast().key();
+    }
+  }
+
+  private void update(Snapshot snapshot, UnaryOperator<Table> change) throws InterruptedException {
+    var _ = update(snapshot.topic(), keyOf(snapshot.topic(), snapshot.table()), change);
+  }
+
+  private synchronized Table update(String topic, String key, UnaryOperator<Table> change)
+      throws InterruptedException {
+    Table table =
+        new Stored<>(context.metadata(), key, Table.class)
+            .update(now -> change.apply(now != null ? now : new Table(topic, null, null, null)));
+    known.put(key, table);
+    return table;
+  }
+
+  private String keyOf(String topic, int table) {
+    return prefix + topic + (source.tables.isEmpty() ? "" : "/" + table);
+  }
+}

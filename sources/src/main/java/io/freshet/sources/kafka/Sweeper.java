@@ -1,0 +1,223 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.sources.reload.Evidence;
+import io.freshet.sources.reload.Sweep;
+import io.freshet.sources.stream.DeadLetters;
+import io.freshet.sources.stream.Event;
+import io.freshet.sources.stream.Letter;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Stored;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that does a source's slow work beside its stream: truncations, {@link
+ * NamelessDeletes}, and the reloads that make up for lost events. All of it is durable before the
+ * stream goes on, so a start finds what is left.
+ */
+final class Sweeper {
+  private static final Duration IDLE = Duration.ofMillis(200);
+  private static final long LOOK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int PAGE = 100;
+
+  final SnapshotLog snapshots;
+
+  private final KafkaSource source;
+  private final Context context;
+  private final Activity activity;
+  private final Gaps gaps;
+  private final Questions questions;
+  private final Reloads reloads;
+  private final DeadLetters letters;
+  private final Stored<Questions.Approval> approval;
+  private final AtomicLong calls = new AtomicLong();
+  private final AtomicLong choresRead = new AtomicLong(1);
+  private final Lock namelessLock = new ReentrantLock();
+  private volatile long answered;
+  private volatile long choresSettled;
+  private volatile long namelessSettled;
+  private volatile long readUpToNanos = System.nanoTime();
+
+  Sweeper(KafkaSource source, Context context, Activity activity, Gaps gaps) {
+    this.source = source;
+    this.context = context;
+    this.activity = activity;
+    this.gaps = gaps;
+    questions = new Questions(context, activity, gaps);
+    reloads = new Reloads(source, context, activity, questions);
+    letters = new DeadLetters(context, activity);
+    approval = Questions.approval(context, source.name);
+    snapshots = new SnapshotLog(source, context, this::noteChores);
+  }
+
+  /** Asks for a reload of the compacted topics that begins after this call. */
+  void callFor() {
+    calls.incrementAndGet();
+  }
+
+  /** The same after an outage that has outlasted tombstones. It returns once the gap is durable. */
+  void callForAfterGap(TopicPartition partition, long offset) throws InterruptedException {
+    reloads.openCompactionGap(partition, offset);
+    callFor();
+  }
+
+  boolean isOwed() {
+    return answered < calls.get();
+  }
+
+  /** Call it once a truncation, a nameless delete or a snapshot's end is durable. */
+  void noteChores() {
+    choresRead.incrementAndGet();
+  }
+
+  /** Says that all is staged that the existing topics held at this {@link System#nanoTime}. */
+  void hasReadUpTo(long nanos) {
+    readUpToNanos = nanos;
+  }
+
+  boolean mayHaveNamelessDeletes() {
+    return namelessSettled < choresRead.get();
+  }
+
+  /** The reader may call too, since this thread may be waiting for it. */
+  void settleNamelessDeletes() throws InterruptedException {
+    namelessLock.lockInterruptibly();
+    try {
+      long read = choresRead.get();
+      if (read > namelessSettled) {
+        new NamelessDeletes(source, context, activity, gaps).settle();
+        namelessSettled = read;
+      }
+    } finally {
+      namelessLock.unlock();
+    }
+  }
+
+  /** What it has yet to do; null if nothing. */
+  @Nullable String work() {
+    if (choresSettled < choresRead.get()) {
+      return "looking for rows that were truncated, or deleted without their ids, or that a snapshot lacks";
+    }
+    return isOwed() ? "looking for deletes that were compacted away unread" : null;
+  }
+
+  void run() throws InterruptedException {
+    // A backup holds the letters that ask, and not the question.
+    if (questions.areOpen()) {
+      approval.update(now -> now == null ? Questions.Approval.WANTED : now);
+    }
+    if (reloads.canEndACompactionGap()) {
+      callFor();
+    }
+    boolean mayBeAsking = true;
+    for (long lookAt = System.nanoTime(); ; Thread.sleep(IDLE)) {
+      boolean looks = System.nanoTime() - lookAt >= 0;
+      if (mayBeAsking && (looks || work() != null)) {
+        mayBeAsking = takeAnswers();
+      }
+      mayBeAsking |= doChores();
+      if (looks) {
+        mayBeAsking |= reloads.fromLookup();
+        lookAt = System.nanoTime() + LOOK_GAP_NANOS;
+      }
+    }
+  }
+
+  /** Says whether any question is still open. */
+  private boolean takeAnswers() throws InterruptedException {
+    // In this order, since a yes keeps its questions from being discarded.
+    boolean areOpen = questions.areOpen();
+    Questions.Approval answer = approval.get();
+    if (answer == Questions.Approval.GIVEN) {
+      settleTruncations(true);
+      reloads.settleApproved(snapshots);
+    } else if (areOpen) {
+      return true;
+    }
+    if (answer != null) {
+      approval.delete();
+    }
+    reloads.endUndecidedGap();
+    return false;
+  }
+
+  /** Says whether there were any. */
+  private boolean doChores() throws InterruptedException {
+    long read = choresRead.get();
+    long call = calls.get();
+    boolean hasWork = read > choresSettled || call > answered;
+    if (read > choresSettled) {
+      settleNamelessDeletes();
+      settleTruncations(false);
+      settleSnapshots();
+      choresSettled = read;
+    }
+    if (call > answered) {
+      reloads.fromCompactedTopics(false);
+      answered = call;
+    }
+    return hasWork;
+  }
+
+  private void settleSnapshots() throws InterruptedException {
+    Set<Snapshot.Marker> ends = snapshots.unjudgedEnds();
+    if (!ends.isEmpty()) {
+      awaitOtherPartitions();
+      for (Snapshot snapshot : snapshots.endingAt(ends)) {
+        reloads.fromSnapshot(snapshot, snapshots, false);
+        snapshots.noteJudged(snapshot);
+      }
+    }
+  }
+
+  /** The event waits as a dead letter until its rows are withdrawn, so it outlasts a crash. */
+  private void settleTruncations(boolean approved) throws InterruptedException {
+    String prefix = approved ? Questions.ON_TRUNCATIONS : Letter.TRUNCATION;
+    for (List<Letter> page = letters.startingWith(prefix, PAGE);
+        !page.isEmpty();
+        page = letters.startingWith(prefix, PAGE)) {
+      awaitOtherPartitions();
+      try (Topics topics = source.topics(activity)) {
+        for (Letter letter : page) {
+          Event event = source.reread(context, List.of(letter)).getFirst().event();
+          if (letter.group() == source.group.id() && event instanceof ReadEvent truncation) {
+            settle(Truncation.of(truncation, source, topics), approved);
+          }
+          letters.remove(List.of(letter));
+        }
+      }
+    }
+  }
+
+  private void settle(Truncation truncation, boolean approved) throws InterruptedException {
+    new OutdatedLetters(source, context, letters)
+        .afterTruncation(row -> truncation.judge(row) == Evidence.Verdict.GONE);
+    Sweep.Tally tally =
+        reloads.sweep(truncation).run(approved ? Sweep.Scope.GONE_AND_UNSURE : Sweep.Scope.GONE);
+    if (!approved && tally.unsure() > 0) {
+      questions.askAboutTruncation(truncation.event());
+    }
+    if (!approved && truncation.isOfUnlistedTable()) {
+      gaps.report(
+          "unlisted:" + truncation.event().event().position(),
+          truncation.event(),
+          "a table that is not among the source's tables was truncated. If it is one of them under a"
+              + " new name, send this event again with the old name. Then discard this letter");
+    }
+  }
+
+  /** An event is in one partition, and the rows before it may still be unread in the others. */
+  private void awaitOtherPartitions() throws InterruptedException {
+    long since = System.nanoTime();
+    while (readUpToNanos - since < 0) {
+      Thread.sleep(100);
+    }
+  }
+}

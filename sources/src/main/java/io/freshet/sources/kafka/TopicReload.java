@@ -1,0 +1,221 @@
+package io.freshet.sources.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.reload.Evidence;
+import io.freshet.sources.reload.Evidence.Verdict;
+import io.freshet.sources.reload.Reload;
+import io.freshet.sources.reload.Sweep;
+import io.freshet.sources.stream.DeadLetters;
+import io.freshet.sources.stream.Reading;
+import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a source's topics once more, beside the stream, and marks each id in staging. Its fence
+ * comes before its look at the topics' ends, so it meets every event that was staged by then.
+ */
+final class TopicReload implements AutoCloseable {
+  private static final int MARKS_AT_ONCE = 4000;
+  private static final int MAX_SUSPECTS = 100_000;
+
+  /** Brokers that stamp the records themselves may do so out of order, by so much. */
+  private static final long SKEW_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  /**
+   * Where a snapshot begins in each partition of its topic.
+   *
+   * @param isKnownWhole whether the offsets alone show that the brokers have dropped none of it
+   */
+  record Extent(Map<TopicPartition, Long> starts, boolean isKnownWhole) {
+    boolean beginsTheTopic() {
+      return starts.values().stream().allMatch(start -> start == 0);
+    }
+  }
+
+  private final KafkaSource source;
+  private final Context context;
+  private final Activity activity;
+  private final Reload reload;
+  private final OutdatedLetters letters;
+  private final Topics topics;
+  private final TopicScan scan;
+
+  TopicReload(KafkaSource source, Context context, Activity activity) throws InterruptedException {
+    this.source = source;
+    this.context = context;
+    this.activity = activity;
+    reload = Reload.ofEvents(context, source.group.id());
+    letters = new OutdatedLetters(source, context, new DeadLetters(context, activity));
+    topics = source.topics(activity);
+    scan = new TopicScan(source, activity.secrets());
+  }
+
+  static long sum(Map<TopicPartition, Long> offsets) {
+    return offsets.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Compaction leaves each key its last event. So a key that has none was deleted. */
+  Evidence ofAllEvents() throws InterruptedException {
+    if (source.topics.stream().anyMatch(topics::isMissing)) {
+      throw new UnavailableException("a topic is missing");
+    }
+    mark(
+        scan.oldest(topics.partitions()),
+        letters.keys(before(scan.ends(topics.partitions()))),
+        _ -> true,
+        _ -> true);
+    return reload;
+  }
+
+  /**
+   * Null if the brokers may have dropped rows that the stream has read, which no reload would mark.
+   */
+  @Nullable Extent extentOf(Snapshot snapshot) {
+    Map<Long, TopicPartition> streams = topics.streams(snapshot.topic()::equals);
+    Change.Place first = snapshot.first().place();
+    TopicPartition home = streams.get(first.stream());
+    if (home == null) {
+      return null;
+    }
+    Map<TopicPartition, Long> starts = scan.offsetsAt(streams.values(), snapshot.first().sentAt());
+    starts.put(home, first.offset());
+    Map<TopicPartition, Long> oldest = scan.oldest(streams.values());
+    // A last row that stands alone may be all that is left of many.
+    boolean hasFirstRow = !snapshot.first().equals(snapshot.last());
+    boolean isKnownWhole =
+        oldest.entrySet().stream()
+            .allMatch(kept -> {
+              long start = requireNonNull(starts.get(kept.getKey()));
+              return kept.getValue() == 0
+                  || kept.getValue() < start
+                  || (hasFirstRow && kept.getKey().equals(home) && kept.getValue() == start);
+            });
+    return isKnownWhole || sum(oldest) == snapshot.oldest()
+        ? new Extent(starts, isKnownWhole)
+        : null;
+  }
+
+  /**
+   * A value that was written from the snapshot's start on is marked by its place. Only if others
+   * are left is the topic read again.
+   *
+   * @param sparesOtherWriters whether their values are kept without a question
+   */
+  Evidence ofSnapshot(Snapshot snapshot, Extent extent, boolean sparesOtherWriters)
+      throws InterruptedException {
+    Map<Long, TopicPartition> own = topics.streams(snapshot.topic()::equals);
+    Set<Long> ofSource = topics.streams(_ -> true).keySet();
+    Evidence evidence =
+        (id, cell, shard) -> {
+          Change.Place value = cell.marks().valueAt();
+          if (reload.judge(id, cell, shard) == Verdict.KEPT) {
+            return Verdict.KEPT;
+          }
+          if (value == null) {
+            return sparesOtherWriters || !cell.hasRow() ? Verdict.KEPT : Verdict.UNSURE;
+          }
+          TopicPartition partition = own.get(value.stream());
+          boolean isLaterOrElsewhere =
+              partition == null
+                  ? ofSource.contains(value.stream())
+                  : value.offset() >= requireNonNull(extent.starts().get(partition));
+          if (isLaterOrElsewhere) {
+            return Verdict.KEPT;
+          }
+          boolean isOfSource = partition != null || source.isOnlyWriter;
+          if (value.table() == snapshot.table()) {
+            return isOfSource ? Verdict.GONE : Verdict.UNSURE;
+          }
+          return isOfSource && source.tables.isEmpty() ? Verdict.UNSURE : Verdict.KEPT;
+        };
+    Set<ItemId> suspects = suspectsOf(evidence);
+    OutdatedLetters.Keys keys =
+        letters.keys(
+            before(extent.starts()).and(event -> event.inStream().table() == snapshot.table()));
+    if (!suspects.isEmpty() || !keys.isEmpty()) {
+      Map<TopicPartition, Long> from =
+          scan.offsetsAt(own.values(), snapshot.first().sentAt() - SKEW_MILLIS);
+      extent.starts().forEach((partition, start) -> from.merge(partition, start, Math::min));
+      Change.Place first = snapshot.first().place();
+      from.put(requireNonNull(own.get(first.stream())), first.offset());
+      mark(
+          from,
+          keys,
+          reading ->
+              !before(extent.starts()).test(reading)
+                  || (first.sourceMillis() != 0
+                      && reading.inStream().sourceMillis() >= first.sourceMillis()),
+          id -> suspects.size() == MAX_SUSPECTS || suspects.contains(id));
+    }
+    return evidence;
+  }
+
+  /** The first of the ids that a sweep would not keep. */
+  private Set<ItemId> suspectsOf(Evidence evidence) throws InterruptedException {
+    Set<ItemId> suspects = new HashSet<>();
+    Evidence collecting =
+        (id, cell, shard) -> {
+          if (suspects.size() < MAX_SUSPECTS && evidence.judge(id, cell, shard) != Verdict.KEPT) {
+            suspects.add(id);
+          }
+          return Verdict.KEPT;
+        };
+    var _ =
+        new Sweep(context, activity, source.group, collecting, _ -> List.of())
+            .run(Sweep.Scope.NOTHING);
+    return suspects;
+  }
+
+  private void mark(
+      Map<TopicPartition, Long> from,
+      OutdatedLetters.Keys keys,
+      Predicate<ReadEvent> counts,
+      Predicate<ItemId> needsMark)
+      throws InterruptedException {
+    Set<ItemId> seen = new HashSet<>();
+    scan.read(
+        from,
+        event -> {
+          Reading reading = source.reader.read(event);
+          Target target = reading.target();
+          if (counts.test((ReadEvent) reading.event())) {
+            keys.note(event);
+            if (target != null
+                && needsMark.test(target.id())
+                && seen.add(target.id())
+                && seen.size() == MARKS_AT_ONCE) {
+              reload.markSeen(seen, activity);
+              seen.clear();
+            }
+          }
+        });
+    reload.markSeen(seen, activity);
+    keys.markThoseNotFound();
+  }
+
+  private static Predicate<ReadEvent> before(Map<TopicPartition, Long> offsets) {
+    return read ->
+        read.event().offset()
+            < offsets.getOrDefault(
+                new TopicPartition(read.event().topic(), read.event().partition()), 0L);
+  }
+
+  @Override
+  public void close() {
+    topics.close();
+    scan.close();
+  }
+}

@@ -1,0 +1,89 @@
+package io.freshet.sources.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.json.Json;
+import io.freshet.sources.reload.Evidence;
+import io.freshet.staging.rules.Holds;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What one of Debezium's truncations ends. A topic has one table, whatever its names, unless the
+ * source lists several.
+ *
+ * @param ofTopic the streams of the event's topic
+ * @param listed the tables that the source lists, as places name them
+ */
+record Truncation(ReadEvent event, Set<Long> ofTopic, Set<Integer> listed) implements Evidence {
+  /** What a table's name is made of, from its last part to its first. */
+  private static final List<String> NAME_PARTS = List.of("table", "schema", "db", "name");
+
+  static Truncation of(ReadEvent event, KafkaSource source, Topics topics) {
+    return new Truncation(
+        event,
+        topics.streams(event.event().topic()::equals).keySet(),
+        source.tables.stream()
+            .map(name -> source.reader.read(renamed(event.event(), name)).event())
+            .map(other -> requireNonNull(other.inStream()).table())
+            .collect(Collectors.toSet()));
+  }
+
+  /** A listed name takes the parts that it leaves out from the event. */
+  private static KafkaEvent renamed(KafkaEvent truncation, String name) {
+    JsonNode payload = Columns.payload(Json.readExactTree(requireNonNull(truncation.value())));
+    JsonNode origin = payload.path("source");
+    Iterator<String> parts = Splitter.on('.').splitToList(name).reversed().iterator();
+    for (String key : NAME_PARTS) {
+      if (origin.hasNonNull(key) && parts.hasNext()) {
+        origin.asObject().put(key, parts.next());
+      }
+    }
+    return truncation.withValue(Json.MAPPER.writeValueAsBytes(payload));
+  }
+
+  /** Whether the truncated table may be a listed one under a new name. */
+  boolean isOfUnlistedTable() {
+    return !listed.isEmpty() && !listed.contains(event.inStream().table());
+  }
+
+  @Override
+  public Verdict judge(ItemId id, Cell cell, int shard) {
+    Change.Place value = cell.marks().valueAt();
+    if (value != null) {
+      return judge(value);
+    }
+    return cell.hasRow() || Holds.stampOf(cell) != 0 ? Verdict.UNSURE : Verdict.KEPT;
+  }
+
+  Verdict judge(Change.Place row) {
+    Change.Place truncation = event.inStream();
+    if (truncation.isBefore(row) || row.wasMadeAfter(truncation)) {
+      return Verdict.KEPT;
+    }
+    if (row.table() != truncation.table()) {
+      boolean isInTopic = ofTopic.contains(row.stream());
+      if (listed.contains(row.table()) || (!isInTopic && row.table() != 0)) {
+        return Verdict.KEPT;
+      }
+      if (!isInTopic || !listed.isEmpty()) {
+        return Verdict.UNSURE;
+      }
+    }
+    return row.liesBefore(truncation) || truncation.wasMadeAfter(row)
+        ? Verdict.GONE
+        : Verdict.UNSURE;
+  }
+
+  @Override
+  public Change stating(Change.Withdraw withdrawal, Cell cell) {
+    return event.placed(withdrawal);
+  }
+}

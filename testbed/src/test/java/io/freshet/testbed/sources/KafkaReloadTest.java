@@ -1,0 +1,270 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Gap;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Debezium's snapshots and a group's lookup make up for lost events, if they are known to be whole.
+ */
+class KafkaReloadTest extends KafkaFixture {
+  private static final String CATALOG =
+      "group: catalog, format: debezium, paths: {version: after.rev}";
+  private static final String BLOCKING = ",'sequence':'[\\'5\\',\\'5\\']'";
+
+  private long clock = 1000;
+  private String origin = "'table':'videos'";
+
+  @Test
+  void repeatedSnapshotWithdrawsOnlyTheRowsThatWentBeforeIt() throws Exception {
+    snapshot("a", "b", "c", "gone");
+    insert(1, "gone too");
+    snapshot("a", "b", "c");
+    insert(1, "later");
+    start(CATALOG);
+    settle();
+
+    assertThat(shown("gone", "gone too")).containsOnly("withdrawn");
+    assertThat(shown("a", "b", "c", "later")).containsOnly("{}");
+    assertThat(rig.letters("events")).isEmpty();
+    readAgain(CATALOG);
+    assertThat(shown("gone", "a", "later")).containsExactly("withdrawn", "{}", "{}");
+  }
+
+  @Test
+  void firstSnapshotAsksNothingAboutOtherWritersValues() throws Exception {
+    start(CATALOG);
+    writeByHand("by hand");
+    snapshot("a", "b");
+    settle();
+
+    rig.expectState("events", "running", "");
+    assertThat(shown("by hand")).containsOnly("{}");
+  }
+
+  @Test
+  void snapshotThatMayBePartialWithdrawsNothing() throws Exception {
+    start(CATALOG);
+    snapshot("a", "b", "c", "d");
+    settle();
+    Stream.of("a", "b", "c").forEach(id -> row(0, "incremental", id));
+    settle();
+    origin += BLOCKING;
+    snapshot("a", "b", "c");
+    settle();
+    origin = "'table':'videos'";
+    nextMoment();
+    row(0, "first", "a");
+    row(1, "true", "b");
+    row(0, "true", "c");
+    settle();
+
+    assertThat(shown("d")).containsOnly("{}");
+    assertThat(rig.letters("events")).isEmpty();
+    assertThat(rig.gaps()).isEmpty();
+  }
+
+  @Test
+  void snapshotOutlastsARestart() throws Exception {
+    start(CATALOG);
+    snapshot("a", "b", "gone");
+    nextMoment();
+    row(0, "first_in_data_collection", "a");
+    settle();
+    restart(yaml(CATALOG));
+    row(1, "last_in_data_collection", "b");
+    settle();
+
+    assertThat(shown("a", "b", "gone")).containsExactly("{}", "{}", "withdrawn");
+  }
+
+  @Test
+  void wholeSnapshotEndsAGapAndAsksAboutOtherWritersValues() throws Exception {
+    start(CATALOG);
+    snapshot("a", "b", "c", "gone");
+    writeByHand("by hand");
+    loseEvents();
+    snapshot("a", "b", "c");
+    settle();
+
+    assertThat(shown("a", "gone", "by hand")).containsExactly("{}", "withdrawn", "{}");
+    assertThat(rig.gaps()).singleElement().matches(Gap::accepted);
+    rig.sources.resume("events").join();
+    rig.expect("by hand", "catalog", "withdrawn");
+    expectNoGap();
+    assertThat(shown("a", "b", "c")).containsOnly("{}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotThatIsBlockingOrLacksMostRowsEndsAGapOnlyWithAYes(boolean isBlocking)
+      throws Exception {
+    start(CATALOG);
+    snapshot("a", "b", "c", "gone");
+    loseEvents();
+    if (isBlocking) {
+      origin += BLOCKING;
+      snapshot("a", "b", "c");
+    } else {
+      snapshot("a");
+    }
+    settle();
+
+    assertThat(shown("gone")).containsOnly("{}");
+    assertThat(rig.gaps()).isNotEmpty().noneMatch(Gap::accepted);
+    rig.sources.resume("events").join();
+    expectNoGap();
+    assertThat(shown("a", "gone")).containsExactly("{}", "withdrawn");
+  }
+
+  @Test
+  void snapshotWhoseOwnRowsWereDroppedEndsNoGap() throws Exception {
+    start(CATALOG);
+    snapshot("a", "b", "c");
+    settle();
+    rig.stop();
+    snapshot("a", "b", "c");
+    dropEvents(1);
+    rig.start();
+    settle();
+
+    assertThat(shown("b")).containsOnly("{}");
+    assertThat(rig.gaps()).isNotEmpty().noneMatch(Gap::accepted);
+  }
+
+  @Test
+  void gapOfListedTablesNeedsASnapshotOfEach() throws Exception {
+    start(CATALOG + ", tables: [videos, films]");
+    snapshot("a", "b", "gone");
+    origin = "'table':'films'";
+    snapshot("x", "y");
+    loseEvents();
+    snapshot("x", "y");
+    settle();
+    assertThat(shown("a", "gone")).containsOnly("{}");
+    assertThat(rig.gaps()).isNotEmpty();
+
+    origin = "'table':'videos'";
+    snapshot("a", "b");
+    expectNoGap();
+    assertThat(shown("x", "a", "gone")).containsExactly("{}", "{}", "withdrawn");
+  }
+
+  @Test
+  void lookupBringsALostTakedownAndLiftsNone() throws Exception {
+    Map<String, Object> rows = new ConcurrentHashMap<>();
+    List.of("a", "b", "c", "gone").forEach(id -> rows.put(id, verdict(1, "ok")));
+    rows.put("banned", verdict(1, "taken_down"));
+    try (JsonServer service =
+        new JsonServer(request -> {
+          Object row = rows.get(request.uri().substring(1));
+          return new JsonServer.Reply(row == null ? 404 : 200, row == null ? Map.of() : row);
+        })) {
+      String lookup =
+          "lookup: {url: '"
+              + service.url()
+              + "/{id}', lag_ms: 2000, audit_per_second: 0}, fields: {state";
+      rig =
+          new Rig(
+                  yaml("group: verdict, format: announcements").replace("fields: {state", lookup),
+                  folder)
+              .start();
+      writeByHand("never judged");
+      rows.keySet().forEach(id -> send(0, id, "{'version':1}"));
+      settle();
+      Rig.eventually(() ->
+          assertThat(rows.keySet()).noneMatch(id -> rig.shown(id, "verdict").equals("pending")));
+      rows.put("a", verdict(2, "taken_down"));
+      rows.put("never judged", verdict(1, "taken_down"));
+      rows.keySet().removeAll(Set.of("gone", "banned"));
+      loseEvents();
+      expectNoGap();
+
+      Stream.of("a", "never judged", "banned")
+          .forEach(id -> rig.expect(id, "verdict", "{'state':'taken_down'}"));
+      assertThat(rig.shown("gone", "verdict")).isEqualTo("{}");
+      assertThat(rig.shown("b", "verdict")).isEqualTo("{'state':'ok'}");
+    }
+  }
+
+  private static Object verdict(int version, String state) {
+    return Map.of("version", version, "fields", Map.of("state", state));
+  }
+
+  /** Its rows take turns in the partitions, and keep their versions. */
+  private void snapshot(String... ids) throws InterruptedException {
+    nextMoment();
+    for (int i = 0; i < ids.length; i++) {
+      row(i % 2, i == ids.length - 1 ? "last" : i == 0 ? "first" : "true", ids[i]);
+    }
+  }
+
+  private void nextMoment() throws InterruptedException {
+    clock++;
+    Thread.sleep(2);
+  }
+
+  private void row(int partition, String marker, String id) {
+    send(
+        partition,
+        id,
+        "{'op':'r','after':{'id':'%s','rev':1,'title':null},'source':{%s,'snapshot':'%s','ts_ms':%d}}"
+            .formatted(id, origin, marker, clock));
+  }
+
+  private void insert(int partition, String id) {
+    send(
+        partition,
+        id,
+        "{'op':'c','after':{'id':'%s','rev':1,'title':null},'source':{%s,'lsn':%d,'ts_ms':%3$d}}"
+            .formatted(id, origin, ++clock));
+  }
+
+  private void writeByHand(String id) {
+    rig.write(new Change.Put(ItemId.of(id), rig.group("catalog"), Version.of(1), Fields.EMPTY));
+  }
+
+  /** The broker drops every event, and one of each partition unread. */
+  private void loseEvents() throws Exception {
+    settle();
+    rig.stop();
+    dropEvents(0);
+    dropEvents(1);
+    rig.start();
+    Rig.eventually(() -> assertThat(rig.gaps()).hasSize(2));
+  }
+
+  private void dropEvents(int partition) throws Exception {
+    long end = send(partition, "lost", "{}").get().offset() + 1;
+    try (Admin admin = broker.admin()) {
+      admin
+          .deleteRecords(
+              Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(end)))
+          .all()
+          .get();
+    }
+  }
+
+  private void expectNoGap() {
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+  }
+
+  private List<String> shown(String... ids) {
+    return Stream.of(ids).map(id -> rig.shown(id, "catalog")).toList();
+  }
+}
