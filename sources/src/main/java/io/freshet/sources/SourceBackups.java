@@ -1,5 +1,7 @@
 package io.freshet.sources;
 
+import io.freshet.sources.kafka.CheckpointStore;
+import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
@@ -20,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The sources' part in a backup and a restore: checkpoints, spellings of ids and dead letters, as
+ * The sources' part in a backup and a restore: checkpoints, gaps, spellings of ids and dead letters, as
  * JSON. Its methods block. A restore calls them before the sources are configured.
  */
 public final class SourceBackups {
@@ -43,15 +45,34 @@ public final class SourceBackups {
   public Optional<JsonNode> checkpoint(String source) throws InterruptedException {
     JsonNode block = configuration.sources().get(source);
     GroupSpec group = block == null ? null : configuration.group(block.path("group").asString(""));
-    Checkpoint.Saved saved = stored(source).get();
-    return saved == null || group == null
+    Checkpoint.Saved saved = new CheckpointStore(context.metadata(), source).load(context.clusterId());
+return saved.offsets().isEmpty() || group == null
         ? Optional.empty()
         : Optional.of(Json.MAPPER.valueToTree(saved.forBackup(group)));
   }
 
   public void restoreCheckpoint(String source, JsonNode value) throws InterruptedException {
     Checkpoint.Saved saved = Json.MAPPER.treeToValue(value, Checkpoint.Saved.class);
-    stored(source).update(_ -> saved);
+    new CheckpointStore(context.metadata(), source).save(saved);
+  }
+
+  /** Read them after the checkpoints, which may have passed them. Groups go by name. */
+  public List<JsonNode> gaps() throws InterruptedException {
+    List<JsonNode> values = new ArrayList<>();
+    for (Gap gap : context.gaps().all()) {
+      GroupSpec group = configuration.group(gap.group());
+      if (group != null) {
+        values.add(Json.MAPPER.<ObjectNode>valueToTree(gap).put("group", group.name()));
+      }
+    }
+    return values;
+  }
+
+  public void restoreGap(JsonNode value) throws InterruptedException {
+    GroupSpec group = configuration.group(value.path("group").asString(""));
+    if (group != null) {
+      context.gaps().add(Json.MAPPER.treeToValue(((ObjectNode) value).put("group", group.id()), Gap.class));
+    }
   }
 
   /** What a source may have missed, though it is at the end of its log; null if nothing. */
@@ -101,7 +122,5 @@ public final class SourceBackups {
     return new DeadLetters(context, new Activity(source, "backup", new SimpleMeterRegistry()));
   }
 
-  private Stored<Checkpoint.Saved> stored(String source) {
-    return new Stored<>(context.metadata(), Checkpoint.PREFIX + source, Checkpoint.Saved.class);
-  }
+  
 }

@@ -338,15 +338,7 @@ public final class Sources implements AutoCloseable {
 
   /** Runs work that blocks. */
   public static <T> CompletableFuture<T> inBackground(Callable<T> work) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    Thread.startVirtualThread(() -> {
-      try {
-        result.complete(work.call());
-      } catch (Exception e) {
-        result.completeExceptionally(e);
-      }
-    });
-    return result;
+    return Task.inBackground(work);
   }
 
   @Override

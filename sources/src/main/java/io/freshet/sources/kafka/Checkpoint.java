@@ -1,5 +1,8 @@
 package io.freshet.sources.kafka;
 
+import java.util.concurrent.CompletableFuture;
+import io.freshet.sources.support.Task;
+import io.freshet.sources.support.Activity;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
@@ -17,8 +20,7 @@ import org.apache.kafka.common.TopicPartition;
  * control group, where no other consumer can move it, and where a backup finds it.
  */
 public final class Checkpoint {
-  /** Each source's copy is under its name. */
-  public static final String PREFIX = "sources/checkpoint/";
+  
 
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
@@ -40,7 +42,7 @@ public final class Checkpoint {
 
   /** The stored copy. After a restore it is another cluster's. */
   public record Saved(String cluster, List<Offset> offsets) {
-    static final Saved NONE = new Saved("", List.of());
+    
 
     /** The copy may be older than the configuration, and a restore could no longer tell. */
     public Saved forBackup(GroupSpec group) {
@@ -64,19 +66,21 @@ public final class Checkpoint {
   }
 
   private final Context context;
-  private final String key;
+  private final Activity activity;
+private final CheckpointStore store;
   private final Map<TopicPartition, OffsetAndMetadata> staged = new HashMap<>();
   private volatile List<String> savedPlaces = List.of();
+private CompletableFuture<?> saving = CompletableFuture.completedFuture(true);
   private long triedAt = System.nanoTime() - PERIOD.toNanos();
 
-  Checkpoint(Context context, String source) {
+  Checkpoint(Context context, Activity activity) {
     this.context = context;
-    key = PREFIX + source;
+    this.activity = activity;
+store = new CheckpointStore(context.metadata(), activity.name());
   }
 
   Saved load() throws InterruptedException {
-    Saved found = new Stored<>(context.metadata(), key, Saved.class).get();
-    return found == null ? Saved.NONE : found;
+    return store.load(context.clusterId());
   }
 
   /** What this node's last reader had staged. */
@@ -94,16 +98,26 @@ public final class Checkpoint {
     staged.putAll(offsets);
   }
 
-  /** A copy that fails to be made leaves an older one, which only costs a longer replay. */
+  /**
+   * Saves in the background, since reading must go on without the control group. A failure leaves
+   * an older copy, which is safe, and shows as the source's problem until a later try succeeds.
+   */
   void saveNowAndThen() {
-    if (System.nanoTime() - triedAt < PERIOD.toNanos()) {
+    if (System.nanoTime() - triedAt < PERIOD.toNanos() || !saving.isDone()) {
       return;
     }
     triedAt = System.nanoTime();
-    List<String> places = places(staged);
-    if (places.equals(savedPlaces)) {
-      return;
+    if (!places(staged).equals(savedPlaces)) {
+      var _ = save().exceptionally(failure -> {
+        activity.problem("its offsets cannot be saved: " + Activity.describe(failure));
+        return false;
+      });
     }
+  }
+
+  /** Completes once the present offsets are durable. */
+  CompletableFuture<Boolean> save() {
+    List<String> places = places(staged);
     List<Offset> offsets =
         staged.entrySet().stream()
             .map(each ->
@@ -114,11 +128,13 @@ public final class Checkpoint {
                     each.getValue().metadata()))
             .sorted(Comparator.comparing(Offset::topic).thenComparingInt(Offset::partition))
             .toList();
-    var _ =
-        context
-            .metadata()
-            .put(key, Stored.encode(new Saved(context.clusterId(), offsets)))
-            .thenRun(() -> savedPlaces = places);
+    CompletableFuture<Boolean> saved = Task.inBackground(() -> {
+      store.save(new Saved(context.clusterId(), offsets));
+      savedPlaces = places;
+      return true;
+    });
+    saving = saved;
+    return saved;
   }
 
   /** The offsets without their times, which move on while a topic is idle. */

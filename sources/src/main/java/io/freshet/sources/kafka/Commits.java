@@ -1,5 +1,8 @@
 package io.freshet.sources.kafka;
 
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.freshet.sources.support.Task;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +20,8 @@ import org.apache.kafka.common.TopicPartition;
  * consumer's thread uses it.
  */
 final class Commits {
-  private static final Duration GAP = Duration.ofMillis(250);
+  private static final Logger LOG = LoggerFactory.getLogger(Commits.class);
+private static final Duration GAP = Duration.ofMillis(250);
   private static final Duration RETRY = Duration.ofSeconds(5);
 
   /** The broker lets the offsets of a group without members expire, unless they come again. */
@@ -69,8 +73,15 @@ final class Commits {
     if (isDue && !reached.isEmpty()) {
       committed = places;
       committedAt = System.nanoTime();
-      consumer.commitAsync(reached, (_, failure) -> wasRefused = failure != null);
+      consumer.commitAsync(reached, (_, failure) -> note(failure));
     }
+  }
+
+  private void note(@Nullable Exception failure) {
+    if (failure != null && !wasRefused) {
+      LOG.warn("the consumer group did not take the offsets, so a restart reads on from the cluster's own copy: {}", failure.getMessage());
+    }
+    wasRefused = failure != null;
   }
 
   private static boolean hasPassed(Duration time, long sinceNanos) {

@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.util.UUID;
 import io.freshet.model.Change;
 import io.freshet.model.json.Json;
 import io.freshet.sources.stream.DeadLetters;
@@ -17,14 +18,19 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The changes that a source has missed. Each gap is a dead letter, and until an operator has
- * discarded them all the source does not claim to be running. Any thread may call.
+ * The changes that a source has missed. Each loss leaves a dead letter, and while there is one the
+ * source does not claim to be running. Any thread may call.
  */
 final class Gaps {
   static final String DROPPED = "the broker no longer has the events from here on";
 
   /** Their letters' positions start with this. No topic's name has a colon. */
   static final String PREFIX = "missed:";
+
+static final int PAGE = 500;
+
+  /** Ends the reason of a letter that only tells where an open gap is, and goes with that. */
+  private static final String NOTICE = ". The gap ends with a complete reload of the group";
 
   private static final Duration WATCH_GAP = Duration.ofMillis(500);
 
@@ -48,13 +54,25 @@ final class Gaps {
     this.group = group;
   }
 
-  /** Returns once the letter is durable. */
+  /** Opens a gap, and returns once that and its letter are durable. */
   void report(TopicPartition partition, long offset, String cause) throws InterruptedException {
-    report(
-        KafkaEvent.position(partition.topic(), partition.partition(), offset),
-        cause
-            + ", so changes may have been missed. Load the group again with an import, send"
-            + " its deletes again, and discard this letter");
+    String position = KafkaEvent.position(partition.topic(), partition.partition(), offset);
+    String reason = cause + ", so changes may have been missed";
+    // A topic that is created again can lose other events at the same position.
+    context.gaps().open(activity.name(), group, position + " " + UUID.randomUUID(), "at " + position + " " + reason);
+    report(position, reason + NOTICE);
+  }
+
+  /** Those events were in force once, so only what the new configuration adds is missing. */
+  void reportUnfilled(TopicPartition partition, long offset) throws InterruptedException {
+    String position = KafkaEvent.position(partition.topic(), partition.partition(), offset);
+    String reason = "the configuration has changed, and the events to read again are gone, so changes may have been missed";
+    context.gaps().openAccepted(activity.name(), group, "unfilled:" + position, reason);
+    report(position, reason + NOTICE);
+  }
+
+  static boolean isNotice(Letter letter) {
+    return letter.reason().contains(NOTICE);
   }
 
   void report(String name, String reason) throws InterruptedException {
@@ -91,7 +109,13 @@ final class Gaps {
     while (true) {
       long before = reports();
       if (state() != null) {
-        note(letters.startingWith(PREFIX, 1), before);
+        List<Letter> first = letters.startingWith(PREFIX, PAGE);
+        List<Letter> notices = first.stream().filter(Gaps::isNotice).toList();
+        if (!notices.isEmpty() && context.gaps().ofSource(activity.name()).isEmpty()) {
+          letters.remove(notices);
+        } else {
+          note(first, before);
+        }
       }
       Thread.sleep(WATCH_GAP);
     }

@@ -180,7 +180,7 @@ public final class KafkaSource implements Source {
     Gaps gaps = new Gaps(context, activity, group.id());
     Sweeper sweeper = new Sweeper(this, context, activity, gaps);
     activity.isBusyWhile(() -> sweeper.work() != null);
-    Checkpoint checkpoint = new Checkpoint(context, name);
+    Checkpoint checkpoint = new Checkpoint(context, activity);
     Task gapWatch = Task.light("kafka-gaps-" + name, activity, gaps::watch);
     Task sweeps = Task.heavy("kafka-sweep-" + name, activity, sweeper::run);
     Task topicReader =
@@ -268,8 +268,7 @@ public final class KafkaSource implements Source {
   public List<Reading> reread(Context context, List<Letter> letters) throws InterruptedException {
     Map<TopicPartition, Long> streams = new HashMap<>();
     if (letters.stream().anyMatch(letter -> letter.stream() == null)) {
-      new Checkpoint(context, name)
-          .load()
+      new CheckpointStore(context.metadata(), name).load(context.clusterId())
           .readBy(context.clusterId())
           .forEach((partition, at) ->
               streams.put(

@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.sources.support.Task;
 import io.freshet.sources.support.Context;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,6 +61,10 @@ final class StartingPoints {
     known.keySet().removeIf(partition -> !topics.isMissing(partition.topic()));
     known.putAll(starts);
     checkpoint.beginAt(known);
+    if (!saved.keySet().containsAll(starts.keySet())) {
+      // Before any event is staged, or a restore would take a later loss for a first read.
+      Task.await(checkpoint.save());
+    }
     return starts;
   }
 
@@ -77,13 +82,10 @@ final class StartingPoints {
       return first(life, oldest);
     }
     long lacking = bookmark.filling().firstLacking(source.group, last.offset());
-    if (lacking < oldest) {
-      gaps.report(
-          partition,
-          lacking,
-          lacking == last.offset()
-              ? Gaps.DROPPED
-              : "the configuration has changed, and the events to read again are gone");
+    if (last.offset() < oldest) {
+      gaps.report(partition, last.offset(), Gaps.DROPPED);
+    } else if (lacking < oldest) {
+      gaps.reportUnfilled(partition, lacking);
     }
     long offset = Math.max(oldest, own != null ? lacking : Math.min(lacking, wanted(partition)));
     Filling filling = bookmark.filling().from(offset, source.group);

@@ -1,5 +1,7 @@
 package io.freshet.sources.support;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -38,7 +40,20 @@ public final class Task implements Running {
     return new Task(Thread.ofPlatform().daemon().name(name), activity, work);
   }
 
-  /** Waits for a future that has a deadline of its own, and throws what it failed with. */
+    /** Runs work that blocks. */
+  public static <T> CompletableFuture<T> inBackground(Callable<T> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Thread.startVirtualThread(() -> {
+      try {
+        result.complete(work.call());
+      } catch (Exception e) {
+        result.completeExceptionally(e);
+      }
+    });
+    return result;
+  }
+
+/** Waits for a future that has a deadline of its own, and throws what it failed with. */
   public static <T extends @Nullable Object> T await(Future<T> future) throws InterruptedException {
     try {
       return future.get();

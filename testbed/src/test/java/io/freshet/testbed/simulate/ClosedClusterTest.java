@@ -1,5 +1,8 @@
 package io.freshet.testbed.simulate;
 
+import java.time.Duration;
+import io.freshet.control.Metadata;
+import io.freshet.model.Gap;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A gateway that has not heard that a restore closed the cluster gets nothing in or out. */
+/** A gateway that has not heard that the cluster is closed cannot act as if it were open. */
 class ClosedClusterTest {
   private static final ItemId ITEM = ItemId.of("restored");
 
@@ -29,7 +32,7 @@ class ClosedClusterTest {
   private Configuration loading;
 
   @BeforeEach
-  void loadARowBehindTheBackOfOneNode() {
+  void cutOneNodeOffFromTheControlGroup() {
     simulation.boot();
     simulation.traffic.stop();
     simulation.viewers.stop();
@@ -47,7 +50,10 @@ class ClosedClusterTest {
         .drop(message ->
             message.header().name().startsWith("control.")
                 && (message.to().equals(idle.id()) || message.from().equals(idle.id())));
-    loading = configurationOn(current).inEpoch(7);
+    }
+
+private void loadARow() {
+loading = configurationOn(current).inEpoch(7);
     simulation.world.await(current.control().admin().install(loading));
     assertThat(put(current, Origin.bulk("restore"), 1)).isEqualTo(Outcome.APPLIED);
     Fence head = simulation.world.await(current.staging().fence());
@@ -57,6 +63,7 @@ class ClosedClusterTest {
 
   @Test
   void shardsTakeOnlyTheBackupsRowsUntilTheyAreLoaded() {
+loadARow();
     assertThat(put(stale, Origin.live("test"), 2)).isEqualTo(Outcome.THROTTLED);
     assertThat(put(stale, Origin.bulk("import"), 2)).isEqualTo(Outcome.THROTTLED);
     assertThat(put(current, Origin.live("restore"), 2)).isEqualTo(Outcome.THROTTLED);
@@ -67,7 +74,24 @@ class ClosedClusterTest {
   }
 
   @Test
+  void onlyANodeThatKnowsOfAGapCanQuery() {
+    Gap gap = new Gap("events", configurationOn(current).owner(), "cause", "reason", 1, false);
+    post(gap);
+    assertThat(answered(current)).containsOnly(true);
+    assertThat(answered(stale)).containsExactly(false, false, true, true, true);
+
+    post(gap.withAccepted(true));
+    assertThat(answered(stale)).containsOnly(true);
+  }
+
+  private void post(Gap gap) {
+    simulation.world.await(current.control().metadata().put(Metadata.GAPS, Gap.encode(List.of(gap))));
+    simulation.world.runFor(Duration.ofMillis(200));
+  }
+
+  @Test
   void onlyANodeThatKnowsOfTheRestoreCanRead() {
+loadARow();
     assertThat(answered(current)).containsOnly(true);
     assertThat(answered(stale)).containsOnly(false);
   }

@@ -165,12 +165,7 @@ class KafkaTest extends KafkaFixture {
     send(0, "a", "{'version':1,'fields':{}}");
     Rig.eventually(() ->
         assertThat(
-                rig.node
-                    .metadata()
-                    .get("sources/checkpoint/events")
-                    .join()
-                    .map(entry -> entry.value().toStringUtf8())
-                    .orElse(""))
+                rig.checkpoint("events"))
             .contains("\"next\":1"));
     // The group exists only from its first commit.
     awaitCommit(topic, 1);

@@ -1,5 +1,11 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.sources.kafka.CheckpointStore;
+import io.freshet.sources.kafka.Checkpoint;
+import io.freshet.sources.support.Stored;
+import tools.jackson.databind.node.ObjectNode;
+import io.freshet.model.json.Json;
+import io.freshet.control.Metadata;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,7 +69,7 @@ class OffsetsTest extends KafkaFixture {
     start("group: catalog");
     settle();
     Rig.eventually(
-        () -> assertThat(rig.node.metadata().get("sources/checkpoint/events").join()).isPresent());
+        () -> assertThat(rig.checkpoint("events")).isNotEmpty());
     rig.stop();
     try (Admin admin = broker.admin()) {
       admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
@@ -77,6 +83,25 @@ class OffsetsTest extends KafkaFixture {
 
     rig.start().expect("a", "catalog", "{}");
     rig.expectState("events", "paused", "may have been missed");
+  }
+
+  @Test
+  void offsetsOfAnyNumberOfPartitionsAreKeptInSmallPartsThatReplaceAnEarlierReleasesCopy() throws Exception {
+    rig = new Rig(bothTopics(), folder);
+    Metadata metadata = rig.node.metadata();
+    ObjectNode whole = Json.MAPPER.createObjectNode().put("cluster", "earlier");
+    for (int partition = 0; partition < 5000; partition++) {
+      whole.withArray("/offsets").addObject().put("topic", topic).put("partition", partition).put("next", 7).put("metadata", "m".repeat(300));
+    }
+    metadata.put("sources/checkpoint/events", Stored.encode(whole)).join();
+    CheckpointStore store = new CheckpointStore(metadata, "events");
+    Checkpoint.Saved earlier = store.load("this");
+
+    store.save(earlier);
+
+    assertThat(Json.MAPPER.valueToTree(earlier).path("offsets")).hasSize(5000);
+    assertThat(new CheckpointStore(metadata, "events").load("this")).isEqualTo(earlier);
+    assertThat(metadata.list("sources/checkpoint/", "", 1000).join()).allMatch(entry -> entry.value().size() < 32 << 10);
   }
 
   @Test

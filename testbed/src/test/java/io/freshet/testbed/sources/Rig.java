@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,6 +114,11 @@ final class Rig implements AutoCloseable {
             return completedFuture(results);
           }
         };
+  }
+
+  /** The stored parts of a Kafka source's offsets, as text. */
+  String checkpoint(String source) {
+    return node.metadata().list("sources/checkpoint/" + source, "", 1000).join().stream().map(entry -> entry.value().toStringUtf8()).collect(Collectors.joining());
   }
 
   static void eventually(ThrowingRunnable assertion) {

@@ -1,5 +1,7 @@
 package io.freshet.server.routes.admin;
 
+import io.freshet.sources.support.SourceGaps;
+import io.freshet.model.Gap;
 import com.google.protobuf.ByteString;
 import io.freshet.control.Placement;
 import io.freshet.model.Fence;
@@ -221,6 +223,11 @@ public final class RestoreRoutes {
         if (doubt != null) {
           doubts.put(name, "it may have missed a takedown or a delete; " + doubt);
         }
+      }
+    }
+    for (Gap gap : new SourceGaps(backend.metadata()).all()) {
+      if (gap.closes(configuration) && !waits.contains("source " + gap.source())) {
+        doubts.put("source " + gap.source(), "it may have missed a takedown or a delete; %s. Reload it, or run `freshet sources accept-gap %s`".formatted(gap.reason(), gap.source()));
       }
     }
     return doubts;

@@ -28,7 +28,7 @@ final class Floors<K> {
 
   private record Due<K>(long time, K key, Floor floor) {}
 
-  private static final Floor NONE = new Floor(0, null);
+  static final Floor NONE = new Floor(0, null);
 
   private final Map<K, Floor> floors = new HashMap<>();
   private final PriorityQueue<Due<K>> due =

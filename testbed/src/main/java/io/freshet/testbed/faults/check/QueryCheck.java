@@ -26,7 +26,8 @@ final class QueryCheck {
   private final Floors<Lane> served = new Floors<>();
   private final Floors<Tally> counts = new Floors<>();
   private final Floors<Lane> wholeVersions = new Floors<>();
-  private final Floors<Lane> staged;
+  private final Overdue overdue = new Overdue();
+private final Floors<Lane> staged;
   private final Ledger ledger;
   private final Freshness freshness;
   private final Findings findings;
@@ -38,7 +39,12 @@ final class QueryCheck {
     this.findings = findings;
   }
 
-  void check(Event.Read read, JsonNode json, List<Shown> hits) {
+  void note(Event.Write write) {
+overdue.note(write);
+}
+
+void check(Event.Read read, JsonNode json, List<Shown> hits) {
+overdue.judge(read, json);
     served.advanceTo(read.start());
     counts.advanceTo(read.start());
     wholeVersions.advanceTo(read.start());
@@ -65,6 +71,9 @@ final class QueryCheck {
     Floors.Floor floor = floor(read, lane);
     if (position < floor.position()) {
       report(read, lane, "shows " + lane.describe(position), floor);
+    }
+    if (position < overdue.of(lane).position()) {
+      reportSilence(read, lane, "shows " + lane.describe(position));
     }
     served.raise(lane, position, read);
     staged.raise(lane.source(), position, read);
@@ -131,6 +140,10 @@ final class QueryCheck {
       report(read, lane, "leaves it out, with nothing sent past " + lane.describe(ceiling), floor);
       return;
     }
+    long due = overdue.of(lane).position();
+    if (due > first.getAsLong() && LongStream.rangeClosed(due, ceiling).noneMatch(isMissingAt)) {
+      reportSilence(read, lane, "leaves it out");
+    }
     served.raise(lane, first.getAsLong(), read);
     if (lane.group().canHide()) {
       long last =
@@ -180,6 +193,11 @@ final class QueryCheck {
             && awaited.position() > seen.position()
         ? new Floors.Floor(awaited.position(), null)
         : seen;
+  }
+
+  private void reportSilence(Event.Read read, Lane lane, String what) {
+    Floors.Floor due = overdue.of(lane);
+    findings.add(Promise.NOT_SILENTLY_STALE, "%s: %s %s and is not marked, long after %s from %s".formatted(lane, read, what, lane.describe(due.position()), due.source()));
   }
 
   private void report(Event.Read read, Lane lane, String what, Floors.Floor floor) {

@@ -221,6 +221,37 @@ class CheckerTest {
   }
 
   @Test
+  void findsAStaleReplyThatIsNotMarked() {
+    history.applied(Change.put(A, 1)).applied(Change.put(A, 2)).pass(Duration.ofSeconds(4));
+    history.shows(get(A), record(A, 1)).pass(Duration.ofSeconds(1));
+    history.shows(get(A), record(A, 1).put("lagging", true));
+    assertThat(history.broken()).doesNotContain(Promise.NOT_SILENTLY_STALE);
+
+    assertThat(history.shows(get(A), naming("database")).broken()).contains(Promise.NOT_SILENTLY_STALE);
+  }
+
+  @Test
+  void findsAnOverdueItemThatIsLeftOutWithoutAMark() {
+    history.applied(Change.put(A, 1)).pass(Duration.ofSeconds(6)).misses(get(A));
+    assertThat(history.broken()).contains(Promise.NOT_SILENTLY_STALE);
+  }
+
+  @Test
+  void findsAStaleReplyThatNamesOnlyAnotherSource() {
+    history.applied(Change.put(A, 1)).answered(Change.put(A, 2), Event.Answer.COMMITTED);
+    history.pass(Duration.ofSeconds(11)).shows(get(A), naming("database"));
+    assertThat(history.broken()).doesNotContain(Promise.NOT_SILENTLY_STALE);
+
+    assertThat(history.shows(get(A), naming("broker")).broken()).contains(Promise.NOT_SILENTLY_STALE);
+  }
+
+  private static ObjectNode naming(String staleSource) {
+    ObjectNode reply = record(A, 1);
+    reply.putArray("stale_sources").add(staleSource);
+    return reply;
+  }
+
+  @Test
   void findsAnInternalError() {
     history.breaks(Promise.RECOVERS, () -> history.read(get(A), 500, ""));
   }

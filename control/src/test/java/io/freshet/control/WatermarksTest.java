@@ -1,0 +1,83 @@
+package io.freshet.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.freshet.control.node.WatermarkExchange;
+import io.freshet.model.Gap;
+
+/** Proofs of freshness and gaps reach every node, with and without deputies. */
+class WatermarksTest {
+  private TestCluster cluster;
+  private String prover;
+
+  private void start(int size) {
+    cluster = TestCluster.unstarted(size, size, ClusterSettings.of(size).withShards(2));
+    IntStream.range(0, size).forEach(cluster::add);
+    cluster.settle();
+    String leader = cluster.controlLeader();
+    prover = cluster.running().stream().filter(node -> !node.equals(leader)).toList().getLast();
+  }
+
+  private void prove(int shard) {
+    WatermarkExchange exchange = cluster.control(prover).watermarks();
+    exchange.proveShard(shard, Duration.ofMillis(exchange.now()).toNanos());
+  }
+
+  private List<Long> lags(int shard) {
+    return cluster.running().stream()
+        .map(node -> cluster.control(node).watermarks())
+        .map(exchange -> exchange.now() - exchange.known().ofShard(shard))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 384})
+  void everyNodeTellsACurrentShardFromOneThatHasFallenSilent(int size) {
+    start(size);
+    assertThat(lags(0)).allMatch(lag -> lag > 5000);
+    prove(1);
+    for (int step = 1; step <= 20; step++) {
+      prove(0);
+      cluster.world.runFor(Duration.ofMillis(400));
+      long silence = 400L * step;
+      assertThat(lags(1)).allMatch(lag -> lag >= silence * 0.99);
+      if (step > 5) {
+        assertThat(lags(0)).allMatch(lag -> lag < 2000);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40})
+  void proofThatWasHeldUpOnItsWayClaimsNoMore(int size) {
+    start(size);
+    prove(0);
+    List<String> others = cluster.running().stream().filter(node -> !node.equals(prover)).toList();
+    others.forEach(node -> cluster.world.node(node).pause());
+    cluster.world.runFor(Duration.ofSeconds(8));
+    others.forEach(node -> cluster.world.node(node).resume());
+    for (int step = 0; step < 50; step++) {
+      cluster.world.runFor(Duration.ofMillis(200));
+      assertThat(lags(0)).allMatch(lag -> lag >= 8000);
+    }
+    assertThat(lags(0)).allMatch(lag -> lag < 30_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40})
+  void gapReachesEveryMapAndOutlastsARestart(int size) {
+    start(size);
+    List<Gap> gaps = List.of(new Gap("events", 0, "cause", "reason", 1, false));
+    cluster.world.await(cluster.control(prover).metadata().put(Metadata.GAPS, Gap.encode(gaps)));
+    cluster.world.runFor(Duration.ofMillis(200));
+    assertThat(cluster.running()).allMatch(node -> cluster.control(node).view().map().gaps().equals(gaps));
+
+    cluster.running().forEach(cluster::restart);
+    cluster.settle();
+    assertThat(cluster.map().gaps()).isEqualTo(gaps);
+  }
+}

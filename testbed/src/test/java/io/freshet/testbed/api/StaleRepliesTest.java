@@ -1,0 +1,189 @@
+package io.freshet.testbed.api;
+
+import static io.freshet.testbed.api.Caller.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.client.FreshetClient;
+import io.freshet.testbed.sources.KafkaBroker;
+import io.freshet.testbed.sources.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Replies say what they may lack, and a gap that may hold a takedown closes them. */
+class StaleRepliesTest {
+  @TempDir private Path dir;
+
+  @Test
+  void repliesNameASourceThatCannotBeReadUntilItIsCurrentAgain() throws Exception {
+    try (KafkaBroker broker = new KafkaBroker()) {
+      broker.createTopic("quality", 1);
+      try (LocalCluster cluster = start("only", yaml(broker, "", "quality"));
+          FreshetClient client = FreshetClient.builder(cluster.url(0)).build()) {
+        Caller node = new Caller(cluster.url(0));
+        node.write(put("a", "catalog", 1, "{}"));
+        eventually(() -> assertNames(node));
+        assertThat(search(node, "{'max_lag_ms':5000}").status()).isEqualTo(200);
+        assertThat(search(node, "{'max_lag_ms':'soon'}").status()).isEqualTo(400);
+
+        broker.kill();
+        Thread.sleep(5100);
+
+        assertNames(node, "quality");
+        assertThat(client.search(Map.of()).staleSources()).containsExactly("quality");
+        assertThat(client.get("a").item().id()).isEqualTo("a");
+        assertThat(client.get("absent").staleSources()).containsExactly("quality");
+        assertThat(search(node, "{'max_lag_ms':5000}").body()).contains("\"stale\"", "quality");
+        assertThat(node.get("/v1/items/a?max_lag_ms=5000").status()).isEqualTo(503);
+        assertThat(search(node, "{'max_lag_ms':600000}").status()).isEqualTo(200);
+        assertThat(node.get("/v1/status").json().at("/groups/quality/behind_ms").asLong()).isGreaterThan(5000);
+        assertThat(node.get("/metrics").body()).contains("freshet_sources_stale 1");
+
+        broker.restart();
+        eventually(() -> assertNames(node));
+      }
+    }
+  }
+
+  @Test
+  void gapClosesOnlyIfItMayHoldATakedownAndOutlastsRestartsAndBackups() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (KafkaBroker broker = new KafkaBroker()) {
+      for (String topic : List.of("moderation", "quality")) {
+        broker.createTopic(topic, 1);
+        lose(broker, topic);
+      }
+      try (LocalCluster cluster = start("old", yaml(broker, "", "moderation", "quality"))) {
+        Caller node = new Caller(cluster.url(0));
+        node.write(put("a", "catalog", 1, "{}"));
+        // What a topic had dropped before its first read is no gap.
+        eventually(() -> assertNames(node));
+
+        loseWhileDown(cluster, broker, "quality");
+        eventually(() -> assertThat(node.get("/v1/status").body()).contains("quality has a gap"));
+        eventually(() -> assertNames(node, "quality"));
+        assertThat(search(node, "{'max_lag_ms':600000}").status()).isEqualTo(503);
+
+        loseWhileDown(cluster, broker, "moderation");
+        eventually(() -> assertClosed(node));
+        assertThat(node.command("sources", "accept-gap", "moderation").exitCode()).isZero();
+        assertNames(node, "moderation", "quality");
+
+        loseWhileDown(cluster, broker, "moderation");
+        eventually(() -> assertClosed(node));
+        node.command("dead-letters", "discard", "moderation", "--all");
+        cluster.kill(0);
+        cluster.restart(0);
+        cluster.awaitServing();
+        assertClosed(node);
+        assertThat(node.write(put("b", "catalog", 1, "{}")).status()).isEqualTo(200);
+        assertThat(node.command("explain", "a").exitCode()).isZero();
+        assertThat(node.command("backup", backup).exitCode()).isZero();
+        assertThat(node.get("/v1/backup/state").json().findValuesAsString("kind")).contains("gap");
+
+        Path serving = Files.writeString(dir.resolve("serve.yaml"), yaml(broker, ", on_gap: serve", "moderation", "quality"));
+        assertThat(node.command("config", "apply", serving).exitCode()).isZero();
+        assertNames(node, "moderation", "quality");
+      }
+      broker.kill();
+      try (LocalCluster fresh = start("new", Caller.YAML)) {
+        Caller node = new Caller(fresh.url(0));
+        Caller.Run restore = node.command("restore", backup, "--open-early");
+        assertThat(restore.exitCode()).as(restore.err()).isZero();
+        assertClosed(node);
+      }
+    }
+  }
+
+  @Test
+  void repliesAreMarkedWhileAShardsCutStandsStill() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.builder(dir)
+            .nodes(4)
+            .yaml(Caller.YAML)
+            .jvmOptions("-Xmx384m")
+            .flagsOf(0, "--roles=control,staging,search,gateway")
+            .flagsOf(1, "--roles=control,staging,search,gateway")
+            .flagsOf(2, "--roles=control,staging,search,gateway")
+            .flagsOf(3, "--roles=assembler,gateway")
+            .start()) {
+      Caller node = new Caller(cluster.url(0));
+      eventually(() -> assertThat(node.get("/v1/items/a").json().has("lagging")).isFalse());
+
+      cluster.pause(3);
+      assertThat(node.write(put("a", "catalog", 1, "{}")).status()).isEqualTo(200);
+      Thread.sleep(5100);
+
+      for (int gateway = 0; gateway < 3; gateway++) {
+        Caller.Answer absent = new Caller(cluster.url(gateway)).get("/v1/items/a");
+        assertThat(absent.status()).isEqualTo(404);
+        assertThat(absent.json().path("lagging_shards")).hasSize(1);
+      }
+      assertThat(search(node, "{'max_lag_ms':5000}").status()).isEqualTo(503);
+
+      cluster.resume(3);
+      eventually(() -> assertThat(node.get("/v1/items/a?max_lag_ms=3000").status()).isEqualTo(200));
+    }
+  }
+
+  private static void assertNames(Caller node, String... sources) {
+    List<Caller.Answer> answers = List.of(search(node, "{}"), node.get("/v1/items/a"), node.get("/v1/items/absent"));
+    assertThat(answers).extracting(Caller.Answer::status).containsExactly(200, 200, 404);
+    for (Caller.Answer answer : answers) {
+      assertThat(answer.json().path("stale_sources").valueStream().map(JsonNode::asString)).containsExactly(sources);
+    }
+  }
+
+  private static void assertClosed(Caller node) {
+    for (Caller.Answer answer : List.of(search(node, "{}"), node.get("/v1/items/a"))) {
+      assertThat(answer.status()).isEqualTo(503);
+      assertThat(answer.body()).contains("freshet sources accept-gap moderation");
+    }
+  }
+
+  private static Caller.Answer search(Caller node, String body) {
+    return node.send("POST", "/v1/search", body);
+  }
+
+  private static void loseWhileDown(LocalCluster cluster, KafkaBroker broker, String topic) throws Exception {
+    cluster.kill(0);
+    lose(broker, topic);
+    cluster.restart(0);
+    cluster.awaitServing();
+  }
+
+  private static void lose(KafkaBroker broker, String topic) throws Exception {
+    try (var producer = broker.producer();
+        var admin = broker.admin()) {
+      long offset = producer.send(new ProducerRecord<>(topic, "a", "{\"version\":1,\"fields\":{}}")).get().offset();
+      admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset + 1))).all().get();
+    }
+  }
+
+  private static String yaml(KafkaBroker broker, String more, String... topics) {
+    StringBuilder yaml = new StringBuilder(Caller.YAML + "sources:\n");
+    for (String topic : topics) {
+      yaml.append("  %1$s: {type: kafka, brokers: '%2$s', topic: %1$s, group: %1$s%3$s}\n".formatted(topic, broker.address(), more));
+    }
+    return yaml.toString();
+  }
+
+  private static void eventually(ThrowingRunnable check) {
+    await().atMost(Duration.ofSeconds(60)).untilAsserted(check);
+  }
+
+  private LocalCluster start(String name, String yaml) throws IOException {
+    return LocalCluster.builder(dir.resolve(name)).nodes(1).yaml(yaml).jvmOptions("-Xmx512m").start();
+  }
+}
