@@ -43,6 +43,13 @@ groups:
           summary: "Over 1% of searches fail or are refused."
           runbook: docs/monitoring.md#freshetqueriesfailing
 
+      - alert: FreshetClosedByGap
+        expr: max by (job) (freshet_closed_by_gap) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "A source has a gap, so searches and gets are closed."
+          runbook: docs/monitoring.md#freshetclosedbygap
+
       - alert: FreshetSourceStopped
         expr: min by (job, source) (freshet_source_working) == 0
         for: 2m

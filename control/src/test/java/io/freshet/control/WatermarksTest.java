@@ -1,13 +1,14 @@
 package io.freshet.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.control.node.WatermarkExchange;
+import io.freshet.model.Gap;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.freshet.control.node.WatermarkExchange;
-import io.freshet.model.Gap;
 
 /** Proofs of freshness and gaps reach every node, with and without deputies. */
 class WatermarksTest {
@@ -45,8 +46,10 @@ class WatermarksTest {
       cluster.world.runFor(Duration.ofMillis(400));
       long silence = 400L * step;
       assertThat(lags(1)).allMatch(lag -> lag >= silence * 0.99);
-      if (step > 5) {
-        assertThat(lags(0)).allMatch(lag -> lag < 2000);
+      if (step > 1) {
+        // It shares a figure with the silent one, until that is 2 s behind.
+        long most = step > 6 ? 1500 : 3000;
+        assertThat(lags(0)).allMatch(lag -> lag < most);
       }
     }
   }
@@ -74,7 +77,8 @@ class WatermarksTest {
     List<Gap> gaps = List.of(new Gap("events", 0, "cause", "reason", 1, false));
     cluster.world.await(cluster.control(prover).metadata().put(Metadata.GAPS, Gap.encode(gaps)));
     cluster.world.runFor(Duration.ofMillis(200));
-    assertThat(cluster.running()).allMatch(node -> cluster.control(node).view().map().gaps().equals(gaps));
+    assertThat(cluster.running())
+        .allMatch(node -> cluster.control(node).view().map().gaps().equals(gaps));
 
     cluster.running().forEach(cluster::restart);
     cluster.settle();

@@ -1,18 +1,17 @@
 package io.freshet.sources;
 
-import io.freshet.sources.kafka.CheckpointStore;
 import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
 import io.freshet.sources.kafka.Checkpoint;
+import io.freshet.sources.kafka.CheckpointStore;
 import io.freshet.sources.kafka.Doubts;
 import io.freshet.sources.postgres.IdSpelling;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
-import io.freshet.sources.support.Stored;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +21,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The sources' part in a backup and a restore: checkpoints, gaps, spellings of ids and dead letters, as
- * JSON. Its methods block. A restore calls them before the sources are configured.
+ * The sources' part in a backup and a restore: checkpoints, gaps, spellings of ids and dead
+ * letters, as JSON. Its methods block. A restore calls them before the sources are configured.
  */
 public final class SourceBackups {
   private static final int LETTERS_PER_PAGE = 500;
@@ -45,8 +44,9 @@ public final class SourceBackups {
   public Optional<JsonNode> checkpoint(String source) throws InterruptedException {
     JsonNode block = configuration.sources().get(source);
     GroupSpec group = block == null ? null : configuration.group(block.path("group").asString(""));
-    Checkpoint.Saved saved = new CheckpointStore(context.metadata(), source).load(context.clusterId());
-return saved.offsets().isEmpty() || group == null
+    Checkpoint.Saved saved =
+        new CheckpointStore(context.metadata(), source).load(context.clusterId());
+    return saved.offsets().isEmpty() || group == null
         ? Optional.empty()
         : Optional.of(Json.MAPPER.valueToTree(saved.forBackup(group)));
   }
@@ -71,7 +71,9 @@ return saved.offsets().isEmpty() || group == null
   public void restoreGap(JsonNode value) throws InterruptedException {
     GroupSpec group = configuration.group(value.path("group").asString(""));
     if (group != null) {
-      context.gaps().add(Json.MAPPER.treeToValue(((ObjectNode) value).put("group", group.id()), Gap.class));
+      context
+          .gaps()
+          .add(Json.MAPPER.treeToValue(((ObjectNode) value).put("group", group.id()), Gap.class));
     }
   }
 
@@ -121,6 +123,4 @@ return saved.offsets().isEmpty() || group == null
   private DeadLetters lettersOf(String source) {
     return new DeadLetters(context, new Activity(source, "backup", new SimpleMeterRegistry()));
   }
-
-  
 }

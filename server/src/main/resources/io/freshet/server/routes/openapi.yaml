@@ -666,7 +666,7 @@ paths:
   /v1/backup/state:
     get:
       operationId: readBackupState
-      summary: A page of the checkpoints, API keys and dead letters. Read them before the fence.
+      summary: A page of the checkpoints, gaps, API keys and dead letters. Read them before the fence.
       x-roles: [admin]
       parameters:
         - {name: from, in: query, schema: {type: string}, description: The next of the last page.}
@@ -964,7 +964,7 @@ components:
       items:
         type: object
         required: [kind, name, value]
-        properties: {kind: {enum: [checkpoint, key, letter, spelling, writer]}, name: {type: string}, value: {type: object}}
+        properties: {kind: {enum: [checkpoint, gap, key, letter, spelling, writer]}, name: {type: string}, value: {type: object}}
     Version:
       oneOf:
         - {type: integer, minimum: 0}

@@ -1,17 +1,16 @@
 package io.freshet.sources.kafka;
 
-import java.util.concurrent.CompletableFuture;
-import io.freshet.sources.support.Task;
-import io.freshet.sources.support.Activity;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
-import io.freshet.sources.support.Stored;
+import io.freshet.sources.support.Task;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
@@ -20,7 +19,6 @@ import org.apache.kafka.common.TopicPartition;
  * control group, where no other consumer can move it, and where a backup finds it.
  */
 public final class Checkpoint {
-  
 
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
@@ -42,7 +40,6 @@ public final class Checkpoint {
 
   /** The stored copy. After a restore it is another cluster's. */
   public record Saved(String cluster, List<Offset> offsets) {
-    
 
     /** The copy may be older than the configuration, and a restore could no longer tell. */
     public Saved forBackup(GroupSpec group) {
@@ -67,16 +64,16 @@ public final class Checkpoint {
 
   private final Context context;
   private final Activity activity;
-private final CheckpointStore store;
+  private final CheckpointStore store;
   private final Map<TopicPartition, OffsetAndMetadata> staged = new HashMap<>();
   private volatile List<String> savedPlaces = List.of();
-private CompletableFuture<?> saving = CompletableFuture.completedFuture(true);
+  private CompletableFuture<?> saving = CompletableFuture.completedFuture(true);
   private long triedAt = System.nanoTime() - PERIOD.toNanos();
 
   Checkpoint(Context context, Activity activity) {
     this.context = context;
     this.activity = activity;
-store = new CheckpointStore(context.metadata(), activity.name());
+    store = new CheckpointStore(context.metadata(), activity.name());
   }
 
   Saved load() throws InterruptedException {
@@ -108,10 +105,12 @@ store = new CheckpointStore(context.metadata(), activity.name());
     }
     triedAt = System.nanoTime();
     if (!places(staged).equals(savedPlaces)) {
-      var _ = save().exceptionally(failure -> {
-        activity.problem("its offsets cannot be saved: " + Activity.describe(failure));
-        return false;
-      });
+      var _ =
+          save()
+              .exceptionally(failure -> {
+                activity.problem("its offsets cannot be saved: " + Activity.describe(failure));
+                return false;
+              });
     }
   }
 
@@ -128,11 +127,12 @@ store = new CheckpointStore(context.metadata(), activity.name());
                     each.getValue().metadata()))
             .sorted(Comparator.comparing(Offset::topic).thenComparingInt(Offset::partition))
             .toList();
-    CompletableFuture<Boolean> saved = Task.inBackground(() -> {
-      store.save(new Saved(context.clusterId(), offsets));
-      savedPlaces = places;
-      return true;
-    });
+    CompletableFuture<Boolean> saved =
+        Task.inBackground(() -> {
+          store.save(new Saved(context.clusterId(), offsets));
+          savedPlaces = places;
+          return true;
+        });
     saving = saved;
     return saved;
   }

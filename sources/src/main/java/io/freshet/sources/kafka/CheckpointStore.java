@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.freshet.control.Metadata;
 import io.freshet.sources.support.Stored;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import com.google.common.collect.Iterables;
 
 /**
  * A source's {@link Checkpoint} in the control group. It is kept in parts of a few partitions each,

@@ -1,8 +1,5 @@
 package io.freshet.sources.kafka;
 
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.freshet.sources.support.Task;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +10,9 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Passes on the offsets whose events are durable, to the checkpoint and to the consumer group. The
@@ -21,7 +21,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class Commits {
   private static final Logger LOG = LoggerFactory.getLogger(Commits.class);
-private static final Duration GAP = Duration.ofMillis(250);
+  private static final Duration GAP = Duration.ofMillis(250);
   private static final Duration RETRY = Duration.ofSeconds(5);
 
   /** The broker lets the offsets of a group without members expire, unless they come again. */
@@ -79,7 +79,9 @@ private static final Duration GAP = Duration.ofMillis(250);
 
   private void note(@Nullable Exception failure) {
     if (failure != null && !wasRefused) {
-      LOG.warn("the consumer group did not take the offsets, so a restart reads on from the cluster's own copy: {}", failure.getMessage());
+      LOG.warn(
+          "the consumer group did not take the offsets, so a restart reads on from the cluster's own copy: {}",
+          failure.getMessage());
     }
     wasRefused = failure != null;
   }

@@ -14,7 +14,10 @@ public final class Doubts {
   public static @Nullable String first(Context context, String source, DeadLetters letters)
       throws InterruptedException {
     // In this order, since an approval comes before its letter goes, and stays until it is done.
-    List<Letter> gaps = letters.startingWith(Gaps.PREFIX, Gaps.PAGE).stream().filter(letter -> !Gaps.isNotice(letter)).toList();
+    List<Letter> gaps =
+        letters.startingWith(Gaps.PREFIX, Gaps.PAGE).stream()
+            .filter(letter -> !Gaps.isNotice(letter))
+            .toList();
     if (!gaps.isEmpty()) {
       return "see the dead letter " + gaps.getFirst().position() + ": " + gaps.getFirst().reason();
     }

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.UUID;
 import io.freshet.model.Change;
 import io.freshet.model.json.Json;
 import io.freshet.sources.stream.DeadLetters;
@@ -13,6 +12,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -27,7 +27,7 @@ final class Gaps {
   /** Their letters' positions start with this. No topic's name has a colon. */
   static final String PREFIX = "missed:";
 
-static final int PAGE = 500;
+  static final int PAGE = 500;
 
   /** Ends the reason of a letter that only tells where an open gap is, and goes with that. */
   private static final String NOTICE = ". The gap ends with a complete reload of the group";
@@ -59,14 +59,21 @@ static final int PAGE = 500;
     String position = KafkaEvent.position(partition.topic(), partition.partition(), offset);
     String reason = cause + ", so changes may have been missed";
     // A topic that is created again can lose other events at the same position.
-    context.gaps().open(activity.name(), group, position + " " + UUID.randomUUID(), "at " + position + " " + reason);
+    context
+        .gaps()
+        .open(
+            activity.name(),
+            group,
+            position + " " + UUID.randomUUID(),
+            "at " + position + " " + reason);
     report(position, reason + NOTICE);
   }
 
   /** Those events were in force once, so only what the new configuration adds is missing. */
   void reportUnfilled(TopicPartition partition, long offset) throws InterruptedException {
     String position = KafkaEvent.position(partition.topic(), partition.partition(), offset);
-    String reason = "the configuration has changed, and the events to read again are gone, so changes may have been missed";
+    String reason =
+        "the configuration has changed, and the events to read again are gone, so changes may have been missed";
     context.gaps().openAccepted(activity.name(), group, "unfilled:" + position, reason);
     report(position, reason + NOTICE);
   }

@@ -268,7 +268,8 @@ public final class KafkaSource implements Source {
   public List<Reading> reread(Context context, List<Letter> letters) throws InterruptedException {
     Map<TopicPartition, Long> streams = new HashMap<>();
     if (letters.stream().anyMatch(letter -> letter.stream() == null)) {
-      new CheckpointStore(context.metadata(), name).load(context.clusterId())
+      new CheckpointStore(context.metadata(), name)
+          .load(context.clusterId())
           .readBy(context.clusterId())
           .forEach((partition, at) ->
               streams.put(

@@ -1,7 +1,8 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.support.Task;
+import io.freshet.model.config.Restoring;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Task;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -24,6 +25,7 @@ final class StartingPoints {
   private final long reader;
   private final boolean isGroupOfItsOwn;
   private final boolean isRestored;
+  private final boolean isRestoring;
   private final Map<TopicPartition, OffsetAndMetadata> saved;
   private final Map<TopicPartition, OffsetAndMetadata> committed;
 
@@ -43,6 +45,7 @@ final class StartingPoints {
     isGroupOfItsOwn = consumerGroup.equals(source.groupId(context));
     Checkpoint.Saved copy = checkpoint.load();
     isRestored = !copy.offsets().isEmpty() && !copy.cluster().equals(context.clusterId());
+    isRestoring = context.configuration().restoring() != Restoring.NO;
     saved = copy.readBy(context.clusterId());
     committed = topics.committed(consumerGroup);
   }
@@ -109,13 +112,14 @@ final class StartingPoints {
             .filter(other -> isRestored || other.reader() != Bookmark.UNKNOWN_READER)
             .mapToLong(other -> Math.max(other.trail().beganAt(), other.trail().eventAt()))
             .max();
-    if (readUntil.isEmpty()) {
+    // The former cluster may have read a topic that it had not reached by its backup.
+    if (readUntil.isEmpty() && !isRestoring) {
       return first(life, oldest);
     }
     if (oldest > 0) {
       gaps.report(partition, 0, Gaps.DROPPED);
     }
-    return first(life, oldest, readUntil.getAsLong());
+    return first(life, oldest, readUntil.orElseGet(System::currentTimeMillis));
   }
 
   private OffsetAndMetadata first(String life, long oldest) {

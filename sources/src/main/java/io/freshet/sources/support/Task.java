@@ -1,12 +1,12 @@
 package io.freshet.sources.support;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Callable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -40,7 +40,7 @@ public final class Task implements Running {
     return new Task(Thread.ofPlatform().daemon().name(name), activity, work);
   }
 
-    /** Runs work that blocks. */
+  /** Runs work that blocks. */
   public static <T> CompletableFuture<T> inBackground(Callable<T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
     Thread.startVirtualThread(() -> {
@@ -53,7 +53,7 @@ public final class Task implements Running {
     return result;
   }
 
-/** Waits for a future that has a deadline of its own, and throws what it failed with. */
+  /** Waits for a future that has a deadline of its own, and throws what it failed with. */
   public static <T extends @Nullable Object> T await(Future<T> future) throws InterruptedException {
     try {
       return future.get();

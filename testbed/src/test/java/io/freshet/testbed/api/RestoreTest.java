@@ -531,8 +531,7 @@ class RestoreTest {
         assertClosed(node);
 
         node.write(put("a", "moderation", 2, "{'state':'taken_down'}"));
-        assertThat(node.command("sources", "accept-gap", "moderation").exitCode())
-            .isZero();
+        assertThat(node.command("sources", "accept-gap", "moderation").exitCode()).isZero();
         assertThat(restore.get().exitCode()).isZero();
         assertThat(node.get("/v1/items/a").status()).isEqualTo(404);
         assertThat(node.get("/v1/items/b").status()).isEqualTo(200);

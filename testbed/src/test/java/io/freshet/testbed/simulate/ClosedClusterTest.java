@@ -1,13 +1,12 @@
 package io.freshet.testbed.simulate;
 
-import java.time.Duration;
-import io.freshet.control.Metadata;
-import io.freshet.model.Gap;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.control.Metadata;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
+import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
@@ -17,6 +16,7 @@ import io.freshet.model.json.Json;
 import io.freshet.server.Node;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.staging.Origin;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,10 +50,10 @@ class ClosedClusterTest {
         .drop(message ->
             message.header().name().startsWith("control.")
                 && (message.to().equals(idle.id()) || message.from().equals(idle.id())));
-    }
+  }
 
-private void loadARow() {
-loading = configurationOn(current).inEpoch(7);
+  private void loadARow() {
+    loading = configurationOn(current).inEpoch(7);
     simulation.world.await(current.control().admin().install(loading));
     assertThat(put(current, Origin.bulk("restore"), 1)).isEqualTo(Outcome.APPLIED);
     Fence head = simulation.world.await(current.staging().fence());
@@ -63,7 +63,7 @@ loading = configurationOn(current).inEpoch(7);
 
   @Test
   void shardsTakeOnlyTheBackupsRowsUntilTheyAreLoaded() {
-loadARow();
+    loadARow();
     assertThat(put(stale, Origin.live("test"), 2)).isEqualTo(Outcome.THROTTLED);
     assertThat(put(stale, Origin.bulk("import"), 2)).isEqualTo(Outcome.THROTTLED);
     assertThat(put(current, Origin.live("restore"), 2)).isEqualTo(Outcome.THROTTLED);
@@ -85,13 +85,14 @@ loadARow();
   }
 
   private void post(Gap gap) {
-    simulation.world.await(current.control().metadata().put(Metadata.GAPS, Gap.encode(List.of(gap))));
+    simulation.world.await(
+        current.control().metadata().put(Metadata.GAPS, Gap.encode(List.of(gap))));
     simulation.world.runFor(Duration.ofMillis(200));
   }
 
   @Test
   void onlyANodeThatKnowsOfTheRestoreCanRead() {
-loadARow();
+    loadARow();
     assertThat(answered(current)).containsOnly(true);
     assertThat(answered(stale)).containsOnly(false);
   }

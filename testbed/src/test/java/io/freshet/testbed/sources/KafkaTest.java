@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.config.Configuration;
 import io.freshet.sources.Finding;
 import io.freshet.sources.Sources;
+import io.freshet.sources.support.SourceGaps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -163,10 +164,7 @@ class KafkaTest extends KafkaFixture {
   void eventsDroppedAfterTheGroupsOffsetsExpiredAreReported() throws Exception {
     start("group: catalog, properties: {group.id: " + topic + "}");
     send(0, "a", "{'version':1,'fields':{}}");
-    Rig.eventually(() ->
-        assertThat(
-                rig.checkpoint("events"))
-            .contains("\"next\":1"));
+    Rig.eventually(() -> assertThat(rig.checkpoint("events")).contains("\"next\":1"));
     // The group exists only from its first commit.
     awaitCommit(topic, 1);
     rig.stop();
@@ -281,8 +279,7 @@ class KafkaTest extends KafkaFixture {
   }
 
   @Test
-  void eventsThatTheBrokerDroppedUnreadPauseTheSourceUntilTheirLetterIsDiscarded()
-      throws Exception {
+  void eventsThatTheBrokerDroppedUnreadPauseTheSourceUntilTheirGapHasEnded() throws Exception {
     start("group: catalog, properties: {group.id: " + topic + "}");
     send(0, "a", "{'version':1,'fields':{}}");
     try (Admin admin = broker.admin()) {
@@ -308,8 +305,10 @@ class KafkaTest extends KafkaFixture {
     rig.expectState("events", "paused", "may have been missed");
     rig.stop();
     rig.start().expectState("events", "paused", "may have been missed");
-    discard(rig.letters("events").getFirst());
+    SourceGaps gaps = new SourceGaps(rig.node.metadata());
+    gaps.end(gaps.ofSource("events"));
     rig.expectState("events", "running", "");
+    assertThat(rig.letters("events")).isEmpty();
   }
 
   @Test

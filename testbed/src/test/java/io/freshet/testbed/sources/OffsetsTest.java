@@ -1,14 +1,13 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.sources.kafka.CheckpointStore;
-import io.freshet.sources.kafka.Checkpoint;
-import io.freshet.sources.support.Stored;
-import tools.jackson.databind.node.ObjectNode;
-import io.freshet.model.json.Json;
-import io.freshet.control.Metadata;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.control.Metadata;
+import io.freshet.model.json.Json;
+import io.freshet.sources.kafka.Checkpoint;
+import io.freshet.sources.kafka.CheckpointStore;
+import io.freshet.sources.support.Stored;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -26,6 +25,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Every partition of every topic is read, from an offset that this source has staged. */
 class OffsetsTest extends KafkaFixture {
@@ -68,8 +68,7 @@ class OffsetsTest extends KafkaFixture {
   void eventsThatALaterPartitionDroppedUnreadAreReported() throws Exception {
     start("group: catalog");
     settle();
-    Rig.eventually(
-        () -> assertThat(rig.checkpoint("events")).isNotEmpty());
+    Rig.eventually(() -> assertThat(rig.checkpoint("events")).isNotEmpty());
     rig.stop();
     try (Admin admin = broker.admin()) {
       admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
@@ -86,12 +85,19 @@ class OffsetsTest extends KafkaFixture {
   }
 
   @Test
-  void offsetsOfAnyNumberOfPartitionsAreKeptInSmallPartsThatReplaceAnEarlierReleasesCopy() throws Exception {
+  void offsetsOfAnyNumberOfPartitionsAreKeptInSmallPartsThatReplaceAnEarlierReleasesCopy()
+      throws Exception {
     rig = new Rig(bothTopics(), folder);
     Metadata metadata = rig.node.metadata();
     ObjectNode whole = Json.MAPPER.createObjectNode().put("cluster", "earlier");
     for (int partition = 0; partition < 5000; partition++) {
-      whole.withArray("/offsets").addObject().put("topic", topic).put("partition", partition).put("next", 7).put("metadata", "m".repeat(300));
+      whole
+          .withArray("/offsets")
+          .addObject()
+          .put("topic", topic)
+          .put("partition", partition)
+          .put("next", 7)
+          .put("metadata", "m".repeat(300));
     }
     metadata.put("sources/checkpoint/events", Stored.encode(whole)).join();
     CheckpointStore store = new CheckpointStore(metadata, "events");
@@ -101,7 +107,8 @@ class OffsetsTest extends KafkaFixture {
 
     assertThat(Json.MAPPER.valueToTree(earlier).path("offsets")).hasSize(5000);
     assertThat(new CheckpointStore(metadata, "events").load("this")).isEqualTo(earlier);
-    assertThat(metadata.list("sources/checkpoint/", "", 1000).join()).allMatch(entry -> entry.value().size() < 32 << 10);
+    assertThat(metadata.list("sources/checkpoint/", "", 1000).join())
+        .allMatch(entry -> entry.value().size() < 32 << 10);
   }
 
   @Test

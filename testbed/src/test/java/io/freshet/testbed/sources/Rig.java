@@ -1,6 +1,5 @@
 package io.freshet.testbed.sources;
 
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.core.ThrowingRunnable;
 
@@ -118,7 +118,9 @@ final class Rig implements AutoCloseable {
 
   /** The stored parts of a Kafka source's offsets, as text. */
   String checkpoint(String source) {
-    return node.metadata().list("sources/checkpoint/" + source, "", 1000).join().stream().map(entry -> entry.value().toStringUtf8()).collect(Collectors.joining());
+    return node.metadata().list("sources/checkpoint/" + source, "", 1000).join().stream()
+        .map(entry -> entry.value().toStringUtf8())
+        .collect(Collectors.joining());
   }
 
   static void eventually(ThrowingRunnable assertion) {

@@ -23,13 +23,13 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What a backup holds beside its rows: checkpoints, gaps, spellings of ids, API keys, dead letters and
- * writers' windows. Restoring an entry twice is harmless. The methods block.
+ * What a backup holds beside its rows: checkpoints, gaps, spellings of ids, API keys, dead letters
+ * and writers' windows. Restoring an entry twice is harmless. The methods block.
  */
 final class BackupState {
   private static final String CHECKPOINT = "checkpoint";
   private static final String GAP = "gap";
-private static final String KEY = "key";
+  private static final String KEY = "key";
   private static final String LETTER = "letter";
   private static final String SPELLING = "spelling";
   private static final String WRITER = "writer";
@@ -102,8 +102,10 @@ private static final String KEY = "key";
             .spelling(source)
             .ifPresent(value -> entries.add(new Entry(SPELLING, source, value)));
       }
-      sources.gaps().forEach(value -> entries.add(new Entry(GAP, value.path("source").asString(), value)));
-Task.await(Keys.export(backend.metadata()))
+      sources
+          .gaps()
+          .forEach(value -> entries.add(new Entry(GAP, value.path("source").asString(), value)));
+      Task.await(Keys.export(backend.metadata()))
           .forEach((name, value) -> entries.add(new Entry(KEY, name, value)));
       return new Page(entries, startOf(sources.nextWithLetters("")));
     }
@@ -135,7 +137,7 @@ Task.await(Keys.export(backend.metadata()))
         switch (entry.kind()) {
           case CHECKPOINT -> sources.restoreCheckpoint(entry.name(), entry.value());
           case GAP -> sources.restoreGap(entry.value());
-case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
+          case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
           case LETTER ->
               letters.computeIfAbsent(entry.name(), _ -> new ArrayList<>()).add(entry.value());
           case SPELLING -> sources.restoreSpelling(entry.name(), entry.value());
@@ -143,7 +145,9 @@ case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
           default ->
               throw new InvalidInputException(
                   Names.unknown(
-                      "kind", entry.kind(), List.of(CHECKPOINT, GAP, KEY, LETTER, SPELLING, WRITER)));
+                      "kind",
+                      entry.kind(),
+                      List.of(CHECKPOINT, GAP, KEY, LETTER, SPELLING, WRITER)));
         }
       }
       for (Map.Entry<String, List<JsonNode>> source : letters.entrySet()) {

@@ -1,10 +1,9 @@
 package io.freshet.server.routes.admin;
 
-import io.freshet.sources.support.SourceGaps;
-import io.freshet.model.Gap;
 import com.google.protobuf.ByteString;
 import io.freshet.control.Placement;
 import io.freshet.model.Fence;
+import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
@@ -18,6 +17,7 @@ import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.Fences;
 import io.freshet.sources.Sources;
+import io.freshet.sources.support.SourceGaps;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Staging;
 import io.freshet.staging.rules.Parents;
@@ -227,7 +227,10 @@ public final class RestoreRoutes {
     }
     for (Gap gap : new SourceGaps(backend.metadata()).all()) {
       if (gap.closes(configuration) && !waits.contains("source " + gap.source())) {
-        doubts.put("source " + gap.source(), "it may have missed a takedown or a delete; %s. Reload it, or run `freshet sources accept-gap %s`".formatted(gap.reason(), gap.source()));
+        doubts.put(
+            "source " + gap.source(),
+            "it may have missed a takedown or a delete; %s. Reload it, or run `freshet sources accept-gap %s`"
+                .formatted(gap.reason(), gap.source()));
       }
     }
     return doubts;

@@ -43,7 +43,7 @@ public final class Checker {
       staged.advanceTo(event.start());
       if (event instanceof Event.Write write) {
         staging.check(write);
-queries.note(write);
+        queries.note(write);
       } else if (event instanceof Event.Read read && read.isAnswered()) {
         JsonNode json = read.json();
         List<Shown> records = read.shown(json);

@@ -35,7 +35,7 @@ public final class Findings {
     KEYS("a key does what its role allows, until it is revoked"),
     FRESH("an acknowledged change is searchable within 5 s"),
     NOT_SILENTLY_STALE("a reply that lacks an overdue change says that it may"),
-CONVERGES("the final state is what was acknowledged"),
+    CONVERGES("the final state is what was acknowledged"),
     RECOVERS("the cluster recovers, and refuses only with a reason to retry");
 
     final String text;

@@ -40,7 +40,8 @@ final class Overdue {
     if (lagging) {
       return Floors.NONE;
     }
-    String source = lane.group() == Group.TOPIC ? SourceServers.BROKER_SOURCE : SourceServers.DATABASE_SOURCE;
+    String source =
+        lane.group() == Group.TOPIC ? SourceServers.BROKER_SOURCE : SourceServers.DATABASE_SOURCE;
     Floors.Floor written = acknowledged.get(lane);
     Floors.Floor logged = staleSources.contains(source) ? Floors.NONE : committed.get(lane);
     return logged.position() > written.position() ? logged : written;

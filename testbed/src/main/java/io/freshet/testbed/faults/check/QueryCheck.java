@@ -27,7 +27,7 @@ final class QueryCheck {
   private final Floors<Tally> counts = new Floors<>();
   private final Floors<Lane> wholeVersions = new Floors<>();
   private final Overdue overdue = new Overdue();
-private final Floors<Lane> staged;
+  private final Floors<Lane> staged;
   private final Ledger ledger;
   private final Freshness freshness;
   private final Findings findings;
@@ -40,11 +40,11 @@ private final Floors<Lane> staged;
   }
 
   void note(Event.Write write) {
-overdue.note(write);
-}
+    overdue.note(write);
+  }
 
-void check(Event.Read read, JsonNode json, List<Shown> hits) {
-overdue.judge(read, json);
+  void check(Event.Read read, JsonNode json, List<Shown> hits) {
+    overdue.judge(read, json);
     served.advanceTo(read.start());
     counts.advanceTo(read.start());
     wholeVersions.advanceTo(read.start());
@@ -197,7 +197,10 @@ overdue.judge(read, json);
 
   private void reportSilence(Event.Read read, Lane lane, String what) {
     Floors.Floor due = overdue.of(lane);
-    findings.add(Promise.NOT_SILENTLY_STALE, "%s: %s %s and is not marked, long after %s from %s".formatted(lane, read, what, lane.describe(due.position()), due.source()));
+    findings.add(
+        Promise.NOT_SILENTLY_STALE,
+        "%s: %s %s and is not marked, long after %s from %s"
+            .formatted(lane, read, what, lane.describe(due.position()), due.source()));
   }
 
   private void report(Event.Read read, Lane lane, String what, Floors.Floor floor) {

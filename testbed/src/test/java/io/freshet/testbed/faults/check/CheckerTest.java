@@ -227,7 +227,8 @@ class CheckerTest {
     history.shows(get(A), record(A, 1).put("lagging", true));
     assertThat(history.broken()).doesNotContain(Promise.NOT_SILENTLY_STALE);
 
-    assertThat(history.shows(get(A), naming("database")).broken()).contains(Promise.NOT_SILENTLY_STALE);
+    assertThat(history.shows(get(A), naming("database")).broken())
+        .contains(Promise.NOT_SILENTLY_STALE);
   }
 
   @Test
@@ -242,7 +243,8 @@ class CheckerTest {
     history.pass(Duration.ofSeconds(11)).shows(get(A), naming("database"));
     assertThat(history.broken()).doesNotContain(Promise.NOT_SILENTLY_STALE);
 
-    assertThat(history.shows(get(A), naming("broker")).broken()).contains(Promise.NOT_SILENTLY_STALE);
+    assertThat(history.shows(get(A), naming("broker")).broken())
+        .contains(Promise.NOT_SILENTLY_STALE);
   }
 
   private static ObjectNode naming(String staleSource) {
