@@ -1,9 +1,11 @@
 package io.freshet.cli.files;
 
 import com.google.common.base.Splitter;
-import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldType;
-import io.freshet.model.config.Names;
+import io.freshet.sources.values.ColumnType;
+import io.freshet.sources.values.ColumnValue.Document;
+import io.freshet.sources.values.ColumnValue.Scalar;
+import io.freshet.sources.values.ConversionTable;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -14,7 +16,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /**
- * Turns one file's cells into the JSON that the API takes for each type. The API checks the rest.
+ * Reads one file's spellings of numbers, dates and lists. {@link ConversionTable} does the rest.
  */
 final class Cells {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
@@ -22,9 +24,6 @@ final class Cells {
   /** What stands for "no value" in a column that does not hold words. */
   private static final Set<String> NOTHING =
       Set.of("", "null", "\\n", "na", "n/a", "#n/a", "none", "nan");
-
-  private static final Set<String> YES = Set.of("true", "t", "yes", "y", "1");
-  private static final Set<String> NO = Set.of("false", "f", "no", "n", "0");
 
   private final boolean typed;
   private final FileOptions options;
@@ -45,15 +44,22 @@ final class Cells {
    * @return null if the cell holds no value
    */
   @Nullable JsonNode convert(JsonNode cell, @Nullable FieldType type, String column) {
-    if (type == FieldType.TEXT || type == FieldType.KEYWORD) {
-      return type == FieldType.KEYWORD && cell.isString() ? keywords(cell, column) : asWords(cell);
+    if (type == FieldType.KEYWORD && cell.isString()) {
+      return ConversionTable.convert(new Document(keywords(cell, column)), type);
     }
-    if (!cell.isString() || (typed && type == FieldType.JSON)) {
+    if (typed && type == FieldType.JSON) {
       return cell;
+    }
+    if (!cell.isString() || type == FieldType.TEXT) {
+      return type == null ? cell : ConversionTable.convert(new Document(cell), type);
     }
     String text = cell.stringValue().strip();
     if (meansNothing(text)) {
       return null;
+    }
+    if (type != null && type != FieldType.JSON && isInfinity(text)) {
+      return ConversionTable.convert(
+          new Scalar(ColumnType.TEXT, text.toLowerCase(Locale.ROOT)), type);
     }
     return switch (type) {
       case null ->
@@ -61,9 +67,10 @@ final class Cells {
               ? JsonLinesTable.parseJson(text)
               : NODES.numberNode(numbers.read(text, true));
       case LONG, DOUBLE -> NODES.numberNode(numbers.read(text, type == FieldType.LONG));
-      case BOOLEAN -> NODES.booleanNode(flag(text));
+      case BOOLEAN -> ConversionTable.convert(new Document(cell), type);
       case TIMESTAMP -> NODES.stringNode(times.read(text, column).toString());
-      case VECTOR, JSON, TEXT, KEYWORD -> JsonLinesTable.parseJson(text);
+      case VECTOR -> ConversionTable.convert(new Scalar(ColumnType.TEXT, text), type);
+      case JSON, TEXT, KEYWORD -> JsonLinesTable.parseJson(text);
     };
   }
 
@@ -79,15 +86,17 @@ final class Cells {
     return text.length() <= 4 && NOTHING.contains(text.toLowerCase(Locale.ROOT));
   }
 
-  /** Ids and categories are often stored as integers, or as decimals without places. */
-  private static JsonNode asWords(JsonNode cell) {
-    if (cell.isArray()) {
-      return NODES.arrayNode().addAll(cell.valueStream().map(Cells::asWords).toList());
-    }
-    if (cell.isBigDecimal() && cell.decimalValue().scale() == 0) {
-      return NODES.stringNode(cell.decimalValue().toPlainString());
-    }
-    return cell.isIntegralNumber() || cell.isBoolean() ? NODES.stringNode(cell.asString()) : cell;
+  private static boolean isInfinity(String text) {
+    return text.equalsIgnoreCase("infinity") || text.equalsIgnoreCase("-infinity");
+  }
+
+  /**
+   * A floating-point id may have lost digits, so it is left for the API to refuse, as a list is.
+   */
+  static JsonNode id(JsonNode cell) {
+    boolean isWhole =
+        cell.isIntegralNumber() || (cell.isBigDecimal() && cell.decimalValue().scale() == 0);
+    return isWhole || cell.isBoolean() ? NODES.stringNode(cell.asString()) : cell;
   }
 
   private JsonNode keywords(JsonNode cell, String column) {
@@ -98,7 +107,7 @@ final class Cells {
             ? ofColumn.readString(text.strip())
             : meansNothing(text) ? null : ofColumn.read(text.strip());
     if (written != null) {
-      return asWords(written);
+      return written;
     }
     Splitter splitter = ofColumn.splitter;
     if (splitter == null) {
@@ -115,13 +124,5 @@ final class Cells {
       made.endSample();
     }
     return made;
-  }
-
-  private static boolean flag(String text) {
-    String word = text.toLowerCase(Locale.ROOT);
-    if (!YES.contains(word) && !NO.contains(word)) {
-      throw new InvalidInputException("expected true or false, but found " + Names.quote(text));
-    }
-    return YES.contains(word);
   }
 }

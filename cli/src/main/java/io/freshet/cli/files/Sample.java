@@ -67,21 +67,28 @@ public final class Sample {
         return type;
       }
     }
-    if (cells.stream().anyMatch(JsonNode::isObject)
+    if (cells.stream().anyMatch(Sample::isStructured)
         || !cells.stream()
             .allMatch(cell -> fits(cell, FieldType.KEYWORD, reader) || cell.isString())) {
       return FieldType.JSON;
     }
     List<JsonNode> values = cells.stream().map(cell -> asKeywords(cell, reader)).toList();
     boolean prose =
-        values.stream()
-            .anyMatch(value ->
-                value.isString()
-                    && (value.stringValue().contains(" ")
-                        || value.stringValue().length() > MAX_KEYWORD_CHARS));
+        values.stream().anyMatch(value -> value.isString() && isProse(value.stringValue()));
     return prose && values.stream().noneMatch(JsonNode::isArray)
         ? FieldType.TEXT
         : FieldType.KEYWORD;
+  }
+
+  /** Whether a value is more likely searched by its words than matched whole. */
+  public static boolean isProse(String value) {
+    return value.strip().contains(" ") || value.length() > MAX_KEYWORD_CHARS;
+  }
+
+  /** Whether keywords would lose its structure, or its numbers' meaning. */
+  private static boolean isStructured(JsonNode cell) {
+    return cell.isObject()
+        || cell.valueStream().anyMatch(item -> item.isContainer() || item.isFloatingPointNumber());
   }
 
   private static JsonNode asKeywords(JsonNode cell, Cells reader) {
@@ -96,13 +103,15 @@ public final class Sample {
     try {
       JsonNode value = reader.convert(cell, type, "");
       if (value == null) {
-        return true;
+        return !cell.isArray();
       }
       ValueReader.read(value, new FieldSpec(0, "", type, true, 1, false, 0));
       return switch (type) {
         // 4.0 is a whole number, but its column is not one of counts.
-        case LONG -> value.decimalValue().scale() <= 0;
-        case VECTOR -> value.size() >= MIN_VECTOR_LENGTH;
+        case LONG -> !cell.isBoolean() && value.decimalValue().scale() <= 0;
+        case DOUBLE -> !cell.isBoolean();
+        case VECTOR ->
+            value.size() >= MIN_VECTOR_LENGTH && cell.valueStream().allMatch(JsonNode::isNumber);
         default -> true;
       };
     } catch (AmbiguityException e) {

@@ -3,9 +3,9 @@ package io.freshet.cli.files;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
+import io.freshet.sources.values.ConversionTable;
 import java.io.Closeable;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,8 +24,6 @@ public final class TypedRows implements Closeable {
 
   private static final int ABSENT = -1;
   private static final Pattern SUM = Pattern.compile("(?i)(grand )?totals?:?|sum:?");
-  private static final Pattern JSON_NUMBER =
-      Pattern.compile("-?\\d{1,100}+(?:\\.\\d{1,100}+)?(?:[eE][+-]?\\d{1,3})?");
 
   private final Path file;
   private final FileOptions options;
@@ -176,12 +174,13 @@ public final class TypedRows implements Closeable {
     if (table.holdsJsonText(places[column])) {
       cell = fromJsonText(cell, type);
     }
-    return cell.isNull() && type != FieldType.JSON
-        ? null
-        : cells.convert(cell, type, columns.get(column).name());
+    if (cell.isNull() && type != FieldType.JSON) {
+      return null;
+    }
+    return column == 0 ? Cells.id(cell) : cells.convert(cell, type, columns.get(column).name());
   }
 
-  /** What the text means. A document that the field cannot hold as a value stays as written. */
+  /** What the text means. An object stays as written where words are wanted. */
   private static JsonNode fromJsonText(JsonNode cell, @Nullable FieldType type) {
     if (cell.isArray()) {
       return JsonNodeFactory.instance
@@ -191,17 +190,10 @@ public final class TypedRows implements Closeable {
     if (!cell.isString()) {
       return cell;
     }
-    String text = cell.stringValue().strip();
-    if ((type == null || type == FieldType.LONG || type == FieldType.DOUBLE)
-        && JSON_NUMBER.matcher(text).matches()) {
-      return JsonNodeFactory.instance.numberNode(new BigDecimal(text));
-    }
-    return type == FieldType.JSON
-            || text.equals("null")
-            || text.startsWith("\"")
-            || (type == FieldType.KEYWORD && text.startsWith("["))
-        ? JsonLinesTable.parseJson(text)
-        : cell;
+    JsonNode json = JsonLinesTable.parseJson(cell.stringValue());
+    return (type == FieldType.TEXT || type == FieldType.KEYWORD) && ConversionTable.hasObject(json)
+        ? cell
+        : json;
   }
 
   /** In each row a column's own spelling wins, even as null, and two others leave it unclear. */

@@ -1,11 +1,13 @@
 package io.freshet.cli.init;
 
 import io.freshet.cli.CommandException;
+import io.freshet.cli.files.Sample;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
 import io.freshet.sources.sql.Database;
+import io.freshet.sources.sql.SqlText;
 import io.freshet.sources.support.Secrets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,38 +27,58 @@ record PostgresTable(String key, Map<String, FieldType> types) {
    */
   private static final String COLUMNS =
       """
-      WITH RECURSIVE below(type, base) AS (
-        SELECT oid, oid FROM pg_type WHERE typtype <> 'd'
-        UNION ALL SELECT d.oid, base FROM below JOIN pg_type d ON d.typbasetype = type)
-      SELECT a.attname, t.typname, t.typcategory,
+      WITH RECURSIVE below(type, base, modifier) AS (
+        SELECT oid, oid, -1 FROM pg_type WHERE typtype <> 'd'
+        UNION ALL SELECT d.oid, base, greatest(d.typtypmod, modifier) FROM below JOIN pg_type d ON d.typbasetype = type)
+      SELECT a.attname, t.typname, format_type(base, greatest(a.atttypmod, modifier)),
+             format('SELECT left(%I::text, 200) FROM %s LIMIT 1000', a.attname, a.attrelid::regclass),
+             has_column_privilege(a.attrelid, a.attnum, 'select'),
              EXISTS (SELECT FROM pg_constraint c WHERE c.conrelid = a.attrelid AND c.contype = 'p' AND a.attnum = ANY (c.conkey))
       FROM pg_attribute a JOIN below ON type = a.atttypid JOIN pg_type t ON t.oid = base
       WHERE a.attrelid = to_regclass(?) AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
       ORDER BY a.attnum
       """;
 
-  private record Attribute(String name, String type, String category, boolean inKey) {}
+  /**
+   * @param declared the type with its length or scale
+   * @param sampling the query for its first values
+   */
+  private record Attribute(
+      String name,
+      String type,
+      String declared,
+      String sampling,
+      boolean readable,
+      boolean inKey) {}
 
   /**
    * @param block the source's settings that say how to log in
    */
   static PostgresTable read(Setting block, String table) {
     Secrets secrets = new Secrets();
-    List<Attribute> columns;
     try (Connection connection =
         new Database(block.get("url"), block).connect(secrets, Duration.ofSeconds(30))) {
-      columns =
-          Database.query(
-              connection,
-              COLUMNS,
-              row ->
-                  new Attribute(
-                      row.getString(1), row.getString(2), row.getString(3), row.getBoolean(4)),
-              table);
+      return read(connection, table);
     } catch (SQLException e) {
       throw new CommandException(
           "cannot read the database: " + secrets.redact(String.valueOf(e.getMessage())));
     }
+  }
+
+  private static PostgresTable read(Connection connection, String table) throws SQLException {
+    List<Attribute> columns =
+        Database.query(
+            connection,
+            COLUMNS,
+            row ->
+                new Attribute(
+                    row.getString(1),
+                    row.getString(2),
+                    row.getString(3),
+                    row.getString(4),
+                    row.getBoolean(5),
+                    row.getBoolean(6)),
+            table);
     List<Attribute> key = columns.stream().filter(Attribute::inKey).toList();
     if (key.size() != 1) {
       throw new InvalidInputException(
@@ -65,24 +87,39 @@ record PostgresTable(String key, Map<String, FieldType> types) {
               : "the table needs a primary key of one column, to be the items' id");
     }
     Map<String, FieldType> types = new LinkedHashMap<>();
-    columns.stream()
-        .filter(column -> !column.inKey())
-        .forEach(column -> types.put(column.name(), fieldType(column)));
+    for (Attribute column : columns) {
+      if (!column.inKey()) {
+        types.put(column.name(), fieldType(connection, column));
+      }
+    }
     return new PostgresTable(key.getFirst().name(), types);
   }
 
-  private static FieldType fieldType(Attribute column) {
+  private static FieldType fieldType(Connection connection, Attribute column) throws SQLException {
     if (column.name().endsWith("_id")) {
       return FieldType.KEYWORD;
     }
-    return switch (column.type()) {
-      case "int2", "int4", "int8" -> FieldType.LONG;
-      case "float4", "float8", "numeric" -> FieldType.DOUBLE;
-      case "bool" -> FieldType.BOOLEAN;
-      case "date", "timestamp", "timestamptz" -> FieldType.TIMESTAMP;
-      case "json", "jsonb" -> FieldType.JSON;
-      case "vector", "_float4", "_float8" -> FieldType.VECTOR;
-      default -> column.category().equals("S") ? FieldType.TEXT : FieldType.KEYWORD;
-    };
+    FieldType best =
+        switch (column.declared()) {
+          case "real[]", "double precision[]" -> FieldType.VECTOR;
+          case "json[]", "jsonb[]" -> FieldType.JSON;
+          case "bit(1)" -> FieldType.BOOLEAN;
+          case String type when type.matches("numeric\\(\\d+,0\\)") -> FieldType.LONG;
+          default -> new SqlText.Shape(column.type(), false).kind().best();
+        };
+    return best == FieldType.TEXT && holdsLabels(connection, column) ? FieldType.KEYWORD : best;
+  }
+
+  /** Single words that recur, such as states and countries, are there to be filtered on. */
+  private static boolean holdsLabels(Connection connection, Attribute column) throws SQLException {
+    if (!column.readable()) {
+      return false;
+    }
+    List<String> values =
+        Database.column(
+            connection, "SELECT v FROM (" + column.sampling() + ") sample(v) WHERE v <> ''");
+    return !values.isEmpty()
+        && values.stream().noneMatch(Sample::isProse)
+        && 2 * values.stream().distinct().count() <= values.size();
   }
 }

@@ -668,7 +668,7 @@ class TypedRowsTest {
     assertThat(read(resource("json-type.parquet"), "labels:keyword", "title:text", "each:keyword"))
         .containsExactly(
             "[\"a\", [\"spam\",\"blocked\"], \"Rye\", [\"blocked\",\"7\"]]",
-            "[\"b\", \"blocked\", \"[1]\", []]",
+            "[\"b\", \"blocked\", \"1\", []]",
             "[\"c\", null, null, null]");
   }
 

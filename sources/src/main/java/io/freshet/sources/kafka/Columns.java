@@ -3,9 +3,12 @@ package io.freshet.sources.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.model.json.Json;
+import io.freshet.sources.values.Literals;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,8 +25,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** How Debezium and Kafka Connect spell a column's value in JSON. */
 final class Columns {
-  static final int MAX_DECIMAL_SCALE = 16_383;
-
   private static final String UNAVAILABLE = "__debezium_unavailable_value";
   private static final String IN_BASE64 = base64(UNAVAILABLE.getBytes(UTF_8));
   private static final Map<String, String> AS_HSTORE = Map.of(UNAVAILABLE, UNAVAILABLE);
@@ -34,11 +35,16 @@ final class Columns {
               List.of(UNAVAILABLE),
               IN_BASE64,
               List.of(IN_BASE64),
+              HexFormat.of().formatHex(UNAVAILABLE.getBytes(UTF_8)),
               AS_HSTORE,
               Json.MAPPER.writeValueAsString(AS_HSTORE),
               List.of(UUID.nameUUIDFromBytes(UNAVAILABLE.getBytes(UTF_8)).toString()))
           .<JsonNode>map(Json.MAPPER::valueToTree)
           .collect(Collectors.toUnmodifiableSet());
+
+  private static final byte[] NULL = "null".getBytes(UTF_8);
+  private static final byte[] BEFORE_SCHEMA = "{\"schema\":{".getBytes(UTF_8);
+  private static final byte[] NULL_PAYLOAD = "},\"payload\":null}".getBytes(UTF_8);
 
   private Columns() {}
 
@@ -100,7 +106,7 @@ final class Columns {
       if (number.scale() == 0) {
         return BigIntegerNode.valueOf(number.toBigInteger());
       }
-      return Math.abs((long) number.scale()) <= MAX_DECIMAL_SCALE
+      return Math.abs((long) number.scale()) <= Literals.MAX_DECIMAL_SCALE
           ? DecimalNode.valueOf(number)
           : value;
     } catch (JacksonException | NumberFormatException e) {
@@ -114,6 +120,21 @@ final class Columns {
     return document.has("schema") && document.has("payload")
         ? decoded(document.path("payload"), document.path("schema"))
         : document;
+  }
+
+  /**
+   * Whether a record's value is a tombstone that Connect has written out, as it does with the
+   * delete of an unwrapped row. From any other producer, a bare {@code null} may be a mistake.
+   */
+  static boolean spellsNull(byte[] value, boolean fromDebezium) {
+    return (fromDebezium && Arrays.equals(value, NULL))
+        || (hasAt(value, 0, BEFORE_SCHEMA)
+            && hasAt(value, value.length - NULL_PAYLOAD.length, NULL_PAYLOAD));
+  }
+
+  private static boolean hasAt(byte[] value, int from, byte[] part) {
+    int to = from + part.length;
+    return from >= 0 && to <= value.length && Arrays.equals(value, from, to, part, 0, part.length);
   }
 
   static String text(JsonNode node) {

@@ -150,7 +150,7 @@ final class EventReader {
         return debezium(new Envelope(object));
       }
       document = values.plainDocument(object);
-      return plain();
+      return mapping.isDeletedRow(document) ? delete(id(), owns ? null : version()) : plain();
     }
 
     private Change plain() {

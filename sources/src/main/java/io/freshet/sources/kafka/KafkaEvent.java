@@ -62,6 +62,10 @@ record KafkaEvent(
     static final Past UNKNOWN = new Past(0, 0, NO_HOLE, false, false);
   }
 
+  KafkaEvent {
+    value = value != null && Columns.spellsNull(value, fromDebezium) ? null : value;
+  }
+
   static KafkaEvent of(ConsumerRecord<byte[], byte[]> record, Past past, boolean canBeReadAgain) {
     Header version = record.headers().lastHeader("version");
     return new KafkaEvent(

@@ -23,9 +23,12 @@ record RecordKeys(@Nullable JsonPath idInKey) {
     }
     if (idInKey != null) {
       JsonNode document = Json.readTree(key);
-      // It decodes in place.
-      var _ = Columns.payload(document);
-      return JsonMapping.toId(idInKey.require(document, "id in the key"));
+      // It decodes in place. In a key with its schema, the path may name the payload or start in
+      // it.
+      JsonNode payload = Columns.payload(document);
+      JsonNode id = idInKey.find(document);
+      return JsonMapping.toId(
+          id != null && id.isValueNode() ? id : idInKey.require(payload, "id in the key"));
     }
     // Taken as they are, such keys would name no real item, and their deletes would be lost.
     String text = new String(key, UTF_8);

@@ -1,127 +1,185 @@
 package io.freshet.sources.kafka;
 
 import static io.freshet.sources.kafka.Columns.text;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
-import io.freshet.model.json.Json;
-import io.freshet.model.json.ValueReader;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.Map;
+import io.freshet.sources.values.ColumnType;
+import io.freshet.sources.values.ColumnValue;
+import io.freshet.sources.values.ColumnValue.Document;
+import io.freshet.sources.values.ColumnValue.Scalar;
+import io.freshet.sources.values.ConversionTable;
+import io.freshet.sources.values.Literals;
+import io.freshet.sources.values.Takedowns;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.StringNode;
+import tools.jackson.databind.node.MissingNode;
 
-/** Reads the values in a topic's events. Its methods throw {@link InvalidInputException}. */
+/**
+ * Reads the values in a topic's events, and settles what their schemas leave open. Its methods
+ * throw {@link InvalidInputException}.
+ */
 record RowValues(Configuration configuration, JsonMapping mapping) {
-  private static final Map<String, ChronoUnit> TIME_UNITS =
-      Map.of(
-          "io.debezium.time.Date", ChronoUnit.DAYS,
-          "io.debezium.time.Timestamp", ChronoUnit.MILLIS,
-          "io.debezium.time.MicroTimestamp", ChronoUnit.MICROS,
-          "io.debezium.time.NanoTimestamp", ChronoUnit.NANOS,
-          "org.apache.kafka.connect.data.Date", ChronoUnit.DAYS,
-          "org.apache.kafka.connect.data.Timestamp", ChronoUnit.MILLIS);
+  /** Above the days of any date, and under an hour in milliseconds. */
+  private static final long MOST_DAYS = 3_000_000;
 
-  /** Above the days of any date. */
-  private static final long FEWEST_PLAIN_MILLIS = 3_000_000;
+  /** What {@code column.propagate.source.type} calls the strings that have no padding. */
+  private static final Set<String> UNPADDED =
+      Set.of("TEXT", "_TEXT", "VARCHAR", "_VARCHAR", "CITEXT");
 
-  /** The year 2286 in milliseconds, and four months after 1970 in microseconds. */
-  private static final long MOST_PLAIN_MILLIS = 10_000_000_000_000L;
-
-  /** Where the paths start in an event that is no envelope. */
+  /**
+   * Where the paths start in an event that is no envelope: in its payload, unless they name that.
+   */
   JsonNode plainDocument(JsonNode event) {
-    return event;
+    if (!event.path("schema").has("fields")) {
+      return event;
+    }
+    JsonNode payload = Columns.payload(event);
+    return Stream.of(mapping.id(), mapping.version(), mapping.container())
+            .anyMatch(path -> !path.pointer().matches() && path.find(event) != null)
+        ? event
+        : payload;
   }
 
-  /** The group's fields in a {@link #plainDocument}. */
+  /**
+   * The group's fields in a {@link #plainDocument}. Older releases of Debezium set no header, so
+   * even a record without one may hold a placeholder or a count of days.
+   */
   Fields ofPlain(JsonNode document, JsonNode schema, boolean fromDebezium) {
-    return mapping.fieldsOf(document);
+    boolean isRow = fromDebezium || schema.has("fields");
+    return mapping.fieldsOf(
+        document,
+        (value, field, place) -> {
+          if (Columns.isPlaceholder(value)) {
+            throw new InvalidInputException(
+                "Debezium left out this unchanged value; give the table REPLICA IDENTITY FULL,"
+                    + " and update the row again");
+          }
+          return read(
+              value,
+              field,
+              isRow || mayCountDays(value, field) ? schemaAt(schema, place) : null,
+              "");
+        });
   }
 
   /** The group's fields, with {@code KEEP} for each value that was left out as unchanged. */
   Fields ofEnvelope(JsonNode payload, JsonNode schema) {
+    String connector = text(payload.path("source").path("connector"));
     return mapping.fieldsOf(
         payload,
         (value, field, place) ->
             Columns.isPlaceholder(value)
                 ? Fields.Marker.KEEP
-                : read(value, field, schemaAt(schemaAt(schema, mapping.container()), place)));
+                : read(value, field, schemaAt(schema, place), connector));
   }
 
-  private static JsonNode schemaAt(JsonNode struct, JsonPath path) {
-    JsonNode schema = struct;
-    for (var step = path.pointer(); !step.matches(); step = step.tail()) {
-      String name = step.getMatchingProperty();
-      schema =
-          schema
-              .path("fields")
-              .valueStream()
-              .filter(member -> text(member.path("field")).equals(name))
-              .findFirst()
-              .orElse(Json.MAPPER.missingNode());
-    }
-    return schema;
+  private static boolean mayCountDays(JsonNode value, FieldSpec field) {
+    return field.type() == FieldType.TIMESTAMP
+        && value.isInt()
+        && Math.abs(value.longValue()) < MOST_DAYS;
   }
 
-  private static Object read(JsonNode value, FieldSpec field, JsonNode schema) {
-    return ValueReader.read(asFor(field.type(), value, schema), field);
+  /**
+   * @param column its schema, which may be missing; null if the value is of no database's row
+   * @param connector Debezium's name for the kind of database; empty if that is not known
+   */
+  private @Nullable Object read(
+      JsonNode value, FieldSpec field, @Nullable JsonNode column, String connector) {
+    Takedowns takedowns = Takedowns.of(mapping.group(), field);
+    ColumnValue read =
+        value.isString() && !takedowns.listed().isEmpty() && !namesJson(column, connector)
+            ? readingThatHides(value.stringValue(), takedowns)
+            : null;
+    if (read == null) {
+      read =
+          column == null
+              ? new Document(value)
+              : ConnectValues.read(
+                  value, column, (one, schema) -> untyped(one, schema, field, connector));
+    }
+    return takedowns.spellLoosely(ConversionTable.read(read, field));
   }
 
-  private static JsonNode asFor(FieldType field, JsonNode value, JsonNode schema) {
-    String type = text(schema.path("name"));
-    if (field == FieldType.TIMESTAMP) {
-      return time(value, type);
+  private ColumnValue untyped(JsonNode value, JsonNode schema, FieldSpec field, String connector) {
+    if (field.type() == FieldType.TIMESTAMP && !value.isFloatingPointNumber()) {
+      return ConnectValues.untypedTime(value);
     }
-    if (value.isArray() && schema.has("items")) {
-      ArrayNode items = Json.MAPPER.createArrayNode();
-      value.forEach(item -> items.add(asFor(field, item, schema.path("items"))));
-      return items;
+    if (!value.isString()) {
+      return new Document(value);
     }
-    if (field == FieldType.TEXT || field == FieldType.KEYWORD) {
-      boolean isDecimal =
-          value.isNumber()
-              && type.endsWith("Decimal")
-              && Math.abs((long) value.decimalValue().scale()) <= Columns.MAX_DECIMAL_SCALE;
-      return isDecimal ? StringNode.valueOf(value.decimalValue().toPlainString()) : value;
-    }
-    return type.equals("io.debezium.data.Json") && value.isString()
-        ? Json.readExactTree(value.stringValue().getBytes(UTF_8))
-        : value;
+    boolean mayBePadded =
+        field.type() == FieldType.KEYWORD
+            && !connector.equals("mysql")
+            && !connector.equals("mariadb")
+            && !UNPADDED.contains(
+                text(schema.path("parameters").path("__debezium.source.column.type")))
+            && !isLink(field);
+    return new Scalar(
+        namesJson(schema, connector) ? ColumnType.TEXT : ColumnType.TEXT_OR_JSON,
+        mayBePadded ? Literals.unpadded(value.stringValue()) : value.stringValue());
   }
 
-  private static JsonNode time(JsonNode value, String type) {
-    if (value.isString()) {
-      // Debezium ends even a date with a zone.
-      return StringNode.valueOf(value.stringValue().replaceFirst("^([0-9-]+)Z$", "$1"));
+  /** Whether the schema would say so if the column were JSON. MariaDB's JSON is plain text. */
+  private static boolean namesJson(@Nullable JsonNode schema, String connector) {
+    return schema != null
+        && schema.isObject()
+        && (connector.equals("postgresql") || connector.equals("mysql"));
+  }
+
+  /** A link must be spelled as its parent's id is, and ids keep their padding. */
+  private boolean isLink(FieldSpec field) {
+    FieldRef link = new FieldRef(mapping.group().id(), field.id());
+    return configuration.groups().stream().anyMatch(group -> link.equals(group.link()));
+  }
+
+  /** A string of unknown type may be JSON or a {@code SET}. It is, if that makes it a takedown. */
+  private static @Nullable ColumnValue readingThatHides(String text, Takedowns takedowns) {
+    if (text.startsWith("[") || text.startsWith("\"")) {
+      JsonNode json = ConversionTable.tryJson(text);
+      return Stream.concat(Stream.of(json), json.valueStream())
+              .anyMatch(item -> item.isValueNode() && takedowns.include(item.asString()))
+          ? new Document(json)
+          : null;
     }
-    if (!value.isIntegralNumber() || !value.canConvertToLong()) {
-      return value;
+    return text.contains(",")
+            && !text.contains(", ")
+            && Splitter.on(',').splitToStream(text).anyMatch(takedowns::include)
+        ? ConnectValues.set(text)
+        : null;
+  }
+
+  /** The schema of a field's column; a missing node if the event has none. */
+  JsonNode schemaAt(JsonNode ofEvent, JsonPath place) {
+    if (!ofEvent.has("fields")) {
+      return MissingNode.getInstance();
     }
-    long count = value.longValue();
-    ChronoUnit unit = TIME_UNITS.get(type);
-    if (unit != null) {
-      try {
-        return StringNode.valueOf(Instant.EPOCH.plus(count, unit).toString());
-      } catch (DateTimeException | ArithmeticException e) {
-        throw new InvalidInputException("the time " + count + " is out of range");
+    JsonPointer path = mapping.container().pointer().append(place.pointer());
+    JsonNode found = member(ofEvent, path);
+    return found.isMissingNode() && path.matchesProperty("payload")
+        ? member(ofEvent, path.tail())
+        : found;
+  }
+
+  private static JsonNode member(JsonNode struct, JsonPointer path) {
+    if (path.matches()) {
+      return struct;
+    }
+    for (JsonNode member : struct.path("fields")) {
+      if (path.matchesProperty(text(member.path("field")))) {
+        return member(member, path.tail());
       }
     }
-    if (count != 0
-        && (Math.abs(count) < FEWEST_PLAIN_MILLIS || Math.abs(count) > MOST_PLAIN_MILLIS)) {
-      throw new InvalidInputException(
-          count
-              + " may count days or microseconds; have Debezium send schemas, or set its"
-              + " time.precision.mode to isostring");
-    }
-    return value;
+    return MissingNode.getInstance();
   }
 }

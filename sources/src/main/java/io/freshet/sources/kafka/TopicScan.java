@@ -62,8 +62,9 @@ final class TopicScan implements AutoCloseable {
         return;
       }
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
-        if (record.value() != null) {
-          visitor.visit(KafkaEvent.of(record, KafkaEvent.Past.UNKNOWN, false));
+        KafkaEvent event = KafkaEvent.of(record, KafkaEvent.Past.UNKNOWN, false);
+        if (event.value() != null) {
+          visitor.visit(event);
         }
       }
     }

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.sources.sql.Database;
+import io.freshet.sources.sql.SqlText;
 import io.freshet.sources.stream.Source;
+import io.freshet.sources.values.ColumnType;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,6 +29,10 @@ import java.util.stream.Stream;
  */
 final class Catalog {
   private static final int OLDEST_SERVER = 14;
+
+  /** Up to 0.4.0 a json field held these, and arrays' items, as strings. A snapshot renews them. */
+  private static final Set<ColumnType> ONCE_STRINGS_IN_JSON =
+      Set.of(ColumnType.INTEGER, ColumnType.FRACTION, ColumnType.BOOLEAN, ColumnType.HSTORE);
 
   private static final String RELATION =
       """
@@ -76,6 +83,7 @@ final class Catalog {
   private final Publication publication;
 
   private final Set<Source.Problem> problems = new LinkedHashSet<>();
+  private final List<Source.Problem> misfits = new ArrayList<>();
   private final List<Table> tables = new ArrayList<>();
   private final List<Object> identities = new ArrayList<>();
   private final List<Storage> storage = new ArrayList<>();
@@ -119,6 +127,11 @@ final class Catalog {
   List<Source.Problem> problems(Set<String> planned) {
     // The publication's come first, since a wider replica identity may need them.
     return Stream.concat(publication.problems(planned).stream(), problems.stream()).toList();
+  }
+
+  /** The columns of which no value fits its field. They stop no connector, as NULL still does. */
+  List<Source.Problem> misfits() {
+    return misfits;
   }
 
   /** Whether the log leaves out changes of the tables at present. */
@@ -282,6 +295,24 @@ final class Catalog {
             publication.cover(mapped, table.partitioned(), table.owned())));
     for (FieldSpec field : mapping.group().fields()) {
       identities.add(List.of(field.id(), field.type(), field.dimensions()));
+    }
+    if (columns.size() > mapping.columns().size()) {
+      checkTypes(mapped);
+    }
+  }
+
+  private void checkTypes(Table table) {
+    for (int place = 1; place < table.columns().size(); place++) {
+      Column column = table.columns().get(place);
+      SqlText.Shape shape = column.shape();
+      FieldSpec field = table.group().fields().get(place - 1);
+      Source.Problem.ofColumn(
+              table.name() + "." + column.quoted(), shape.label(), shape::canFill, field)
+          .ifPresent(misfits::add);
+      if (field.type() == FieldType.JSON
+          && (shape.array() || ONCE_STRINGS_IN_JSON.contains(shape.kind()))) {
+        identities.add(List.of(field.id(), "typed"));
+      }
     }
   }
 

@@ -6,9 +6,9 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.sql.Caseless;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.sql.SqlText;
+import io.freshet.sources.values.Takedowns;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,11 +125,7 @@ record Column(
    * The field's value. One that equals a value under {@code hide_when} is spelled as it is there.
    */
   @Nullable Object read(String text, FieldSpec field, GroupSpec group) {
-    Object value = SqlText.read(text, shape, field);
-    if (folding == CaseFolding.NONE && !hasSpellings()) {
-      return value;
-    }
-    Set<Object> hiding = group.hideWhen().getOrDefault(field.id(), Set.of());
-    return Caseless.spell(value, hiding, shape, equality, folding);
+    return Takedowns.of(group, field)
+        .spell(SqlText.read(text, shape, field), shape.kind(), equality, folding);
   }
 }

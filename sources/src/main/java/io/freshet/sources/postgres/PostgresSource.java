@@ -78,7 +78,9 @@ public final class PostgresSource implements Source {
   @Override
   public List<Problem> check(Secrets secrets, Set<String> planned) {
     try (Connection connection = database.connect(secrets, Connector.QUERY_PATIENCE)) {
-      List<Problem> problems = new ArrayList<>(catalog(connection).problems(planned));
+      Catalog catalog = catalog(connection);
+      List<Problem> problems = new ArrayList<>(catalog.problems(planned));
+      problems.addAll(catalog.misfits());
       Catalog.checkRoomForSlot(connection).ifPresent(problems::add);
       return problems;
     } catch (SQLException | InvalidInputException e) {

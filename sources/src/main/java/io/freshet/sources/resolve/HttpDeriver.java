@@ -7,6 +7,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.model.json.ValueReader;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
@@ -54,7 +55,9 @@ final class HttpDeriver implements Endpoint.Transport<Staging.Debt, Fields> {
               if (item == null) {
                 throw new UnavailableException("the service's reply leaves the item out");
               }
-              return exchange.mapping().fieldsOf(item);
+              return exchange
+                  .mapping()
+                  .fieldsOf(item, (value, field, _) -> ValueReader.read(value, field));
             })
         .toList();
   }

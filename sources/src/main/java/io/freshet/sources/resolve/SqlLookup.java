@@ -20,6 +20,7 @@ import io.freshet.sources.sql.Database;
 import io.freshet.sources.sql.SqlText;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Secrets;
+import io.freshet.sources.values.Takedowns;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -201,8 +202,8 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
         values[field.id()] =
             hiding == null
                 ? value
-                : Caseless.spell(
-                    value, hiding, shape, link.equality(row, column), CaseFolding.NONE);
+                : new Takedowns(hiding)
+                    .spell(value, shape.kind(), link.equality(row, column), CaseFolding.NONE);
       }
     }
     return FieldsReader.encode(values);

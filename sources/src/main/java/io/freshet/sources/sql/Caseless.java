@@ -5,11 +5,10 @@ import java.sql.Connection;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGResultSetMetaData;
 
-/** Values that the server holds equal although their text differs, in case or in padding. */
+/** Which differences of case the server ignores. */
 public final class Caseless {
   private Caseless() {}
 
@@ -60,32 +59,5 @@ public final class Caseless {
             origin.getBaseTableName(column),
             origin.getBaseColumnName(column));
     return under(connection, collations.isEmpty() ? null : collations.getFirst());
-  }
-
-  /**
-   * A field's value, in which each text that equals one under {@code hide_when} is spelled as it is
-   * there.
-   *
-   * @param equality the differences of case that the server ignores
-   * @param folding those that any other text loses
-   */
-  public static @Nullable Object spell(
-      @Nullable Object value,
-      Set<Object> hiding,
-      SqlText.Shape shape,
-      CaseFolding equality,
-      CaseFolding folding) {
-    return switch (value) {
-      case String one ->
-          hiding.stream()
-              .map(Object::toString)
-              .filter(listed -> equality.fold(shape.unpadded(listed)).equals(equality.fold(one)))
-              .sorted()
-              .findFirst()
-              .orElseGet(() -> folding.fold(one));
-      case List<?> many ->
-          many.stream().map(one -> spell(one, hiding, shape, equality, folding)).toList();
-      case null, default -> value;
-    };
   }
 }

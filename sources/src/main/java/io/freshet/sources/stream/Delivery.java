@@ -111,6 +111,6 @@ final class Delivery {
         && sent.version().equals(result.version())
         && group != null
         && result.current() != null
-        && RoundedNumbers.explain(group, result.current(), sent.fields());
+        && Respellings.explain(group, result.current(), sent.fields());
   }
 }

@@ -2,6 +2,8 @@ package io.freshet.sources.stream;
 
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.support.Activity;
@@ -13,6 +15,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A kind of source with its settings read: one entry under {@code sources}. */
@@ -78,5 +83,25 @@ public interface Source {
   }
 
   /** Something wrong on a server, and how to put it right. */
-  record Problem(String what, String fix) {}
+  record Problem(String what, String fix) {
+    /** A problem if the field's type is none of those that the column can fill. */
+    public static Optional<Problem> ofColumn(
+        String column, String type, Predicate<FieldType> canFill, FieldSpec field) {
+      if (canFill.test(field.type())) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          new Problem(
+              "%s is of type %s, which can never fill the %s field %s"
+                  .formatted(column, type, field.type().label(), field.name()),
+              Stream.of(FieldType.values())
+                  .filter(canFill)
+                  .map(FieldType::label)
+                  .collect(
+                      Collectors.joining(
+                          ", ",
+                          "map another column, or give the field one of these types: ",
+                          ""))));
+    }
+  }
 }

@@ -5,12 +5,15 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.FieldsReader;
-import io.freshet.model.json.ValueReader;
 import io.freshet.model.json.VersionJson;
+import io.freshet.sources.values.ColumnValue.Document;
+import io.freshet.sources.values.ConversionTable;
+import io.freshet.sources.values.Takedowns;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,9 +45,12 @@ public record JsonMapping(
     GroupSpec group,
     KeyDrift drift) {
 
+  /** Where Debezium marks a delete when it sends rows without their envelopes. */
+  private static final JsonPath REWRITTEN_DELETE = JsonPath.of("__deleted");
+
   /** Reads a value that is not null, from its place in the container. */
   public interface Decoder {
-    Object read(JsonNode value, FieldSpec field, JsonPath place);
+    @Nullable Object read(JsonNode value, FieldSpec field, JsonPath place);
   }
 
   /** Reads a {@code paths} block, whose keys the caller has checked. */
@@ -109,14 +115,24 @@ public record JsonMapping(
   }
 
   public boolean isDeleted(JsonNode document) {
-    if (deleted == null) {
+    return isSet(deleted, document);
+  }
+
+  /** Whether it is the old row of a delete, which has its last version at best. */
+  public boolean isDeletedRow(JsonNode document) {
+    return isSet(REWRITTEN_DELETE, document);
+  }
+
+  private static boolean isSet(@Nullable JsonPath path, JsonNode document) {
+    if (path == null) {
       return false;
     }
-    JsonNode flag = deleted.find(document);
-    if (flag != null && !flag.isBoolean()) {
-      throw new InvalidInputException("expected true or false at " + Names.quote(deleted.text()));
+    try {
+      return BooleanNode.TRUE.equals(
+          ConversionTable.convert(new Document(document.at(path.pointer())), FieldType.BOOLEAN));
+    } catch (InvalidInputException e) {
+      throw new InvalidInputException("expected true or false at " + Names.quote(path.text()));
     }
-    return flag != null && flag.booleanValue();
   }
 
   public boolean isCreation(JsonNode document) {
@@ -124,7 +140,11 @@ public record JsonMapping(
   }
 
   public Fields fieldsOf(JsonNode document) {
-    return fieldsOf(document, (value, field, _) -> ValueReader.read(value, field));
+    return fieldsOf(
+        document,
+        (value, field, _) ->
+            Takedowns.of(group, field)
+                .spellLoosely(ConversionTable.read(new Document(value), field)));
   }
 
   public Fields fieldsOf(JsonNode document, Decoder decoder) {
