@@ -21,10 +21,12 @@ import io.freshet.sources.postgres.LeftSlots;
 import io.freshet.sources.reload.ImportSweep;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.Lookup;
+import io.freshet.sources.resolve.LookupSettings;
 import io.freshet.sources.resolve.NextValues;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.LetterPass;
 import io.freshet.sources.stream.Source;
+import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Secrets;
@@ -42,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -88,12 +91,18 @@ public final class Sources implements AutoCloseable {
     List<Finding> findings = new ArrayList<>();
     Set<String> planned = new HashSet<>();
     Secrets secrets = new Secrets();
-    new Blocks(configuration)
-        .sources.forEach((name, source) -> {
-          for (Source.Problem problem : source.check(secrets, planned)) {
-            findings.add(new Finding(name, secrets.redact(problem.what()), problem.fix()));
-          }
-        });
+    BiConsumer<String, List<Problem>> report =
+        (name, problems) ->
+            problems.forEach(problem ->
+                findings.add(new Finding(name, secrets.redact(problem.what()), problem.fix())));
+    Blocks blocks = new Blocks(configuration);
+    blocks.sources.forEach((name, source) -> report.accept(name, source.check(secrets, planned)));
+    for (GroupSpec group : configuration.groups()) {
+      LookupSettings lookup = blocks.lookups.get(group.id());
+      if (lookup != null) {
+        report.accept(group.name(), lookup.check(secrets));
+      }
+    }
     return findings;
   }
 

@@ -61,7 +61,13 @@ record Target(
         .forEachEntry((name, type) ->
             columns.add(
                 Column.field(
-                    name, FieldType.valueOf(type.asString().toUpperCase(Locale.ROOT)), options)));
+                        name, FieldType.valueOf(type.asString().toUpperCase(Locale.ROOT)), options)
+                    .hidingAt(
+                        spec.path("hide_when")
+                            .path(name)
+                            .valueStream()
+                            .map(JsonNode::asString)
+                            .toList())));
     return new Target(group, columns, version, versionColumn != null, asOf);
   }
 

@@ -1,33 +1,51 @@
 package io.freshet.cli.files;
 
 import io.freshet.model.config.FieldType;
+import io.freshet.model.json.Json;
+import io.freshet.sources.values.Takedowns;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A column that a reader wants.
  *
  * @param header what the file calls it; empty if the file is known to lack it
  * @param type null for a version
+ * @param hiding its keywords under {@code hide_when}
  */
-public record Column(String name, String header, @Nullable FieldType type, boolean required) {
+public record Column(
+    String name, String header, @Nullable FieldType type, boolean required, List<String> hiding) {
   /** The name of the column of item ids. */
   public static final String ID = "id";
 
   private static final Pattern DECORATION = Pattern.compile("[^\\p{L}\\p{N}]");
 
   public static Column id(FileOptions options) {
-    return new Column(ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true);
+    return new Column(ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true, List.of());
   }
 
   public static Column field(String name, FieldType type, FileOptions options) {
-    return new Column(name, options.columns.getOrDefault(name, name), type, false);
+    return new Column(name, options.columns.getOrDefault(name, name), type, false, List.of());
   }
 
   public static Column version(String header) {
-    return new Column(header, header, null, true);
+    return new Column(header, header, null, true, List.of());
+  }
+
+  public Column hidingAt(List<String> keywords) {
+    return new Column(name, header, type, required, keywords);
+  }
+
+  /** A file does not say how its source compared text, so a takedown counts in any spelling. */
+  @Nullable JsonNode withTakedownsSpelled(@Nullable JsonNode cell) {
+    return cell == null || type != FieldType.KEYWORD || hiding.isEmpty()
+        ? cell
+        : Json.MAPPER.valueToTree(
+            new Takedowns(hiding).spellLoosely(Json.MAPPER.treeToValue(cell, Object.class)));
   }
 
   /** Whether a header names this column, whatever its case, spaces and punctuation. */

@@ -177,7 +177,10 @@ public final class TypedRows implements Closeable {
     if (cell.isNull() && type != FieldType.JSON) {
       return null;
     }
-    return column == 0 ? Cells.id(cell) : cells.convert(cell, type, columns.get(column).name());
+    Column wanted = columns.get(column);
+    return column == 0
+        ? Cells.id(cell)
+        : wanted.withTakedownsSpelled(cells.convert(cell, type, wanted.name()));
   }
 
   /** What the text means. An object stays as written where words are wanted. */

@@ -1131,6 +1131,10 @@ components:
               fields:
                 type: object
                 additionalProperties: {enum: [text, keyword, long, double, boolean, timestamp, vector, json]}
+              hide_when:
+                type: object
+                description: By field, the values that hide an item.
+                additionalProperties: {type: array, items: {type: [string, integer, boolean]}}
     Key:
       type: object
       required: [name, roles]

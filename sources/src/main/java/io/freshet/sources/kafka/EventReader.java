@@ -37,7 +37,7 @@ final class EventReader {
   private final Format format;
   private final JsonMapping mapping;
   private final RecordKeys keys;
-  private final RowValues values;
+  final RowValues values;
   private final int group;
   private final boolean owns;
 

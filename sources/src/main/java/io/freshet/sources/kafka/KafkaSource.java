@@ -203,6 +203,9 @@ public final class KafkaSource implements Source {
   @Override
   public List<Problem> check(Secrets secrets, Set<String> planned) {
     List<Problem> problems = new ArrayList<>(checkTopics(secrets));
+    if (problems.isEmpty()) {
+      problems.addAll(checkColumns(secrets));
+    }
     if (connectCheck != null) {
       problems.addAll(connectCheck.check(secrets, topics));
     }
@@ -214,6 +217,20 @@ public final class KafkaSource implements Source {
     return isDebezium && connectCheck == null
         ? Optional.of(ConnectCheck.unchecked())
         : Optional.empty();
+  }
+
+  private List<Problem> checkColumns(Secrets secrets) {
+    KafkaConsumer<byte[], byte[]> consumer = connectAlone(secrets, Map.of());
+    try {
+      SchemaCheck check = new SchemaCheck(reader.values);
+      return topics.stream().flatMap(topic -> check.misfits(consumer, topic).stream()).toList();
+    } catch (KafkaException e) {
+      return List.of(
+          new Problem(
+              "cannot read the newest events: " + explain(e), "let the user read the topics"));
+    } finally {
+      close(consumer);
+    }
   }
 
   private List<Problem> checkTopics(Secrets secrets) {

@@ -7,6 +7,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.Questions.Ask;
 import io.freshet.sources.resolve.Questions.Fate;
+import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Running;
 import java.io.IOException;
@@ -61,6 +62,11 @@ public final class Endpoint<Q, R> implements Running {
     /** What a question adds to a request, if that can be much. */
     default int bytes(Q question) {
       return 0;
+    }
+
+    /** What keeps every answer from being used, as far as that shows without a question. */
+    default List<Problem> check() {
+      return List.of();
     }
 
     default void close() {}

@@ -4,6 +4,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.sources.sql.Database;
+import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
 import io.freshet.sources.support.Secrets;
@@ -42,6 +43,8 @@ public final class LookupSettings {
   /** The primary's host and port, as written; empty if there is no primary. */
   final String primaryServer;
 
+  private final boolean isSql;
+
   /**
    * @throws InvalidInputException naming the cause and the place
    */
@@ -70,10 +73,16 @@ public final class LookupSettings {
         url -> sql ? sqlCopy(block, url, group) : httpCopy(block, url, group);
     replica = reader.apply(block.get("url"));
     primary = primaryUrl.isGiven() ? reader.apply(primaryUrl) : null;
+    isSql = sql;
     primaryPerSecond = Settings.integer(budget, 1, 1_000_000, 100);
     auditPerSecond = Settings.auditRate(block);
     longestLag = Duration.ofMillis(Settings.integer(block.get("lag_ms"), 0, 86_400_000, 30_000));
     primaryServer = primaryUrl.isGiven() ? serverOf(primaryUrl.text()) : "";
+  }
+
+  /** What would keep the lookup's answers from being used. It asks for no item. */
+  public List<Problem> check(Secrets secrets) {
+    return isSql ? replica.transport().apply(secrets).check() : List.of();
   }
 
   private static String serverOf(String url) {

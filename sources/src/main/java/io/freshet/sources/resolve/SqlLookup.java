@@ -18,14 +18,18 @@ import io.freshet.model.json.VersionJson;
 import io.freshet.sources.sql.Caseless;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.sql.SqlText;
+import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.values.Takedowns;
 import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -135,6 +139,30 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
       if (closed) {
         close();
       }
+    }
+  }
+
+  /** The server describes the query's columns without running it. */
+  @Override
+  public List<Problem> check() {
+    try (Connection connection = database.connectShared(secrets, timeout, MAX_REPLY_BYTES);
+        PreparedStatement statement = connection.prepareStatement(query.sql())) {
+      ResultSetMetaData columns = statement.getMetaData();
+      List<Problem> problems = new ArrayList<>();
+      for (int column = 1; columns != null && column <= columns.getColumnCount(); column++) {
+        FieldSpec field = query.group().field(columns.getColumnLabel(column));
+        SqlText.Shape shape = SqlText.Shape.of(columns, column);
+        if (field != null) {
+          Problem.ofColumn("the query's column", shape.label(), shape::canFill, field)
+              .ifPresent(problems::add);
+        }
+      }
+      return problems;
+    } catch (SQLException | InvalidInputException e) {
+      return List.of(
+          new Problem(
+              "cannot use the lookup: " + Activity.describe(e),
+              "check its url, user, password and query"));
     }
   }
 

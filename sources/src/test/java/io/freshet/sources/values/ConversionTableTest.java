@@ -61,8 +61,8 @@ class ConversionTableTest {
               .ints(random.nextInt(6), 0, pieces.size())
               .mapToObj(pieces::get)
               .collect(Collectors.joining());
-      ColumnType column = ColumnType.values()[random.nextInt(ColumnType.values().length)];
-      FieldType field = FieldType.values()[random.nextInt(FieldType.values().length)];
+      ColumnType column = anyOf(ColumnType.values());
+      FieldType field = anyOf(FieldType.values());
       Throwable refusal = catchThrowable(() -> read(column, text, field));
       if (refusal != null) {
         assertThat(refusal)
@@ -103,6 +103,10 @@ class ConversionTableTest {
           """)
   void valueThatWouldChangeIsRefused(ColumnType column, String text, FieldType field) {
     assertThatThrownBy(() -> read(column, text, field)).isInstanceOf(InvalidInputException.class);
+  }
+
+  private <T> T anyOf(T[] choices) {
+    return choices[random.nextInt(choices.length)];
   }
 
   private static Object read(ColumnType column, Object text, FieldType field) {

@@ -64,6 +64,18 @@ class ImportTest {
   }
 
   @Test
+  void takedownHidesInAnyCaseAndWithPadding() throws IOException {
+    node.write(put("padded", "catalog", 1, "{'title':'hidden'}"));
+    Path file = Files.writeString(folder.resolve("a.csv"), "id,state\npadded,\"Taken_Down  \"\n");
+    assertThat(node.command("import", file, "--group=moderation", "--version=1").exitCode())
+        .isZero();
+    assertThat(
+            node.get("/v1/staging/padded").json().at("/groups/moderation/fields/state").asString())
+        .isEqualTo("taken_down");
+    assertThat(node.get("/v1/items/padded").status()).isEqualTo(404);
+  }
+
+  @Test
   void asOfImportKeepsWritesMadeAfterItsFence() throws IOException {
     String add = "{'id':'%s','group':'engagement','add':{'views':1},'writer':'w','seq':%d}";
     node.write(add.formatted("before", 1));

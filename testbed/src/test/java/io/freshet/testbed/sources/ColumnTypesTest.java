@@ -118,6 +118,9 @@ class ColumnTypesTest {
       expectRows(rig, name, columns, Column::fromJson);
       table.database().execute("delete from typed where id = '" + name + "'");
       await(rig, name, "deleted");
+      if (schemas) {
+        expectMisfitsRefused(table, changed -> group(changed, "") + source);
+      }
     } finally {
       connect.remove(connector);
     }
@@ -146,6 +149,7 @@ class ColumnTypesTest {
       }
       expectRows(rig, "copied", postgres.columns(), Column::fromSql);
     }
+    expectMisfitsRefused(postgres, columns -> group(columns, lookup));
   }
 
   @Test

@@ -308,6 +308,15 @@ public final class ConfigRoutes {
       out.writeStringProperty(field.name(), field.type().name().toLowerCase(Locale.ROOT));
     }
     out.writeEndObject();
+    if (!group.hideWhen().isEmpty()) {
+      out.writeObjectPropertyStart("hide_when");
+      for (FieldSpec field : group.fields()) {
+        if (group.hideWhen().containsKey(field.id())) {
+          out.writePOJOProperty(field.name(), group.hideWhen().get(field.id()));
+        }
+      }
+      out.writeEndObject();
+    }
     out.writeEndObject();
   }
 }

@@ -1,0 +1,84 @@
+package io.freshet.sources.kafka;
+
+import static io.freshet.sources.kafka.Columns.text;
+import static io.freshet.sources.kafka.KafkaSource.BROKER_PATIENCE;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.json.Json;
+import io.freshet.sources.stream.Source.Problem;
+import io.freshet.sources.values.ColumnType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** Finds the columns that can never fill their fields, in the schema of a topic's newest event. */
+record SchemaCheck(RowValues values) {
+  /** A partition may end in a tombstone and a transaction's marker. */
+  private static final int LAST_RECORDS = 3;
+
+  /**
+   * @param consumer outside any consumer group
+   */
+  List<Problem> misfits(KafkaConsumer<byte[], byte[]> consumer, String topic) {
+    JsonNode ofEvent = newestSchema(consumer, topic);
+    List<Problem> problems = new ArrayList<>();
+    values
+        .mapping()
+        .places()
+        .forEach((field, place) -> {
+          JsonNode column = values.schemaAt(ofEvent, place);
+          boolean isArray = column.has("items");
+          JsonNode single = isArray ? column.path("items") : column;
+          ColumnType type = ConnectValues.typeOf(single);
+          if (type != null) {
+            Problem.ofColumn(
+                    place.text() + " in " + topic,
+                    text(single.path(single.has("name") ? "name" : "type")) + (isArray ? "[]" : ""),
+                    isArray ? type::arrayCanFill : type::canFill,
+                    field)
+                .ifPresent(problems::add);
+          }
+        });
+    return problems;
+  }
+
+  private static JsonNode newestSchema(KafkaConsumer<byte[], byte[]> consumer, String topic) {
+    List<TopicPartition> partitions =
+        consumer.partitionsFor(topic, BROKER_PATIENCE).stream()
+            .map(info -> new TopicPartition(topic, info.partition()))
+            .toList();
+    consumer.assign(partitions);
+    Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions, BROKER_PATIENCE);
+    Map<TopicPartition, Long> ends = consumer.endOffsets(partitions, BROKER_PATIENCE);
+    ends.forEach((partition, end) ->
+        consumer.seek(partition, Math.max(starts.getOrDefault(partition, 0L), end - LAST_RECORDS)));
+    JsonNode newest = MissingNode.getInstance();
+    long newestAt = Long.MIN_VALUE;
+    long deadline = System.nanoTime() + BROKER_PATIENCE.toNanos();
+    while (System.nanoTime() - deadline < 0
+        && ends.entrySet().stream()
+            .anyMatch(end -> consumer.position(end.getKey(), BROKER_PATIENCE) < end.getValue())) {
+      for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(200))) {
+        if (record.value() != null && record.timestamp() >= newestAt) {
+          newest = schemaOf(record.value());
+          newestAt = record.timestamp();
+        }
+      }
+    }
+    return newest;
+  }
+
+  private static JsonNode schemaOf(byte[] event) {
+    try {
+      return Json.readTree(event).path("schema");
+    } catch (InvalidInputException notJson) {
+      return MissingNode.getInstance();
+    }
+  }
+}
