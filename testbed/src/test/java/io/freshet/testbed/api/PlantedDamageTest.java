@@ -125,6 +125,7 @@ class PlantedDamageTest {
       await(() -> muted.size() == 3);
       CompletableFuture<Boolean> first = serves("missing");
       while (first.handle((_, failure) -> failure != null).join()) {
+        assertThat(first.exceptionNow()).isInstanceOf(UnavailableException.class);
         Thread.sleep(50);
         first = serves("missing");
       }
@@ -142,16 +143,23 @@ class PlantedDamageTest {
         .containsExactly("missing", "allowed");
   }
 
-  @Test
-  void theBackgroundAuditRebuildsOnlyTheCopyThatDiffers() throws InterruptedException {
-    start(3, 1);
+  /** Nothing is held back here. Only a shard with no sound copy may fail a query. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void theBackgroundAuditRebuildsOnlyTheCopiesThatDiffer(int damaged) throws InterruptedException {
     dropsMayBegin = true;
-    await(() -> !dropped.isEmpty());
-    await(() -> audits().problems().join().isEmpty());
+    start(3, damaged);
+    Fence written = nodes.getFirst().staging().fence().join();
+    await(() -> {
+      if (damaged < 3) {
+        assertThat(nodes.getFirst().queries().get(ItemId.of("sound"), written).join().record()).isNotNull();
+      }
+      return dropped.size() >= damaged && audits().problems().join().isEmpty();
+    });
     assertThat(audit())
         .hasSize(3)
         .allMatch(verdict -> verdict.getCompared() == 6 && verdict.getDifferencesCount() == 0);
-    assertThat(dropped).containsExactly(0);
+    assertThat(dropped).containsExactlyInAnyOrderElementsOf(List.of(0, 1, 2).subList(0, damaged));
   }
 
   @Test
