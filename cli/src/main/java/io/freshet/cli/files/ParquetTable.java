@@ -16,6 +16,7 @@ import dev.hardwood.row.PqMap;
 import dev.hardwood.row.PqStruct;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
+import io.freshet.cli.NativeLibraries;
 import io.freshet.model.InvalidInputException;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -257,6 +258,9 @@ final class ParquetTable implements Table {
   }
 
   private static InvalidInputException unreadable(Exception cause) {
+    if (Throwables.getRootCause(cause) instanceof LinkageError) {
+      NativeLibraries.requireUsableFolder();
+    }
     return new InvalidInputException(
         "the file cannot be read as Parquet: " + Throwables.getRootCause(cause).getMessage());
   }

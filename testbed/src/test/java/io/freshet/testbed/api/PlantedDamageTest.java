@@ -152,7 +152,8 @@ class PlantedDamageTest {
     Fence written = nodes.getFirst().staging().fence().join();
     await(() -> {
       if (damaged < 3) {
-        assertThat(nodes.getFirst().queries().get(ItemId.of("sound"), written).join().record()).isNotNull();
+        assertThat(nodes.getFirst().queries().get(ItemId.of("sound"), written).join().record())
+            .isNotNull();
       }
       return dropped.size() >= damaged && audits().problems().join().isEmpty();
     });
