@@ -70,6 +70,8 @@ class LargeCopiesTest {
     Cell leftOut = copyOn("long");
     cluster.world.runFor(Duration.ofSeconds(3));
     assertThat(copyOn("long").changedAt()).isEqualTo(leftOut.changedAt());
+    // No spread follows this version, so the item must not wait for one.
+    write(List.of(put("ada", CREATOR, 2, large)));
 
     if (heapGrows) {
       grant(20_000);

@@ -1,5 +1,8 @@
 package io.freshet.server.routes;
 
+import io.freshet.staging.rules.Parents;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import io.freshet.control.ClusterMap;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
@@ -46,5 +49,13 @@ public final class Fences {
 
   public static String write(ClusterMap map, Fence fence) {
     return fence.toString(epoch(map));
+  }
+
+  /** A token for all writes up to a fence. Unlike the fence, it covers their fan-outs too. */
+  public static String tokenThrough(@Nullable Configuration configuration, Fence fence) {
+    boolean hasLinks = configuration != null && configuration.groups().stream().anyMatch(group -> group.link() != null);
+    SortedMap<Integer, Long> token = new TreeMap<>();
+    fence.sequences().forEach((shard, sequence) -> token.put(hasLinks ? shard + Parents.SPREAD_TOKEN : shard, sequence));
+    return new Fence(token).toString(configuration == null ? 0 : configuration.epoch());
   }
 }

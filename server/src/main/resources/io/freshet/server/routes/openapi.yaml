@@ -144,7 +144,12 @@ paths:
           description: The fence.
           content:
             application/json:
-              schema: {type: object, required: [fence], properties: {fence: {type: string}}}
+              schema:
+                type: object
+                required: [fence, token]
+                properties:
+                  fence: {type: string}
+                  token: {type: string, description: "For `wait_for`. It covers the same writes, with their fan-outs to linked items."}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/reloads:

@@ -1,5 +1,6 @@
 package io.freshet.testbed.api;
 
+import io.freshet.model.Fence;
 import static io.freshet.testbed.api.Caller.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -258,6 +259,11 @@ class RebuildTest {
     String token = node.write(put("top", "shelf", 2, "{'name':'Attic'}")).token();
     assertThat(search("{'q':'attic','count':true,'wait_for':'" + token + "'}"))
         .contains("stays", "\"total\":1");
+
+    String renamed = node.write(put("top", "shelf", 3, "{'name':'Loft'}")).token();
+    String all = node.get("/v1/fence").json().get("token").asString();
+    assertThat(Fence.parse(all).covers(Fence.parse(renamed))).isTrue();
+    assertThat(search("{'q':'loft','wait_for':'" + all + "'}")).contains("stays");
   }
 
   private void awaitItem(String id, Predicate<String> wanted) throws InterruptedException {

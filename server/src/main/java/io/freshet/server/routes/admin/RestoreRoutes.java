@@ -200,15 +200,10 @@ public final class RestoreRoutes {
         }
       }
     }
-    SortedMap<Integer, Long> token = new TreeMap<>();
-    boolean hasLinks = configuration.groups().stream().anyMatch(group -> group.link() != null);
-    Task.await(backend.staging().fence())
-        .sequences()
-        .forEach((shard, sequence) ->
-            token.put(hasLinks ? shard + Parents.SPREAD_TOKEN : shard, sequence));
+    Fence fence = Task.await(backend.staging().fence());
     return Reply.value(
         new CatchUp(
-            waits, hidden, Fences.write(backend.map(), new Fence(token)), configuration.version()));
+            waits, hidden, Fences.tokenThrough(configuration, fence), configuration.version()));
   }
 
   /** The sources, other than those waited for, that may have missed a takedown or a delete. */

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The writers' view: acknowledged rows and fences, read linearizably. */
 public final class StagingRoutes {
-  private final Backend backend;
+  private record Head(String fence, String token) {}
+
+ private final Backend backend;
   private final ReadTurns turns;
 
   public StagingRoutes(Backend backend, ReadTurns turns) {
@@ -87,6 +89,6 @@ public final class StagingRoutes {
     return backend
         .staging()
         .fence()
-        .thenApply(fence -> Reply.value(Map.of("fence", Fences.write(backend.map(), fence))));
+        .thenApply(fence -> Reply.value(new Head(Fences.write(backend.map(), fence), Fences.tokenThrough(backend.map().configuration(), fence))));
   }
 }
