@@ -1,5 +1,6 @@
 # Linked groups: one write that reaches 150,000 items
 
+Bans and equal values have [rules of their own](fair-waits.md) from 0.5.0.
 Release 0.4.0 changed what this says of owed parents, of a second rename and of the wait for a link: see
 [links-that-return.md](links-that-return.md).
 

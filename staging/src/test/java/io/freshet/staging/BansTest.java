@@ -115,7 +115,22 @@ class BansTest {
   }
 
   @Test
-  void aBanThatHasSpreadLeavesNoKey() {
+  void aFloodThatMadeTheShardLateWaitsForALargeBanAndNoLonger() {
+    link("ada", ITEMS_OF_ADA);
+    cluster.releaseTime = Duration.ofMillis(1500);
+    write(300, n -> item("other-" + n, 1, "c"));
+    cluster.world.runFor(Duration.ofMillis(1200));
+    cluster.releaseTime = Duration.ZERO;
+    cluster.world.runFor(Duration.ofMillis(500));
+    cluster.settle(cluster.write(List.of(creator("ada", 1, "Ada", "banned"))));
+
+    Duration before = cluster.world.now();
+    write(3000, n -> item("other-" + n, 2, "c"));
+
+    assertThat(cluster.world.now().minus(before).toMillis()).isBetween(150L, 500L);
+  }
+
+  @Test void aBanThatHasSpreadLeavesNoKey() {
     link("ada", 300);
 
     cluster.settle(cluster.write(List.of(creator("ada", 1, "Ada", "banned"))));

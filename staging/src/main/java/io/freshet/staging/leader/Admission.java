@@ -268,6 +268,16 @@ final class Admission {
     return Math.min(rows, limit);
   }
 
+  /** Whether a ban waits that has more items here than its first round reached. */
+  boolean hasLargeBanWaiting() {
+    for (Map.Entry<Queue, Lane> waiting : live.entrySet()) {
+      if (waiting.getKey().kind() == Kind.BANS) {
+        return waiting.getValue().writes.stream().anyMatch(write -> write.batch().getBulk());
+      }
+    }
+    return false;
+  }
+
   boolean hasFanOutWaiting() {
     return !fanOut.writes.isEmpty();
   }
