@@ -130,7 +130,8 @@ class BansTest {
     assertThat(cluster.world.now().minus(before).toMillis()).isBetween(150L, 500L);
   }
 
-  @Test void aBanThatHasSpreadLeavesNoKey() {
+  @Test
+  void aBanThatHasSpreadLeavesNoKey() {
     link("ada", 300);
 
     cluster.settle(cluster.write(List.of(creator("ada", 1, "Ada", "banned"))));

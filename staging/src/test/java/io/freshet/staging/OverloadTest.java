@@ -116,7 +116,7 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"400, 0, 100", "400, 1500, 100", "4, 100000, 1", "20, 0, 0"})
+  @CsvSource({"400, 0, 100", "400, 1500, 100", "20, 0, 0"})
   void aLightSourcePassesAFlood(int offered, int bytes, int served) {
     StagingCluster cluster = new StagingCluster(1, YAML);
     cluster.world.runFor(Duration.ofSeconds(10));

@@ -1,13 +1,13 @@
 package io.freshet.server.routes;
 
-import io.freshet.staging.rules.Parents;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import io.freshet.control.ClusterMap;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.rules.Parents;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Tokens, fences and cuts as users give and get them: marked with the cluster's epoch. */
@@ -53,9 +53,14 @@ public final class Fences {
 
   /** A token for all writes up to a fence. Unlike the fence, it covers their fan-outs too. */
   public static String tokenThrough(@Nullable Configuration configuration, Fence fence) {
-    boolean hasLinks = configuration != null && configuration.groups().stream().anyMatch(group -> group.link() != null);
+    boolean hasLinks =
+        configuration != null
+            && configuration.groups().stream().anyMatch(group -> group.link() != null);
     SortedMap<Integer, Long> token = new TreeMap<>();
-    fence.sequences().forEach((shard, sequence) -> token.put(hasLinks ? shard + Parents.SPREAD_TOKEN : shard, sequence));
+    fence
+        .sequences()
+        .forEach((shard, sequence) ->
+            token.put(hasLinks ? shard + Parents.SPREAD_TOKEN : shard, sequence));
     return new Fence(token).toString(configuration == null ? 0 : configuration.epoch());
   }
 }

@@ -56,7 +56,7 @@ public final class ShardLeader {
   private final Admission admission;
   private final Pacer pacer;
   private final LiveWindow liveWindow;
- private final RightOfWay rightOfWay;
+  private final RightOfWay rightOfWay;
   private final AssemblerChoice assemblerChoice;
   private final BulkRate bulkRate;
   private final LargeBacklog largeBacklog = new LargeBacklog();
@@ -100,7 +100,7 @@ public final class ShardLeader {
     this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
     this.rightOfWay = new RightOfWay(electedAtNanos);
- this.liveWindow = new LiveWindow(electedAtNanos);
+    this.liveWindow = new LiveWindow(electedAtNanos);
     this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);
     this.bulkRate = new BulkRate(electedAtNanos);
     this.cutProofs =
@@ -282,7 +282,9 @@ public final class ShardLeader {
     }
     long backlog = shard.sequence() - paced();
     rightOfWay.note(admission.hasLargeBanWaiting(), lagNanos(), env.loop().nanoTime());
- boolean open = Pacer.admitsLive(backlog, lagNanos()) && !rightOfWay.belongsToBan(env.loop().nanoTime())
+    boolean open =
+        Pacer.admitsLive(backlog, lagNanos())
+            && !rightOfWay.belongsToBan(env.loop().nanoTime())
             && !liveWindow.isShut(backlog)
             && !shard.isBehindOnWriteBack();
     long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? bulkRoom() : 0;

@@ -523,7 +523,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
           linked == null
               ? ParentChange.EDIT
               : ParentChange.between(linked, before.row, after, before);
-      // The shard that this one was split from may still be spreading the same values, and a token of
+      // The shard that this one was split from may still be spreading the same values, and a token
+      // of
       // this shard would not wait for that.
       boolean hasMoved = before.row.sequence() <= splits.lineage().getOpenedAt();
       if (change != ParentChange.NONE || hasMoved) {

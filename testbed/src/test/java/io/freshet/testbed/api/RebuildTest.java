@@ -1,10 +1,10 @@
 package io.freshet.testbed.api;
 
-import io.freshet.model.Fence;
 import static io.freshet.testbed.api.Caller.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
 import io.freshet.testbed.api.Caller.Run;
 import java.io.IOException;

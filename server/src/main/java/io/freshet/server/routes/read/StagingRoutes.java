@@ -19,7 +19,6 @@ import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
 import io.freshet.staging.rules.Parents;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class StagingRoutes {
   private record Head(String fence, String token) {}
 
- private final Backend backend;
+  private final Backend backend;
   private final ReadTurns turns;
 
   public StagingRoutes(Backend backend, ReadTurns turns) {
@@ -89,6 +88,10 @@ public final class StagingRoutes {
     return backend
         .staging()
         .fence()
-        .thenApply(fence -> Reply.value(new Head(Fences.write(backend.map(), fence), Fences.tokenThrough(backend.map().configuration(), fence))));
+        .thenApply(fence ->
+            Reply.value(
+                new Head(
+                    Fences.write(backend.map(), fence),
+                    Fences.tokenThrough(backend.map().configuration(), fence))));
   }
 }
