@@ -14,7 +14,7 @@ import java.util.List;
  * What a source's sweeps have left for an operator to decide. Each question is a dead letter. To
  * resume the source says yes to them all, and to discard one says no.
  */
-record Questions(Context context, Activity activity, Gaps gaps) {
+record Questions(Context context, Activity activity, Gaps gaps, String group) {
   /** Starts the name of a reload's question. */
   static final String RELOAD = "sweep-";
 
@@ -66,21 +66,29 @@ record Questions(Context context, Activity activity, Gaps gaps) {
     return doubt + ". To withdraw them, resume the source. To keep them, discard this letter";
   }
 
-  boolean areOpen() throws InterruptedException {
-    return !aboutReload("").isEmpty()
-        || !new DeadLetters(context, activity).startingWith(ON_TRUNCATIONS, 1).isEmpty();
-  }
+boolean areOpen() throws InterruptedException {
+DeadLetters letters = new DeadLetters(context, activity);
+return !letters.startingWith(ON_RELOADS, 1).isEmpty() || !letters.startingWith(ON_TRUNCATIONS, 1).isEmpty() || isOpen(group);
+}
 
-  /** The open questions about the reloads whose names start so. */
-  List<Letter> aboutReload(String name) throws InterruptedException {
-    DeadLetters letters = new DeadLetters(context, activity);
-    List<Letter> open = new ArrayList<>();
-    // Before 0.4.0 they had no prefix.
-    for (String prefix : List.of(ON_RELOADS, RELOAD)) {
-      letters.startingWith(prefix, MAX_OPEN).stream()
-          .filter(letter -> letter.position().startsWith(prefix + name))
-          .forEach(open::add);
-    }
-    return open;
-  }
+/** The question about compacted topics has its group's name. */
+boolean isOpen(String reload) throws InterruptedException { return !about(reload).isEmpty(); }
+
+void close(String reload) throws InterruptedException { new DeadLetters(context, activity).remove(about(reload)); }
+
+void closeThoseOnReloads() throws InterruptedException {
+DeadLetters letters = new DeadLetters(context, activity);
+letters.remove(letters.startingWith(ON_RELOADS, MAX_OPEN));
+close(group);
+}
+
+private List<Letter> about(String reload) throws InterruptedException {
+DeadLetters letters = new DeadLetters(context, activity);
+List<Letter> open = new ArrayList<>();
+// Before 0.4.0 they had no prefix.
+for (String prefix : List.of(ON_RELOADS, RELOAD)) {
+letters.startingWith(prefix, MAX_OPEN).stream().filter(letter -> letter.position().equals(prefix + reload)).forEach(open::add);
+}
+return open;
+}
 }

@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.freshet.model.Gap;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Sweep;
@@ -20,7 +22,8 @@ import org.apache.kafka.common.TopicPartition;
  * ends the gaps that it has made up for. The {@link Sweeper}'s thread uses it.
  */
 record Reloads(KafkaSource source, Context context, Activity activity, Questions questions) {
-  private static final String COMPACTION_GAP = "compacted:";
+  private static final Logger LOG = LoggerFactory.getLogger(Reloads.class);
+private static final String COMPACTION_GAP = "compacted:";
   private static final String UNDECIDED_GAP = "undecided";
   private static final String UNLISTED_GAP = "unknown-ids";
   private static final String COMPACTED = "deletes may have been compacted away unread";
@@ -60,22 +63,15 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
 
   /** Each reads its rows again, since a yes may come long after its question. */
   void settleApproved(SnapshotLog log) throws InterruptedException {
-    List<Letter> approved = questions.aboutReload("");
-    if (!questions.aboutReload(source.group.name()).isEmpty() && isWholeInTopics()) {
-      fromCompactedTopics(true);
-    }
-    for (Snapshot snapshot : log.judged()) {
-      if (!questions.aboutReload(snapshot.name()).isEmpty()) {
-        fromSnapshot(snapshot, log, true);
-      }
-    }
-    if (!questions.aboutReload(LOOKUP).isEmpty() && source.group.lookup() != null) {
-      fromLookup(Trust.APPROVED);
-    }
-    new DeadLetters(context, activity).remove(approved);
-  }
+    if (questions.isOpen(source.group.name())) { fromCompactedTopics(true); }
+for (Snapshot snapshot : log.judged()) {
+if (questions.isOpen(snapshot.name())) { fromSnapshot(snapshot, log, true); }
+}
+if (questions.isOpen(LOOKUP) && source.group.lookup() != null) { fromLookup(Trust.APPROVED); }
+questions.closeThoseOnReloads();
+}
 
-  void fromCompactedTopics(boolean approved) throws InterruptedException {
+void fromCompactedTopics(boolean approved) throws InterruptedException {
     if (!isWholeInTopics()) {
       questions
           .gaps()
@@ -115,6 +111,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
     try (TopicReload topic = new TopicReload(source, context, activity)) {
       TopicReload.Extent extent = topic.extentOf(snapshot);
       if (extent == null) {
+LOG.warn("source {} skips the sweep of a snapshot, as {} may have dropped some of its rows", source.name, snapshot.topic());
         return;
       }
       boolean isWhole =
@@ -181,7 +178,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       return Result.DONE;
     }
     Sweep.Tally tally = sweep.run(Sweep.Scope.NOTHING);
-    new DeadLetters(context, activity).remove(questions.aboutReload(name));
+    questions.close(name);
     if (trust == Trust.NONE) {
       questions.askAboutReload(
           name,

@@ -27,6 +27,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class SnapshotLog {
   private static final int PAGE = 500;
+private static final long JUST_NOW_MILLIS = 5000;
 
   /**
    * What has been read of a table's rows since its last snapshot was judged.
@@ -39,9 +40,10 @@ final class SnapshotLog {
       Snapshot.@Nullable Marker first,
       Snapshot.@Nullable Marker last,
       boolean hasOthers) {
-    Rows with(ReadEvent row, Snapshot.Marker marker) {
-      return new Rows(
-          oldest,
+    Rows with(ReadEvent row, Snapshot.Marker marker, LongSupplier oldestNow) {
+// No row of a snapshot that has just begun is dropped yet, whatever became of an aborted one.
+boolean hasJustBegun = row.is(Trait.FIRST_OF_SNAPSHOT) && marker.readAt() - marker.sentAt() < JUST_NOW_MILLIS;
+return new Rows(hasJustBegun ? oldestNow.getAsLong() : oldest,
           row.is(Trait.FIRST_OF_SNAPSHOT) ? later(first, marker) : first,
           row.is(Trait.LAST_OF_SNAPSHOT) ? later(last, marker) : last,
           hasOthers || !row.is(Trait.LAST_OF_SNAPSHOT));
@@ -123,7 +125,7 @@ final class SnapshotLog {
           }
           Rows rows =
               table.rows() != null ? table.rows() : new Rows(oldest.getAsLong(), null, null, false);
-          return new Table(topic, rows.with(row, marker), table.judged(), table.swept());
+          return new Table(topic, rows.with(row, marker, oldest), table.judged(), table.swept());
         };
     Table before = known.get(key);
     if (before == null || !noting.apply(before).equals(before)) {

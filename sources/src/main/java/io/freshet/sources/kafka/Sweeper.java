@@ -50,7 +50,7 @@ final class Sweeper {
     this.context = context;
     this.activity = activity;
     this.gaps = gaps;
-    questions = new Questions(context, activity, gaps);
+    questions = new Questions(context, activity, gaps, source.group.name());
     reloads = new Reloads(source, context, activity, questions);
     letters = new DeadLetters(context, activity);
     approval = Questions.approval(context, source.name);
