@@ -27,7 +27,15 @@ so it marks nothing. A Debezium snapshot marks only the cells whose place lies b
 `changedAt` would do as the mark, but a split dates every cell that it moves, and the sweep would then keep all of the child's rows and still end the gap.
 `Marks.seenAt` exists for that case.
 
-FIGURES
+One run, with one node on three cores and two shards, and a million rows of 29 words:
+
+| Import | The node's CPU | Wall |
+|---|---|---|
+| First load, 1,000,000 rows | 45 s | 18 s |
+| 990,000 of them again, unchanged | 15 s | 9 s |
+| The same with `--complete`: 990,000 marks, two scans, 10,000 withdrawals | 38 s | 19 s |
+
+So marking and sweeping cost about 23 µs a row, half of a first load.
 
 ## When a Debezium snapshot is whole
 
