@@ -66,29 +66,37 @@ record Questions(Context context, Activity activity, Gaps gaps, String group) {
     return doubt + ". To withdraw them, resume the source. To keep them, discard this letter";
   }
 
-boolean areOpen() throws InterruptedException {
-DeadLetters letters = new DeadLetters(context, activity);
-return !letters.startingWith(ON_RELOADS, 1).isEmpty() || !letters.startingWith(ON_TRUNCATIONS, 1).isEmpty() || isOpen(group);
-}
+  boolean areOpen() throws InterruptedException {
+    DeadLetters letters = new DeadLetters(context, activity);
+    return !letters.startingWith(ON_RELOADS, 1).isEmpty()
+        || !letters.startingWith(ON_TRUNCATIONS, 1).isEmpty()
+        || isOpen(group);
+  }
 
-/** The question about compacted topics has its group's name. */
-boolean isOpen(String reload) throws InterruptedException { return !about(reload).isEmpty(); }
+  /** The question about compacted topics has its group's name. */
+  boolean isOpen(String reload) throws InterruptedException {
+    return !about(reload).isEmpty();
+  }
 
-void close(String reload) throws InterruptedException { new DeadLetters(context, activity).remove(about(reload)); }
+  void close(String reload) throws InterruptedException {
+    new DeadLetters(context, activity).remove(about(reload));
+  }
 
-void closeThoseOnReloads() throws InterruptedException {
-DeadLetters letters = new DeadLetters(context, activity);
-letters.remove(letters.startingWith(ON_RELOADS, MAX_OPEN));
-close(group);
-}
+  void closeThoseOnReloads() throws InterruptedException {
+    DeadLetters letters = new DeadLetters(context, activity);
+    letters.remove(letters.startingWith(ON_RELOADS, MAX_OPEN));
+    close(group);
+  }
 
-private List<Letter> about(String reload) throws InterruptedException {
-DeadLetters letters = new DeadLetters(context, activity);
-List<Letter> open = new ArrayList<>();
-// Before 0.4.0 they had no prefix.
-for (String prefix : List.of(ON_RELOADS, RELOAD)) {
-letters.startingWith(prefix, MAX_OPEN).stream().filter(letter -> letter.position().equals(prefix + reload)).forEach(open::add);
-}
-return open;
-}
+  private List<Letter> about(String reload) throws InterruptedException {
+    DeadLetters letters = new DeadLetters(context, activity);
+    List<Letter> open = new ArrayList<>();
+    // Before 0.4.0 they had no prefix.
+    for (String prefix : List.of(ON_RELOADS, RELOAD)) {
+      letters.startingWith(prefix, MAX_OPEN).stream()
+          .filter(letter -> letter.position().equals(prefix + reload))
+          .forEach(open::add);
+    }
+    return open;
+  }
 }

@@ -1,13 +1,9 @@
 package io.freshet.sources.kafka;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.freshet.model.Gap;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LookupReload;
-import io.freshet.sources.stream.DeadLetters;
-import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
@@ -15,6 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The ways in which a Kafka source learns all the rows that it should have: from its compacted
@@ -23,7 +21,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 record Reloads(KafkaSource source, Context context, Activity activity, Questions questions) {
   private static final Logger LOG = LoggerFactory.getLogger(Reloads.class);
-private static final String COMPACTION_GAP = "compacted:";
+  private static final String COMPACTION_GAP = "compacted:";
   private static final String UNDECIDED_GAP = "undecided";
   private static final String UNLISTED_GAP = "unknown-ids";
   private static final String COMPACTED = "deletes may have been compacted away unread";
@@ -63,15 +61,21 @@ private static final String COMPACTION_GAP = "compacted:";
 
   /** Each reads its rows again, since a yes may come long after its question. */
   void settleApproved(SnapshotLog log) throws InterruptedException {
-    if (questions.isOpen(source.group.name())) { fromCompactedTopics(true); }
-for (Snapshot snapshot : log.judged()) {
-if (questions.isOpen(snapshot.name())) { fromSnapshot(snapshot, log, true); }
-}
-if (questions.isOpen(LOOKUP) && source.group.lookup() != null) { fromLookup(Trust.APPROVED); }
-questions.closeThoseOnReloads();
-}
+    if (questions.isOpen(source.group.name())) {
+      fromCompactedTopics(true);
+    }
+    for (Snapshot snapshot : log.judged()) {
+      if (questions.isOpen(snapshot.name())) {
+        fromSnapshot(snapshot, log, true);
+      }
+    }
+    if (questions.isOpen(LOOKUP) && source.group.lookup() != null) {
+      fromLookup(Trust.APPROVED);
+    }
+    questions.closeThoseOnReloads();
+  }
 
-void fromCompactedTopics(boolean approved) throws InterruptedException {
+  void fromCompactedTopics(boolean approved) throws InterruptedException {
     if (!isWholeInTopics()) {
       questions
           .gaps()
@@ -111,7 +115,10 @@ void fromCompactedTopics(boolean approved) throws InterruptedException {
     try (TopicReload topic = new TopicReload(source, context, activity)) {
       TopicReload.Extent extent = topic.extentOf(snapshot);
       if (extent == null) {
-LOG.warn("source {} skips the sweep of a snapshot, as {} may have dropped some of its rows", source.name, snapshot.topic());
+        LOG.warn(
+            "source {} skips the sweep of a snapshot, as {} may have dropped some of its rows",
+            source.name,
+            snapshot.topic());
         return;
       }
       boolean isWhole =

@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class SnapshotLog {
   private static final int PAGE = 500;
-private static final long JUST_NOW_MILLIS = 5000;
+  private static final long JUST_NOW_MILLIS = 5000;
 
   /**
    * What has been read of a table's rows since its last snapshot was judged.
@@ -41,9 +41,11 @@ private static final long JUST_NOW_MILLIS = 5000;
       Snapshot.@Nullable Marker last,
       boolean hasOthers) {
     Rows with(ReadEvent row, Snapshot.Marker marker, LongSupplier oldestNow) {
-// No row of a snapshot that has just begun is dropped yet, whatever became of an aborted one.
-boolean hasJustBegun = row.is(Trait.FIRST_OF_SNAPSHOT) && marker.readAt() - marker.sentAt() < JUST_NOW_MILLIS;
-return new Rows(hasJustBegun ? oldestNow.getAsLong() : oldest,
+      // No row of a snapshot that has just begun is dropped yet, whatever became of an aborted one.
+      boolean hasJustBegun =
+          row.is(Trait.FIRST_OF_SNAPSHOT) && marker.readAt() - marker.sentAt() < JUST_NOW_MILLIS;
+      return new Rows(
+          hasJustBegun ? oldestNow.getAsLong() : oldest,
           row.is(Trait.FIRST_OF_SNAPSHOT) ? later(first, marker) : first,
           row.is(Trait.LAST_OF_SNAPSHOT) ? later(last, marker) : last,
           hasOthers || !row.is(Trait.LAST_OF_SNAPSHOT));

@@ -184,18 +184,18 @@ class KafkaReloadTest extends KafkaFixture {
                   yaml("group: verdict, format: announcements").replace("fields: {state", lookup),
                   folder)
               .start();
-      writeByHand("never judged");
+      writeByHand("unjudged");
       rows.keySet().forEach(id -> send(0, id, "{'version':1}"));
       settle();
       Rig.eventually(() ->
           assertThat(rows.keySet()).noneMatch(id -> rig.shown(id, "verdict").equals("pending")));
       rows.put("a", verdict(2, "taken_down"));
-      rows.put("never judged", verdict(1, "taken_down"));
+      rows.put("unjudged", verdict(1, "taken_down"));
       rows.keySet().removeAll(Set.of("gone", "banned"));
       loseEvents();
       expectNoGap();
 
-      Stream.of("a", "never judged", "banned")
+      Stream.of("a", "unjudged", "banned")
           .forEach(id -> rig.expect(id, "verdict", "{'state':'taken_down'}"));
       assertThat(rig.shown("gone", "verdict")).isEqualTo("{}");
       assertThat(rig.shown("b", "verdict")).isEqualTo("{'state':'ok'}");
