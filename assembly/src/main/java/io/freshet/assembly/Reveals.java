@@ -127,6 +127,7 @@ public final class Reveals {
                 .filter(group -> group.derive() == null || present.group(group.id()) != null)
                 .toList(),
             target.sources(),
+            target.synonyms(),
             target.yaml(),
             target.servedYaml(),
             target.fieldIdsUsed(),

@@ -10,13 +10,15 @@ import tools.jackson.databind.JsonNode;
  *
  * @param score a search hit's score
  * @param visibility in the feed: {@code visible}, {@code hidden} or {@code deleted}
+ * @param explanation why a hit has its score, if the query asked for that
  */
 public record Item(
     String id,
     Map<String, Group> groups,
     double score,
     @Nullable JsonNode highlights,
-    @Nullable String visibility) {
+    @Nullable String visibility,
+    @Nullable JsonNode explanation) {
   public Item {
     groups = Objects.requireNonNullElse(groups, Map.of());
   }

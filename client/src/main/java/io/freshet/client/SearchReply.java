@@ -13,6 +13,7 @@ import tools.jackson.databind.JsonNode;
  * @param partial whether shards are missing; only a query that allows it gets such an answer
  * @param lagging whether a shard may lack changes that were acknowledged over 5 s ago
  * @param staleSources the sources that are over 5 s behind or have a gap
+ * @param suggestion the words in a likelier spelling, if the query asked for one and there is one
  */
 public record SearchReply(
     List<Item> hits,
@@ -21,7 +22,8 @@ public record SearchReply(
     @Nullable JsonNode facets,
     boolean partial,
     boolean lagging,
-    List<String> staleSources) {
+    List<String> staleSources,
+    @Nullable String suggestion) {
   public SearchReply {
     staleSources = Objects.requireNonNullElse(staleSources, List.of());
   }

@@ -77,7 +77,7 @@ final class ConfigurationReader {
 
   static Configuration read(long version, String yaml, String servedYaml, Ids ids) {
     Setting root = Setting.root(servedYaml);
-    root.allowOnly("owner", "groups", "sources");
+    root.allowOnly("owner", "groups", "sources", "synonyms");
     ConfigurationReader reader = new ConfigurationReader(root.get("groups"), ids, Set.of());
     List<GroupSpec> nextModels = yaml.equals(servedYaml) ? List.of() : reader.nextModelsIn(yaml);
     List<GroupSpec> groups =
@@ -91,6 +91,7 @@ final class ConfigurationReader {
         owner,
         groups,
         sources(root.get("sources")),
+        new Synonyms(root.get("synonyms")),
         yaml,
         servedYaml,
         ids.fieldIdsUsed(),

@@ -30,6 +30,9 @@ final class Differences {
       refuseIf(before.owner() != after.owner(), "change the owner");
       found.groups(before, after);
       found.sources(before.sources(), after.sources());
+      if (!before.synonyms().equals(after.synonyms())) {
+        found.inPlace("change the synonyms");
+      }
     }
     return List.copyOf(found.steps);
   }

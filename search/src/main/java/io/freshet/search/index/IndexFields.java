@@ -1,7 +1,6 @@
 package io.freshet.search.index;
 
 import io.freshet.model.config.FieldRef;
-import io.freshet.model.config.FieldSpec;
 import java.time.Instant;
 import org.apache.lucene.util.NumericUtils;
 
@@ -12,13 +11,6 @@ public final class IndexFields {
   /** The name of the field's columns and files. It is made of ids, so a field can be renamed. */
   public static String name(FieldRef field) {
     return field.group() + "." + field.field();
-  }
-
-  /**
-   * A word and its stem each earn half the weight, so that a language makes no field count more.
-   */
-  public static float wordWeight(FieldSpec text, float weight) {
-    return text.language() == null ? weight : weight / 2;
   }
 
   /** A long, double, boolean or timestamp as a long that sorts as the value does. */

@@ -76,8 +76,7 @@ record IndexedField(FieldRef ref, FieldType type, boolean phrases, @Nullable Lan
     for (GroupSpec group : configuration.groups()) {
       for (FieldSpec field : group.fields()) {
         if (field.indexed() && field.type() == FieldType.TEXT) {
-          weights.put(
-              Layout.key(group.id(), field.id()), IndexFields.wordWeight(field, field.weight()));
+          weights.put(Layout.key(group.id(), field.id()), field.weight());
         }
       }
     }

@@ -105,7 +105,8 @@ final class Rankings {
     Map<ByteString, RankedItem> fused = new LinkedHashMap<>();
     int depth = rankings.stream().mapToInt(List::size).max().orElse(0);
     for (int place = 0; place < depth; place++) {
-      for (List<RankedItem> ranking : rankings) {
+      for (int which = 0; which < rankings.size(); which++) {
+        List<RankedItem> ranking = rankings.get(which);
         if (place >= ranking.size()) {
           continue;
         }
@@ -114,7 +115,16 @@ final class Rankings {
         if (earlier == null || place < SearchRequest.FUSION_DEPTH) {
           float score =
               1 / (FUSION_OFFSET + place + 1) + (earlier == null ? 0 : earlier.getScore());
-          fused.put(item.getId(), item.toBuilder().setScore(score).build());
+          RankedItem.Builder hit = item.toBuilder().setScore(score);
+          if (earlier != null) {
+            hit.mergeExplanation(earlier.getExplanation());
+          }
+          if (which == 0) {
+            hit.getExplanationBuilder().setRankByWords(place + 1);
+          } else {
+            hit.getExplanationBuilder().setRankByVector(place + 1);
+          }
+          fused.put(item.getId(), hit.build());
         }
       }
     }

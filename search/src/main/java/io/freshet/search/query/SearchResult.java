@@ -8,6 +8,7 @@ import io.freshet.model.json.RecordWriter;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.request.NamedField;
 import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.wire.Explanation;
 import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.Highlight;
 import io.freshet.search.query.wire.Page;
@@ -29,6 +30,7 @@ import tools.jackson.core.JsonGenerator;
  * @param missingShards what a partial answer lacks; empty for a whole one
  * @param laggingShards shards whose cut is far behind, or cannot move for lack of nodes
  * @param provisionalScores whether another node might score differently at this cut
+ * @param suggestion the query in a likelier spelling, if one was asked for and found
  */
 public record SearchResult(
     Configuration configuration,
@@ -39,12 +41,17 @@ public record SearchResult(
     List<Facet> facets,
     List<Integer> missingShards,
     List<Integer> laggingShards,
-    boolean provisionalScores) {
+    boolean provisionalScores,
+    @Nullable String suggestion) {
 
   /**
    * @param record holds only the fields that the request chose
    */
-  public record Hit(ItemRecord record, float score, List<Highlight> highlights) {}
+  public record Hit(
+      ItemRecord record,
+      float score,
+      List<Highlight> highlights,
+      @Nullable Explanation explanation) {}
 
   /**
    * @param exact false if a count may be too low, because some node held too many values to send
@@ -65,7 +72,10 @@ public record SearchResult(
           public Hit get(int at) {
             FetchedItem record = page.getRecords(at);
             return new Hit(
-                RecordFetcher.decode(record), page.getScores(at), record.getHighlightsList());
+                RecordFetcher.decode(record),
+                page.getScores(at),
+                record.getHighlightsList(),
+                page.getExplanationsCount() == 0 ? null : page.getExplanations(at));
           }
 
           @Override
@@ -82,7 +92,8 @@ public record SearchResult(
         FacetMerger.merge(request.facets(), page.getCountsList()),
         page.getMissingShardsList(),
         page.getLaggingShardsList(),
-        page.getProvisionalScores());
+        page.getProvisionalScores(),
+        Strings.emptyToNull(page.getSuggestion()));
   }
 
   /** The same, with further shards that lag. */
@@ -93,7 +104,16 @@ public record SearchResult(
     List<Integer> all =
         Stream.concat(laggingShards.stream(), shards.stream()).distinct().sorted().toList();
     return new SearchResult(
-        configuration, cut, hits, next, total, facets, missingShards, all, provisionalScores);
+        configuration,
+        cut,
+        hits,
+        next,
+        total,
+        facets,
+        missingShards,
+        all,
+        provisionalScores,
+        suggestion);
   }
 
   /** Writes one element of the reply's array of hits. */
@@ -102,6 +122,9 @@ public record SearchResult(
     RecordWriter.writeRecordProperties(out, configuration, hit.record());
     out.writeNumberProperty("score", hit.score());
     writeHighlights(out, hit.highlights());
+    if (hit.explanation() != null) {
+      new ExplanationJson(out, configuration).write(hit.explanation());
+    }
     out.writeEndObject();
   }
 
@@ -111,6 +134,9 @@ public record SearchResult(
       out.writeNumberProperty("total", total);
     }
     writeFacets(out);
+    if (suggestion != null) {
+      out.writeStringProperty("suggestion", suggestion);
+    }
     if (next != null) {
       out.writeStringProperty("next", next);
     }

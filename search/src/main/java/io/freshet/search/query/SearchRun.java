@@ -11,6 +11,7 @@ import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.StepTimes.Step;
 import io.freshet.search.query.request.Cursors;
 import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.request.Suggestions;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.Gathered;
 import io.freshet.search.query.route.ReplicaChooser;
@@ -170,6 +171,7 @@ final class SearchRun {
             .addAllCut(attempt.cut().sequences().values())
             .setNext(Strings.nullToEmpty(next(hits)))
             .addAllLaggingShards(replicas.laggingShards(attempt.map()))
+            .setSuggestion(Suggestions.of(request.search().getProofread(), ranked.replies()))
             .setProvisionalScores(request.search().getStatistics().getProvisional());
     ranked.missing().stream().forEach(page::addMissingShards);
     for (QueryReply reply : ranked.replies()) {
@@ -192,6 +194,9 @@ final class SearchRun {
                 + " lacks a hit that was ranked at the same cut");
       }
       page.addRecords(record).addScores(hit.getScore());
+      if (request.search().getExplain()) {
+        page.addExplanations(hit.getExplanation());
+      }
     }
     return page.build();
   }

@@ -2,6 +2,7 @@ package io.freshet.search.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.collect.Comparators;
 import io.freshet.model.ItemId;
@@ -145,7 +146,7 @@ class AgainstBruteForceTest {
         random.pick(cluster.nodes).reopenIndexes();
       }
       ObjectNode request = random.request().without("sort");
-      request.put("limit", 8).putArray("fields");
+      request.put("limit", 8).put("explain", true).put("suggest", true).putArray("fields");
       JsonNode reply = search(request);
       for (TestCluster.Node node : cluster.nodes) {
         assertThat(cluster.search(node, request)).as("%s", request).isEqualTo(reply);
@@ -159,7 +160,7 @@ class AgainstBruteForceTest {
         assertThat(meaning.matches(recordOf(hits.get(place)))).isTrue();
         assertThat(hits.get(place).get("score").asDouble())
             .as("%s", request)
-            .isCloseTo(scores[scores.length - 1 - place], within(1e-4));
+            .isCloseTo(scores[scores.length - 1 - place], withinPercentage(1e-4));
       }
       fullPages += hits.size() / 8;
     }
@@ -169,12 +170,38 @@ class AgainstBruteForceTest {
   private static void checkScores(JsonNode request, BruteForce meaning, List<JsonNode> hits) {
     for (JsonNode hit : hits) {
       double expected = meaning.score(recordOf(hit));
-      assertThat(hit.get("score").asDouble()).as("%s", request).isCloseTo(expected, within(1e-4));
+      assertThat(hit.get("score").asDouble())
+          .as("%s", request)
+          .isCloseTo(expected, withinPercentage(1e-4));
+      if (request.has("explain")) {
+        assertThat(explainedScore(hit.get("explanation")))
+            .isCloseTo(expected, withinPercentage(1e-4));
+      }
     }
+    // What having every word adds to a score can round a small difference away.
+    Comparator<ItemId> ties =
+        request.path("match").asString("").equals("best") ? (_, _) -> 0 : Comparator.naturalOrder();
     assertThat(hits)
         .isSortedAccordingTo(
             Comparator.<JsonNode>comparingDouble(hit -> -hit.get("score").asDouble())
-                .thenComparing(hit -> recordOf(hit).id()));
+                .thenComparing(hit -> recordOf(hit).id(), ties));
+  }
+
+  private static double explainedScore(JsonNode explanation) {
+    double words =
+        Stream.concat(
+                explanation.findValues("fields").stream(),
+                Stream.of(explanation.path("whole_field")))
+            .flatMap(JsonNode::valueStream)
+            .mapToDouble(JsonNode::asDouble)
+            .sum();
+    double boost =
+        1 + explanation.path("boosts").valueStream().mapToDouble(JsonNode::asDouble).sum();
+    assertThat(explanation.get("boost").asDouble()).isCloseTo(boost, within(1e-5));
+    return (explanation.has("words") ? words : 1)
+            * explanation.path("share_of_words").asDouble(1)
+            * boost
+        + explanation.path("every_word").asDouble(0);
   }
 
   @Test

@@ -72,6 +72,9 @@ class BadRequestTest {
           {'filter':{'catalog.note':'x'}} | catalog.note is only stored
           {'sort':['counts.views:down']} | sort[0]: unknown direction 'down'
           {'boost':{'counts.views':{}}} | boost.counts.views: give either 'max'
+          {'q':'a','match':'all','min_match':0.5} | min_match: with 'match: all' every word must match
+          {'q':'a','min_match':75} | min_match: expected a share of the words
+          {'explain':true,'limit':101} | explain: offset plus limit may then be at most 100
           {'facets':['counts.views']} | numbers are counted in ranges
           {'after':'?'} | after: expected the 'next' of an earlier reply
           {'wait_for':'soon'} | wait_for: 'soon' is not a token

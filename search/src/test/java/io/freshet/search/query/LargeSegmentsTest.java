@@ -1,7 +1,7 @@
 package io.freshet.search.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.collect.Comparators;
 import io.freshet.model.ItemId;
@@ -208,7 +208,12 @@ class LargeSegmentsTest {
     String q = number % 12 == 11 ? "w" : words(1 + number % 3);
     return TestCluster.json(
         "{'q':'%s','match':'%s','prefix':%s,'limit':6,'count':true,'fields':[]%s%s}"
-            .formatted(q, number % 5 == 4 ? "any" : "all", q.length() == 1, filter, order));
+            .formatted(
+                q,
+                List.of("best", "all", "best", "all", "any").get(number % 5),
+                q.length() == 1,
+                filter,
+                order));
   }
 
   private static void check(
@@ -240,8 +245,8 @@ class LargeSegmentsTest {
     for (int place = 0; place < hits.size(); place++) {
       assertThat(reply.get("hits").get(place).get("score").asDouble())
           .as("%s", request)
-          .isCloseTo(scores[scores.length - 1 - place], within(1e-4))
-          .isCloseTo(meaning.score(hits.get(place)), within(1e-4));
+          .isCloseTo(scores[scores.length - 1 - place], withinPercentage(1e-4))
+          .isCloseTo(meaning.score(hits.get(place)), withinPercentage(1e-4));
     }
   }
 }

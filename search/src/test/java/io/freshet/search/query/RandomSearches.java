@@ -37,14 +37,16 @@ final class RandomSearches {
   RandomSearches(long seed, int items) {
     this.items = items;
     random = new Random(seed);
-    vocabulary =
+    Stream<String> invented =
         Stream.generate(() ->
                 random
                     .ints(random.nextInt(2, 11), 'a', 'd')
                     .mapToObj(Character::toString)
                     .collect(Collectors.joining()))
-            .limit(150)
-            .toList();
+            .limit(144);
+    // These are synonyms, or one another's parts.
+    vocabulary =
+        Stream.concat(Stream.of("ab", "cc", "ba", "ccba", "bcb", "baab"), invented).toList();
   }
 
   ItemRecord change(TestCluster cluster) {
@@ -79,9 +81,15 @@ final class RandomSearches {
       request.put(
           "q",
           (oneIn(4) ? '"' + words(2) + "\" " : "")
-              + words(random.nextInt(1, 3))
+              + words(random.nextInt(1, oneIn(3) ? 6 : 3))
               + (oneIn(6) ? " " : ""));
-      request.put("match", oneIn(2) ? "any" : "all").put("prefix", oneIn(4)).put("typos", oneIn(4));
+      request
+          .put("match", pick(List.of("all", "any", "best")))
+          .put("prefix", oneIn(4))
+          .put("typos", oneIn(4));
+      if (!request.get("match").asString().equals("all") && oneIn(3)) {
+        request.put("min_match", pick(List.of(0.3, 0.5, 0.6, 1.0)));
+      }
     }
     if (oneIn(4)) {
       request.putObject("search_in").put("catalog.title", 1).put("catalog.body", 2.5);

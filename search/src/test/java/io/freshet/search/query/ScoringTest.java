@@ -58,6 +58,16 @@ class ScoringTest {
   }
 
   @Test
+  void raritiesFollowNewTextAfterManyOtherChanges() {
+    for (int round = 0; round < 10; round++) {
+      add("old", 400, "river walk");
+    }
+    cluster.search("{'q':'river'}");
+    add("new", 300, "der fluss");
+    assertThat(cluster.tableOf(cluster.search("{'q':'der'}")).getWordsList()).contains("der");
+  }
+
+  @Test
   void aRepeatedWordCounts() {
     cluster.commit(List.of(cluster.titled("a", "heat of it"), cluster.titled("b", "flow of it")));
     assertThat(ids(cluster.search("{'q':'heat flow heat','match':'any'}")))

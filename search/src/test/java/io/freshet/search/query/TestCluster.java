@@ -78,6 +78,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
               fields:
                 english: {type: text, analyzer: english, weight: 2}
                 french: {type: text, analyzer: french}
+          synonyms: [[tv, television], [nyc, new york, big apple], [wi-fi, wlan], [c++, cpp], [ab, cc], [ba, ab cc, bcb]]
           """);
 
   /**

@@ -1026,6 +1026,7 @@ components:
         stale_sources: {$ref: "#/components/schemas/StaleSources"}
         score: {type: number, description: In a search hit.}
         highlights: {type: object, description: In a search hit.}
+        explanation: {type: object, description: In a search hit.}
         visibility: {enum: [visible, hidden, deleted], description: In the feed.}
     StagingRow:
       type: object
@@ -1059,7 +1060,10 @@ components:
       type: object
       properties:
         q: {type: string}
-        match: {enum: [all, any]}
+        match: {enum: [all, any, best]}
+        min_match: {type: number, description: The share of the words that must match.}
+        suggest: {type: boolean}
+        explain: {type: boolean}
         search_in: {type: [array, object]}
         without: {type: string}
         prefix: {type: boolean}
@@ -1102,6 +1106,7 @@ components:
         lagging_shards: {type: array, items: {type: integer}}
         stale_sources: {$ref: "#/components/schemas/StaleSources"}
         provisional_scores: {const: true}
+        suggestion: {type: string}
     Job:
       type: object
       required: [name, group, input, state, rows, progress, outcomes, updated_at]

@@ -34,6 +34,20 @@ final class QueryKinds {
     kinds.put("two-words", () -> boosted(words(2)));
     kinds.put("three-words", () -> boosted(words(3)));
     kinds.put("any-of-three", () -> boosted(words(3)).put("match", "any"));
+    kinds.put("best-of-two", () -> boosted(words(2)).put("match", "best"));
+    kinds.put("best-of-four", () -> boosted(words(4)).put("match", "best"));
+    kinds.put("three-of-four", () -> boosted(words(4)).put("min_match", 0.75));
+    kinds.put("explain", () -> boosted(words(2)).put("explain", true));
+    kinds.put("suggest", () -> boosted(longWord() + "x " + words(1)).put("suggest", true));
+    kinds.put(
+        "prefix-with-typos",
+        () -> boosted(longWord().substring(0, 5)).put("prefix", true).put("typos", true));
+    kinds.put(
+        "prefix-in-title",
+        () ->
+            boosted(words(1).substring(0, 1))
+                .put("prefix", true)
+                .put("search_in", "catalog.title"));
     kinds.put("commonest", () -> boosted(Vocabulary.word(0)));
     kinds.put("two-commonest", () -> boosted(Vocabulary.word(0) + " " + Vocabulary.word(1)));
     kinds.put("plain-word", () -> with("{}").put("q", words(1)));

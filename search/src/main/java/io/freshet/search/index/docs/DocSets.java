@@ -42,6 +42,15 @@ public final class DocSets {
     return some.isEmpty() ? NONE : some.size() == 1 ? some.getFirst() : new AnyOf(some);
   }
 
+  public static DocSet atLeast(int least, List<? extends DocSet> sets) {
+    List<DocSet> some = new ArrayList<>(sets);
+    some.removeIf(set -> set == NONE);
+    if (some.size() <= least) {
+      return some.size() == least ? all(some) : NONE;
+    }
+    return least == 1 ? any(some) : new AtLeast(least, some);
+  }
+
   public static DocSet not(DocSet set) {
     return set == NONE ? EVERY : set == EVERY ? NONE : new NoneOf(set);
   }

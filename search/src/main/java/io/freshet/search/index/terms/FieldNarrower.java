@@ -36,11 +36,6 @@ public final class FieldNarrower {
         kept.append(doc << CODE_BITS | code);
       }
     });
-    int ceiling = 0;
-    for (int i = 0; i < kept.length(); i++) {
-      ceiling = Math.max(ceiling, kept.intAt(i) & Postings.CODE_MASK);
-    }
-    return new ListPostings(
-        PostingList.ofEntries(kept.ints()), kept.length(), ceiling, NumberLists.NONE);
+    return Postings.listOf(kept);
   }
 }

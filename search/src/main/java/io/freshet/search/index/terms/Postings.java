@@ -3,6 +3,7 @@ package io.freshet.search.index.terms;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /** One term's docs in a segment or an overlay, with its positions in each. */
@@ -76,6 +77,26 @@ public abstract class Postings extends WeightedDocs {
     for (int i = 1; i < into.length(); i++) {
       positions[i] += positions[i - 1];
     }
+  }
+
+  /** Those of its docs that pass a test, with their codes and without positions. */
+  public final Postings only(IntPredicate passes) {
+    IntsRefBuilder kept = new IntsRefBuilder();
+    forEachEntry(entry -> {
+      if (passes.test(entry >>> CODE_BITS)) {
+        kept.append(entry);
+      }
+    });
+    return listOf(kept);
+  }
+
+  static Postings listOf(IntsRefBuilder entries) {
+    int highest = 0;
+    for (int i = 0; i < entries.length(); i++) {
+      highest = Math.max(highest, entries.intAt(i) & CODE_MASK);
+    }
+    return new ListPostings(
+        PostingList.ofEntries(entries.ints()), entries.length(), highest, NumberLists.NONE);
   }
 
   public final void forEachDoc(IntConsumer each) {

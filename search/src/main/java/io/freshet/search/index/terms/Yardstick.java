@@ -28,7 +28,7 @@ public final class Yardstick {
   /** Equal ones are one object, so that a search works out what codes are worth only once. */
   private static final Interner<Yardstick> SHARED = Interners.newWeakInterner();
 
-  private static final double K1 = 1.2;
+  public static final double K1 = 1.2;
   private static final double B = 0.75;
   private static final int CODES = 250;
   private static final int FIELDS_THAT_CODES_COVER = 4;

@@ -27,6 +27,8 @@ final class Folding {
   /** ICU takes the two others for accents. */
   private static final CharMatcher PLAIN = CharMatcher.ascii().and(CharMatcher.noneOf("^`"));
 
+  static final char ACCENTED_MARK = '\3';
+
   private Folding() {}
 
   static String fold(String word) {
@@ -38,6 +40,15 @@ final class Folding {
     return SKIN_TONES.containsSome(folded) && !SKIN_TONES.containsAll(folded)
         ? SKIN_TONES.stripFrom(folded, /* matches= */ true)
         : folded;
+  }
+
+  /** The term of {@link TermKind#ACCENTED}; empty if the word has no accent to lose. */
+  static String accented(String word, String folded) {
+    if (PLAIN.matchesAllOf(word) || !PLAIN.matchesAllOf(folded)) {
+      return "";
+    }
+    String written = Normalizer2.getNFKCCasefoldInstance().normalize(word);
+    return written.equals(folded) ? "" : ACCENTED_MARK + written;
   }
 
   /** Whether the marks before this character and those after it stay apart when they are folded. */

@@ -231,6 +231,8 @@ final class RunAnalyzer {
     }
     add(withoutClitic(word.start(), word.end()), TermKind.BARE, start, end);
     add(Numerals.ungrouped(word.text()), TermKind.BARE, start, end);
+    String letters = APOSTROPHE.removeFrom(run.substring(word.start(), word.end()));
+    add(Folding.accented(letters, word.text()), TermKind.ACCENTED, start, end);
     addMarked(word, start, end);
     addPieces(word);
     int endOfCode = Numerals.endOfCode(run, word.start());

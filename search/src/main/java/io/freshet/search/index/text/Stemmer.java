@@ -108,6 +108,10 @@ public final class Stemmer {
     return stems.get(word);
   }
 
+  String unmarked(String term) {
+    return term.substring(1 + language.code().length());
+  }
+
   private List<String> findStems(String word) {
     return Stream.concat(Stream.of(word), accents.spellingsOf(Folding.fold(word)).stream())
         .distinct()

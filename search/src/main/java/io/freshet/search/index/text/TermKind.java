@@ -18,6 +18,10 @@ public enum TermKind {
   /** A Chinese, Japanese or Korean character and the next. */
   PAIR,
   STEM,
+  /**
+   * A word in Latin letters with its accents, after a control character. It only adds to scores.
+   */
+  ACCENTED,
   /** No word, but it takes a position, so that no phrase spans two elements of a list. */
   BREAK;
 
@@ -26,8 +30,8 @@ public enum TermKind {
     return this == WORD || this == BREAK ? 1 : 0;
   }
 
-  /** Bare and marked forms have their word's stem. */
+  /** The other forms have their word's stem. */
   public boolean hasOwnStem() {
-    return this != BARE && this != MARKED && this != BREAK;
+    return this == WORD || this == JOINED || this == PIECE || this == PAIR;
   }
 }

@@ -34,6 +34,14 @@ public record Token(String term, TermKind kind, int position, int start, int end
     return Stemmer.of(Language.valueOf(language)).stems(spelling);
   }
 
+  /** A term without the mark of a stem or of an accented word. */
+  public static String readable(String term) {
+    Stemmer stemmer = Stemmer.behind(term);
+    return stemmer != null
+        ? stemmer.unmarked(term)
+        : CharMatcher.is(Folding.ACCENTED_MARK).trimLeadingFrom(term);
+  }
+
   /** Another term for the same characters. */
   public Token as(String otherTerm, TermKind otherKind) {
     return new Token(otherTerm, otherKind, position, start, end, spelling);

@@ -15,6 +15,8 @@ record Batch(
     long[] boostValues,
     float[] scores,
     float[] bounds,
+    float[] clauseBounds,
+    float[] sharesOfWords,
     long[] window,
     long[] scratch) {
   private static final ThreadLocal<Batch> OWN = ThreadLocal.withInitial(Batch::new);
@@ -26,6 +28,8 @@ record Batch(
         new int[MatchCollector.BATCH],
         new long[MatchCollector.BATCH],
         new long[MatchCollector.BATCH],
+        new float[MatchCollector.BATCH],
+        new float[MatchCollector.BATCH],
         new float[MatchCollector.BATCH],
         new float[MatchCollector.BATCH],
         new long[DocSet.WINDOW_LONGS],

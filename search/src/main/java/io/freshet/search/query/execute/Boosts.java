@@ -3,6 +3,7 @@ package io.freshet.search.query.execute;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.Boost;
+import io.freshet.search.query.wire.Explanation;
 import java.util.Arrays;
 import java.util.List;
 
@@ -38,6 +39,19 @@ final class Boosts {
     for (int i = 0; i < boosts.size() && count > 0; i++) {
       view.numbers(Segment.ref(boosts.get(i).getField())).get(ordinals, count, values);
       add(boosts.get(i), count, factors);
+    }
+  }
+
+  void explain(SearchView view, int ordinal, Explanation.Builder into) {
+    int[] ordinals = {ordinal};
+    float[] factor = new float[1];
+    read(view, ordinals, 1, factor);
+    into.setBoost(factor[0]);
+    for (Boost boost : boosts) {
+      factor[0] = 0;
+      view.numbers(Segment.ref(boost.getField())).get(ordinals, 1, values);
+      add(boost, 1, factor);
+      into.addBoostsBuilder().setField(boost.getField()).setScore(factor[0]);
     }
   }
 

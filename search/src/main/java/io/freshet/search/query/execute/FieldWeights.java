@@ -3,6 +3,7 @@ package io.freshet.search.query.execute;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.Yardstick;
+import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.TextField;
 import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
@@ -25,6 +26,7 @@ final class FieldWeights {
 
   private final Yardstick.Field[] fields;
   private final TextField[] settings;
+  private final boolean overlapCounts;
   private float sum;
   private float highestWhole;
   private @Nullable Yardstick lastYardstick;
@@ -34,6 +36,7 @@ final class FieldWeights {
    * @param statistics empty for a search that scores nothing
    */
   FieldWeights(Words words, WordStatistics statistics) {
+    overlapCounts = Overlap.countsFor(words);
     List<TextField> searched = words.getFieldsList();
     long[] order = new long[searched.size()];
     Arrays.setAll(order, i -> (long) key(searched.get(i)) << Integer.SIZE | i);
@@ -50,7 +53,7 @@ final class FieldWeights {
               Math.max(LEAST_WEIGHT, settings[i].getWeight()),
               statistics.getMeanLengthsCount() == 0 ? 1 : statistics.getMeanLengths(asked));
       sum += fields[i].weight();
-      highestWhole = Math.max(highestWhole, wholeWeightAt(i));
+      highestWhole = Math.max(highestWhole, fields[i].weight());
     }
   }
 
@@ -71,8 +74,10 @@ final class FieldWeights {
    *
    * @param starts the rising positions at which it starts
    * @param inAnyField whether it counts in a field that allows no phrases
+   * @param byField gets the part of each of the doc's fields
    */
-  long weigh(Layout doc, int[] starts, int count, boolean inAnyField) {
+  long weigh(Layout doc, int[] starts, int count, boolean inAnyField, long[] byField) {
+    Arrays.fill(byField, 0, doc.fields(), 0);
     long weight = 0;
     for (int place = 0, at = 0; at < count; place++) {
       int occurrences = 0;
@@ -81,22 +86,31 @@ final class FieldWeights {
       }
       int index = occurrences == 0 ? -1 : Arrays.binarySearch(keys, doc.field(place));
       if (index >= 0 && (inAnyField || settings[index].getPhrases())) {
-        double damping = Yardstick.damping(doc.length(place), fields[index].meanLength());
-        weight +=
+        float mean = fields[index].meanLength();
+        double damping =
+            overlapCounts
+                ? Overlap.damping((double) doc.length(place) / mean)
+                : Yardstick.damping(doc.length(place), mean);
+        byField[place] =
             (long) (fields[index].weight() * Yardstick.share(occurrences, damping) / UNIT) + 1;
+        weight += byField[place];
       }
     }
     return weight;
   }
 
-  /** The field's whole weight, of which a word and its stem each earn half; 0 if not searched. */
+  /** It is 0 for a field that is not searched. */
   float wholeWeight(int field) {
     int index = Arrays.binarySearch(keys, field);
-    return index < 0 ? 0 : wholeWeightAt(index);
+    return index < 0 ? 0 : fields[index].weight();
   }
 
-  private float wholeWeightAt(int index) {
-    return fields[index].weight() * (settings[index].getLanguage().isEmpty() ? 1 : 2);
+  FieldId idOf(int field) {
+    return settings[Arrays.binarySearch(keys, field)].getField();
+  }
+
+  float sum() {
+    return sum;
   }
 
   float highestWholeWeight() {

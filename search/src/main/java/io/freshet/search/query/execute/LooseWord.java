@@ -11,10 +11,13 @@ import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import org.apache.lucene.index.AutomatonTermsEnum;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
+import org.apache.lucene.util.automaton.LevenshteinAutomata;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.Transition;
 import org.jspecify.annotations.Nullable;
 
 /** The completions and near spellings of a word, without the word itself. For one thread. */
@@ -35,14 +38,36 @@ final class LooseWord {
 
   private CompiledAutomaton near() {
     if (near == null) {
+      String word = question.word.utf8ToString();
+      int fixed = word.offsetByCodePoints(0, Forms.FIXED_LETTERS);
+      Automaton whole =
+          new LevenshteinAutomata(word.substring(fixed), /* withTranspositions= */ true)
+              .toAutomaton(question.typos, word.substring(0, fixed));
       near =
-          FuzzyQuery.getFuzzyAutomaton(
-              question.word.utf8ToString(),
-              question.typos,
-              Forms.FIXED_LETTERS,
-              /* transpositions= */ true);
+          new CompiledAutomaton(
+              question.prefix ? withAnyEnding(whole) : whole,
+              /* finite= */ !question.prefix,
+              /* simplify= */ false);
     }
     return near;
+  }
+
+  /** It stays deterministic, which a concatenation would not. */
+  private static Automaton withAnyEnding(Automaton starts) {
+    Automaton.Builder longer = new Automaton.Builder();
+    longer.copyStates(starts);
+    Transition step = new Transition();
+    for (int state = 0; state < starts.getNumStates(); state++) {
+      if (starts.isAccept(state)) {
+        longer.addTransition(state, state, 0, Character.MAX_CODE_POINT);
+        continue;
+      }
+      for (int left = starts.initTransition(state, step); left > 0; left--) {
+        starts.getNextTransition(step);
+        longer.addTransition(state, step.dest, step.min, step.max);
+      }
+    }
+    return Operations.removeDeadStates(longer.finish());
   }
 
   private boolean completes(BytesRef term) {
@@ -74,7 +99,8 @@ final class LooseWord {
     forEach(
         segment,
         query.deadline,
-        term -> {
+        cursor -> {
+          Postings term = cursor.postings();
           reader.spend((int) term.size());
           found.add(term, reader.searchesEveryField ? term : fields.narrow(term));
         });
@@ -82,7 +108,7 @@ final class LooseWord {
   }
 
   /** Walks those that a segment has. There may be millions. */
-  void forEach(Segment segment, Deadline deadline, Consumer<Postings> each) {
+  void forEach(Segment segment, Deadline deadline, Consumer<TermCursor> each) {
     deadline.check();
     int seen = 0;
     TermCursor cursor = segment.contents().dictionary().terms();
@@ -104,9 +130,9 @@ final class LooseWord {
     }
   }
 
-  private void visit(TermCursor cursor, int seen, Deadline deadline, Consumer<Postings> each) {
+  private void visit(TermCursor cursor, int seen, Deadline deadline, Consumer<TermCursor> each) {
     if (!cursor.term().bytesEquals(question.word)) {
-      each.accept(cursor.postings());
+      each.accept(cursor);
     }
     if (seen % TERMS_BETWEEN_CHECKS == 0) {
       deadline.check();

@@ -1,16 +1,22 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.query.request.Forms;
+import io.freshet.search.query.wire.Explanation;
 import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.IntPredicate;
+import org.apache.lucene.util.IOFunction;
 
 /**
  * One search over the shards that a node was asked for. It ranks and counts; it reads no record.
@@ -55,31 +61,81 @@ public final class NodeSearch {
     if (search.getCountWords()) {
       reply.setWordCounts(WordCounter.count(shards));
     }
-    List<Condition> all = new ArrayList<>(restrictions);
-    if (hasWords) {
-      all.addFirst(segment -> words.in(segment).wanted());
-    }
-    Matcher matcher = new Matcher(all, shards);
+    Matcher matcher = hasWords ? matching(segment -> words.in(segment).wanted()) : matching();
     if (search.getDepth() > 0 && (!search.hasVector() || hasWords)) {
-      reply.addAllHits(rank(matcher).inOrder());
+      reply.addAllHits(Stages.rank(search, stages(matcher)));
     }
     if (search.getDepth() > 0 && search.hasVector()) {
-      new Neighbours(search, shards, new Matcher(restrictions, shards)).addTo(reply);
+      new Neighbours(search, shards, matching()).addTo(reply);
     }
     if (search.getCount() || search.getFacetsCount() > 0) {
       Counts counts = new Counts(search.getFacetsList(), shards);
       count(matcher, counts);
       counts.addTo(reply);
     }
+    if (search.hasProofread()) {
+      SpellingCounter spellings = new SpellingCounter(shards, words, matching());
+      reply.addAllSpellings(spellings.count(search.getProofread()));
+    }
   }
 
-  private TopHits rank(Matcher matcher) throws IOException {
-    TopHits top = new TopHits(search.getDepth(), search.getAfter(), shards.memory());
+  private Matcher matching(Condition... conditions) {
+    List<Condition> all = Lists.newArrayList(conditions);
+    all.addAll(restrictions);
+    return new Matcher(all, shards);
+  }
+
+  private List<IOFunction<Search, List<RankedItem>>> stages(Matcher matcher) {
+    if (!search.getWords().getBest()) {
+      return List.of(stage -> hits(stage, matcher, 0));
+    }
+    Condition some = segment -> words.in(segment).wanted();
+    Condition every = segment -> words.in(segment).withEveryWord();
+    float lead = (float) (words.unreachableScore() * boosts.ceiling());
+    return List.of(
+        stage -> hits(stage, matching(every), lead),
+        stage -> hits(stage, matching(some, segment -> DocSets.not(every.in(segment))), 0));
+  }
+
+  /**
+   * @param lead is added to the scores that are shown, so that they fall from stage to stage
+   */
+  private List<RankedItem> hits(Search stage, Matcher matcher, float lead) throws IOException {
+    List<RankedItem> hits = new ArrayList<>();
+    for (TopHits.Candidate found : rank(stage, matcher).bestFirst()) {
+      RankedItem.Builder hit = found.toWire().setScore(found.score() + lead);
+      if (search.getExplain()) {
+        hit.setExplanation(explain(found).setEveryWord(lead));
+      }
+      hits.add(hit.build());
+    }
+    return hits;
+  }
+
+  private Explanation.Builder explain(TopHits.Candidate hit) {
+    Explanation.Builder explanation = Explanation.newBuilder();
+    if (!Forms.isOrderedByScore(search)) {
+      return explanation;
+    }
+    long place = hit.view().places(new int[] {hit.ordinal()})[0];
+    Segment segment =
+        Iterables.find(
+            shards.segments(),
+            at -> at.shard() == hit.shard() && at.leaf() == SearchView.leafAt(place));
+    if (hasWords) {
+      words.in(segment).explain(SearchView.docAt(place), explanation);
+    }
+    boosts.explain(hit.view(), hit.ordinal(), explanation);
+    return explanation;
+  }
+
+  private TopHits rank(Search stage, Matcher matcher) throws IOException {
+    TopHits top = new TopHits(stage.getDepth(), stage.getAfter(), shards.memory());
     if (hasWords && search.getSortCount() == 0) {
-      new WordRanking(shards, words, matcher, boosts, new Contenders(top, search.getDepth())).run();
+      new WordRanking(shards, words, matcher, boosts, new Contenders(top, stage.getDepth())).run();
       return top;
     }
-    TopHits quick = new Shortcuts(search, shards, matcher, cache, boosts, this::collector).rank();
+    TopHits quick = new Shortcuts(stage, shards, matcher, cache, boosts, this::collector).rank();
     if (quick != null) {
       return quick;
     }
@@ -110,7 +166,7 @@ public final class NodeSearch {
       return boost[0];
     }
     SegmentWords found = words.in(segment);
-    return (float) (found.score(doc) + found.wholeFieldScore(doc)) * boost[0];
+    return (float) found.score(doc, found.wholeFieldScore(doc)) * boost[0];
   }
 
   /** Counts what the search's pages would list, were there no limit to their depth. */
@@ -119,8 +175,7 @@ public final class NodeSearch {
       matcher.search(shards.segments(), counts::in);
       return;
     }
-    new Matcher(restrictions, shards)
-        .search(shards.segments(), segment -> byVector(segment, true, counts.in(segment)));
+    matching().search(shards.segments(), segment -> byVector(segment, true, counts.in(segment)));
     if (hasWords) {
       matcher.search(shards.segments(), segment -> byVector(segment, false, counts.in(segment)));
     }

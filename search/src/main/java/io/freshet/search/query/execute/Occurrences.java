@@ -12,9 +12,11 @@ import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WeightedDocs;
+import io.freshet.search.query.wire.Clause;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,10 @@ abstract class Occurrences {
     final boolean searchesEveryField;
     final IntsRefBuilder starts = new IntsRefBuilder();
     final IntsRefBuilder positions = new IntsRefBuilder();
+
+    /** What each of the doc's fields gave to the latest weight that was not 0. */
+    long[] weightsByField = {};
+
     private int work;
 
     Reader(WordQuery query, Segment segment) {
@@ -94,7 +100,8 @@ abstract class Occurrences {
     }
 
     long weigh(int doc, boolean inAnyField) {
-      return query.fields.weigh(layout.at(doc), starts.ints(), starts.length(), inAnyField);
+      weightsByField = ArrayUtil.growNoCopy(weightsByField, layout.at(doc).fields());
+      return query.fields.weigh(layout, starts.ints(), starts.length(), inAnyField, weightsByField);
     }
 
     long weigh(Postings term, int doc) {
@@ -105,15 +112,16 @@ abstract class Occurrences {
   /** Its docs and maybe others, each with a code that bounds its weight. */
   final WeightedDocs bounds;
 
-  final double factor;
+  final WordQuery.Form form;
 
   /** What a code of 1 is at most worth in a score. */
   final float scale;
 
-  Occurrences(Reader reader, WeightedDocs bounds, double factor) {
+  Occurrences(Reader reader, WeightedDocs bounds, WordQuery.Form form) {
     this.bounds = bounds;
-    this.factor = factor;
-    this.scale = (float) (factor * reader.query.fields.worth(reader.worth, bounds.ceiling()));
+    this.form = form;
+    this.scale =
+        (float) (form.factor() * reader.query.fields.worth(reader.worth, bounds.ceiling()));
   }
 
   /** As {@link FieldWeights#weigh} gives it. */
@@ -147,7 +155,7 @@ abstract class Occurrences {
     }
     return terms.length == 1
         ? new Word(reader, terms[0], reader.narrow(form.terms()[0], terms[0]), form)
-        : new Phrase(reader, terms, form);
+        : Phrase.of(reader, terms, form);
   }
 
   static final class Word extends Occurrences {
@@ -156,7 +164,7 @@ abstract class Occurrences {
     private final boolean isNarrowed;
 
     Word(Reader reader, Postings term, @Nullable WeightedDocs narrowed, WordQuery.Form form) {
-      super(reader, narrowed == null ? term : narrowed, form.factor());
+      super(reader, narrowed == null ? term : narrowed, form);
       this.reader = reader;
       this.term = term;
       this.isNarrowed = narrowed != null;
@@ -175,17 +183,46 @@ abstract class Occurrences {
 
   /** It occurs no more often than any of its terms, so any of them bounds it. */
   private static final class Phrase extends Occurrences {
+    private static final int MOST_DOCS_TRIED_AHEAD = 1 << 14;
+
+    private record Question(Clause own, List<String> spelling, ImmutableIntArray fields) {}
+
     private final Reader reader;
     private final Postings[] terms;
     private final PhraseFinder finder;
     private final boolean isOneWord;
+    private final boolean isListed;
 
-    Phrase(Reader reader, Postings[] terms, WordQuery.Form form) {
-      super(reader, rarest(terms), form.factor());
+    /**
+     * @param listed exactly its docs, if they are known
+     */
+    private Phrase(
+        Reader reader, Postings[] terms, WordQuery.Form form, @Nullable Postings listed) {
+      super(reader, listed == null ? rarest(terms) : listed, form);
       this.reader = reader;
       this.terms = terms;
       this.finder = new PhraseFinder(reader, terms, form);
       this.isOneWord = form.spelling().getIsOneWord();
+      this.isListed = listed != null;
+    }
+
+    /**
+     * One that stands for a word is listed if that is cheap. It mostly occurs nowhere, and would
+     * still have each match of the word tested.
+     */
+    static @Nullable Phrase of(Reader reader, Postings[] terms, WordQuery.Form form) {
+      Postings rarest = rarest(terms);
+      if (!form.spelling().getIsOneWord() || rarest.size() > MOST_DOCS_TRIED_AHEAD) {
+        return new Phrase(reader, terms, form, null);
+      }
+      WordQuery query = reader.query;
+      Postings listed =
+          query.cache.answer(
+              reader.segment,
+              new Question(form.own(), form.spelling().getTermsList(), query.fields.searched()),
+              () -> rarest.only(new Phrase(reader, terms, form, null).docs()::contains),
+              BestOfTerms::bytes);
+      return listed.size() == 0 ? null : new Phrase(reader, terms, form, listed);
     }
 
     private static Postings rarest(Postings[] terms) {
@@ -198,6 +235,9 @@ abstract class Occurrences {
 
     @Override
     DocSet docs() {
+      if (isListed) {
+        return bounds;
+      }
       List<DocSet> parts = new ArrayList<>(Arrays.asList(terms));
       parts.add(weighty());
       return DocSets.all(parts);
@@ -215,9 +255,11 @@ abstract class Occurrences {
     private final LooseWord word;
     private final Spellings found;
     private long best;
+    private int bestStart;
+    private @Nullable Postings bestTerm;
 
     Loose(Reader reader, Spellings found, WeightedDocs docs, WordQuery.Form form) {
-      super(reader, docs, form.factor());
+      super(reader, docs, form);
       this.reader = reader;
       this.word = requireNonNull(form.loose());
       this.found = found;
@@ -234,25 +276,33 @@ abstract class Occurrences {
         return 0;
       }
       best = 0;
-      found.forEachRareIn(doc, term -> best = Math.max(best, reader.weigh(term, doc)));
+      bestTerm = null;
+      found.forEachRareIn(doc, term -> consider(term, doc));
       for (Spellings.Common next : found.common) {
         if (!mayBeatBest(next.ceiling())) {
           break;
         }
-        best = Math.max(best, reader.weigh(next.term(), doc));
+        consider(next.term(), doc);
       }
       if (found.unlistedCeiling > 0 && mayBeatBest(found.unlistedCeiling)) {
-        word.forEach(
-            reader.segment,
-            reader.query.deadline,
-            term -> best = Math.max(best, reader.weigh(term, doc)));
+        word.forEach(reader.segment, reader.query.deadline, term -> consider(term.postings(), doc));
       }
-      return best;
+      return bestTerm == null ? 0 : reader.weigh(bestTerm, doc);
+    }
+
+    private void consider(Postings term, int doc) {
+      long weight = reader.weigh(term, doc);
+      // Segments list their terms in different orders, so a tie goes to the first in the text.
+      if (weight > best || (weight == best && weight > 0 && reader.starts.intAt(0) < bestStart)) {
+        best = weight;
+        bestTerm = term;
+        bestStart = reader.starts.intAt(0);
+      }
     }
 
     private boolean mayBeatBest(int ceiling) {
       float most = reader.query.fields.worth(reader.worth, ceiling) * ceiling;
-      return most >= best * FieldWeights.UNIT * Contenders.SLACK;
+      return most * reader.query.overlap.ceiling() >= best * FieldWeights.UNIT * Contenders.SLACK;
     }
   }
 }

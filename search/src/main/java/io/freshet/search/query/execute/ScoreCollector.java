@@ -67,7 +67,7 @@ final class ScoreCollector implements MatchCollector {
     float needed = needed();
     if (needed > 0) {
       float[] blocks = batch.bounds();
-      bounds.boundBlocks(base, blocks);
+      bounds.boundBlocks(base, batch);
       for (int i = 0; i < DocSet.WINDOW_LONGS; i++) {
         window[i] &= ~(Float.floatToRawIntBits(blocks[i] - needed) >> (Integer.SIZE - 1));
       }
@@ -106,7 +106,7 @@ final class ScoreCollector implements MatchCollector {
   void score(int doc, float boost, TopHits top) {
     double whole = words.wholeFieldScore(doc);
     if (whole > 0 == takesWholeFields) {
-      float score = (float) (words.score(doc) + whole) * boost;
+      float score = (float) words.score(doc, whole) * boost;
       if (score >= top.worstScore()) {
         int ordinal = segment.ordinal(doc);
         int hash = (int) segment.view().hashes().get(ordinal);

@@ -9,9 +9,9 @@ import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WholeFields;
+import io.freshet.search.query.wire.Explanation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +21,16 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality")
 final class SegmentWords {
-
-  /** It is the same order in every segment, so scores are summed alike. */
-  private static final Comparator<Occurrences> WEIGHTIEST_FIRST =
-      (one, other) -> Double.compare(other.factor, one.factor);
+  private static final int NO_FIELD = -1;
 
   private final WordQuery query;
   private final Occurrences.Reader reader;
-  private final List<Occurrences> earning = new ArrayList<>();
+
+  // By clause. They end early if no doc can match.
+  private final List<List<Occurrences>> earning = new ArrayList<>();
+  private final List<DocSet> clauses = new ArrayList<>();
+
+  private final WordScorer scorer;
   private final DocSet wanted;
 
   private @Nullable DocSet marked;
@@ -41,15 +43,14 @@ final class SegmentWords {
   SegmentWords(WordQuery query, Segment segment) {
     this.query = query;
     reader = new Occurrences.Reader(query, segment);
-    List<DocSet> clauses = new ArrayList<>();
-    for (List<WordQuery.Form> forms : query.wanted) {
-      clauses.add(anyOf(forms, earning));
-      if (!query.any && clauses.getLast() == DocSets.NONE) {
-        break;
-      }
+    int mayLack = query.wanted.size() - query.least;
+    for (int i = 0; i < query.wanted.size() && mayLack >= 0; i++) {
+      earning.add(new ArrayList<>());
+      clauses.add(anyOf(query.wanted.get(i), earning.getLast()));
+      mayLack -= clauses.getLast() == DocSets.NONE ? 1 : 0;
     }
-    wanted = query.any && !clauses.isEmpty() ? DocSets.any(clauses) : DocSets.all(clauses);
-    earning.sort(WEIGHTIEST_FIRST);
+    wanted = DocSets.atLeast(query.least, clauses);
+    scorer = new WordScorer(reader, earning);
   }
 
   private DocSet anyOf(List<WordQuery.Form> forms, List<Occurrences> found) {
@@ -68,31 +69,49 @@ final class SegmentWords {
     return wanted;
   }
 
-  DocSet unwanted() {
-    return anyOf(query.unwanted, new ArrayList<>());
+  DocSet withEveryWord() {
+    return DocSets.all(clauses);
   }
 
-  /** Without what a whole field adds. */
-  double score(int doc) {
-    double score = 0;
-    for (Occurrences form : earning) {
-      score += form.factor * FieldWeights.UNIT * form.weight(doc);
+  DocSet unwanted() {
+    return withAnyOf(query.unwanted);
+  }
+
+  DocSet withAnyOf(List<WordQuery.Form> forms) {
+    return anyOf(forms, new ArrayList<>());
+  }
+
+  /**
+   * @param wholeField the doc's {@link #wholeFieldScore}
+   */
+  double score(int doc, double wholeField) {
+    return scorer.score(doc, wholeField);
+  }
+
+  void explain(int doc, Explanation.Builder into) {
+    scorer.explain(doc, into);
+    int field = wholeField(doc);
+    if (field != NO_FIELD) {
+      into.getWholeFieldBuilder()
+          .setField(query.fields.idOf(field))
+          .setScore((float) wholeFieldScore(doc));
     }
-    return score;
   }
 
   /** As {@link Dictionary#touch}, for the two reads that lead to what {@link #score} needs. */
   long touch(int doc, int reads) {
     long sum = reader.layout.touch(doc, reads);
-    for (Occurrences form : earning) {
-      sum += form instanceof Occurrences.Word word ? word.term.touch(doc, reads) : 0;
+    for (List<Occurrences> forms : earning) {
+      for (Occurrences form : forms) {
+        sum += form instanceof Occurrences.Word word ? word.term.touch(doc, reads) : 0;
+      }
     }
     return sum;
   }
 
   /** New bounds of {@link #score}, for one pass over the segment. */
   WordBounds bounds() {
-    return new WordBounds(earning, reader.segment.maxDoc());
+    return new WordBounds(earning, query.overlap, reader.segment.maxDoc());
   }
 
   /** The docs in which a field may be the whole query. */
@@ -107,24 +126,32 @@ final class SegmentWords {
 
   /** What the doc earns for its weightiest searched field that is the whole query, or 0. */
   double wholeFieldScore(int doc) {
+    int field = wholeField(doc);
+    return field == NO_FIELD
+        ? 0
+        : requireNonNull(query.whole).factor() * query.fields.wholeWeight(field);
+  }
+
+  private int wholeField(int doc) {
     WordQuery.Form whole = query.whole;
     if (whole == null
         || !marked().contains(doc)
         || marker == null
         || !reader.read(marker, doc, reader.starts)) {
-      return 0;
+      return NO_FIELD;
     }
-    float weight = 0;
+    int weightiest = NO_FIELD;
     Layout layout = reader.layout.at(doc);
     for (int place = 0; place < layout.fields(); place++) {
       int start = layout.start(place);
       if (layout.length(place) == whole.terms().length
+          && query.fields.wholeWeight(layout.field(place)) > query.fields.wholeWeight(weightiest)
           && Arrays.binarySearch(reader.starts.ints(), 0, reader.starts.length(), start) >= 0
           && followEachOther(whole.terms(), doc, start)) {
-        weight = Math.max(weight, query.fields.wholeWeight(layout.field(place)));
+        weightiest = layout.field(place);
       }
     }
-    return whole.factor() * weight;
+    return weightiest;
   }
 
   float highestWholeFieldScore() {

@@ -32,13 +32,12 @@ final class TopHits {
       return view.id(ordinal).utf8();
     }
 
-    RankedItem toWire() {
+    RankedItem.Builder toWire() {
       return RankedItem.newBuilder()
           .setShard(shard)
           .setId(UnsafeByteOperations.unsafeWrap(id()))
           .setKey(UnsafeByteOperations.unsafeWrap(key))
-          .setScore(score)
-          .build();
+          .setScore(score);
     }
   }
 
@@ -105,11 +104,13 @@ final class TopHits {
     return (long) falling << Integer.SIZE | Integer.toUnsignedLong(idHash);
   }
 
-  List<RankedItem> inOrder() {
+  List<Candidate> bestFirst() {
     List<Candidate> hits = new ArrayList<>(worstFirst);
     hits.sort(ORDER);
-    List<RankedItem> ranked = new ArrayList<>(hits.size());
-    hits.forEach(hit -> ranked.add(hit.toWire()));
-    return ranked;
+    return hits;
+  }
+
+  List<RankedItem> inOrder() {
+    return bestFirst().stream().map(hit -> hit.toWire().build()).toList();
   }
 }

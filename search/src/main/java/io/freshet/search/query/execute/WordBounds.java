@@ -1,9 +1,11 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.docs.DocSet;
+import static io.freshet.search.index.docs.DocSet.WINDOW_LONGS;
+
 import io.freshet.search.index.terms.ListPostings;
 import io.freshet.search.index.terms.Tier;
 import io.freshet.search.index.terms.WeightedDocs;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,15 +36,19 @@ final class WordBounds {
     /** How many tiers a plan would have ranked. */
     private int planned;
 
-    private Word(Occurrences form) {
+    private Word(Occurrences form, float headroom) {
       all = form.bounds;
-      scale = form.scale;
+      scale = form.scale * headroom;
       source = all;
       ceiling = all.ceiling();
     }
 
     private int ceilingAfter(int tierCount) {
       return tierCount == 0 ? all.ceiling() : tiers.get(tierCount - 1).ceilingAfter();
+    }
+
+    private float plannedBound() {
+      return scale * ceilingAfter(planned);
     }
 
     /** By how much the next tier of a plan lowers the bound. */
@@ -71,18 +77,54 @@ final class WordBounds {
     }
   }
 
-  private final Word[] words;
+  /** The forms of one clause. Only the best of them earns. */
+  private record Clause(Word[] forms, float share) {
+    float ceiling() {
+      return ceilingWithout(null);
+    }
+
+    float ceilingWithout(@Nullable Word left) {
+      float most = 0;
+      for (Word form : forms) {
+        most = form == left ? most : Math.max(most, form.scale * form.ceiling);
+      }
+      return most;
+    }
+
+    /** The form that would bound it after a plan. */
+    Word highestOfPlan() {
+      Word highest = forms[0];
+      for (Word form : forms) {
+        highest = form.plannedBound() > highest.plannedBound() ? form : highest;
+      }
+      return highest;
+    }
+  }
+
+  /** The weightiest first. */
+  private final List<Clause> clauses = new ArrayList<>();
+
+  private final List<Word> words = new ArrayList<>();
+  private final boolean sharesCount;
   private final int maxDoc;
 
   /**
-   * @param forms the weightiest first
+   * @param forms by clause
    */
-  WordBounds(List<Occurrences> forms, int maxDoc) {
+  WordBounds(List<List<Occurrences>> forms, Overlap overlap, int maxDoc) {
     this.maxDoc = maxDoc;
-    words = new Word[forms.size()];
-    for (int i = 0; i < words.length; i++) {
-      words[i] = new Word(forms.get(i));
+    sharesCount = overlap.counts;
+    for (int i = 0; i < forms.size(); i++) {
+      Word[] own = new Word[forms.get(i).size()];
+      for (int form = 0; form < own.length; form++) {
+        own[form] = new Word(forms.get(i).get(form), overlap.ceiling());
+        words.add(own[form]);
+      }
+      if (own.length > 0) {
+        clauses.add(new Clause(own, (float) overlap.shareOf(i)));
+      }
     }
+    clauses.sort((one, other) -> Float.compare(other.ceiling(), one.ceiling()));
   }
 
   /** No doc that is left scores more. */
@@ -92,8 +134,8 @@ final class WordBounds {
 
   private float ceilingFrom(int first) {
     float sum = 0;
-    for (int i = first; i < words.length; i++) {
-      sum += words[i].scale * words[i].ceiling;
+    for (int i = first; i < clauses.size(); i++) {
+      sum += clauses.get(i).ceiling();
     }
     return sum;
   }
@@ -114,7 +156,8 @@ final class WordBounds {
 
   private @Nullable Word nextOfPlan() {
     Word best = null;
-    for (Word word : words) {
+    for (Clause clause : clauses) {
+      Word word = clause.highestOfPlan();
       if (word.planned < word.tiers.size()
           && (best == null || word.gain() * best.cost() > best.gain() * word.cost())) {
         best = word;
@@ -126,13 +169,19 @@ final class WordBounds {
   /** How many entries of tiers bring the ceiling below a score; infinity if all of them do not. */
   double entriesToFallBelow(float score) {
     long entries = 0;
-    float ceiling = ceiling();
-    for (Word word = nextTier(); word != null && ceiling >= score; word = nextOfPlan()) {
-      ceiling -= word.gain();
+    for (Word word = nextTier(); word != null && ceilingOfPlan() >= score; word = nextOfPlan()) {
       entries += word.cost();
       word.planned++;
     }
-    return ceiling < score ? entries : Double.POSITIVE_INFINITY;
+    return ceilingOfPlan() < score ? entries : Double.POSITIVE_INFINITY;
+  }
+
+  private float ceilingOfPlan() {
+    float sum = 0;
+    for (Clause clause : clauses) {
+      sum += clause.highestOfPlan().plannedBound();
+    }
+    return sum;
   }
 
   /**
@@ -142,47 +191,95 @@ final class WordBounds {
    */
   int keepReaching(float needed, int[] docs, int count, Batch batch) {
     float[] bounds = batch.bounds();
-    int[] codes = batch.codes();
+    float[] earned = batch.clauseBounds();
+    float[] shares = batch.sharesOfWords();
     Arrays.fill(bounds, 0, count, 0);
+    Arrays.fill(shares, 0, count, 1);
     int left = count;
-    for (int next = 0; next < words.length && left > 0; next++) {
-      Word word = words[next];
-      word.source.codes(docs, left, codes);
-      float least = needed - ceilingFrom(next + 1);
+    for (int next = 0; next < clauses.size() && left > 0; next++) {
+      Clause clause = clauses.get(next);
+      bound(clause, docs, left, batch.codes(), earned);
+      float rest = ceilingFrom(next + 1);
+      float lost = sharesCount ? clause.share : 0;
       int kept = 0;
       for (int i = 0; i < left; i++) {
-        float bound = bounds[i] + word.scale * codes[i];
+        float bound = bounds[i] + earned[i];
+        int bits = Float.floatToRawIntBits(earned[i]);
+        float share = shares[i] - lost * Contenders.SLACK * ((bits - 1) >>> (Integer.SIZE - 1));
         docs[kept] = docs[i];
         bounds[kept] = bound;
-        int fails = Float.floatToRawIntBits(bound - least) | (word.ceiling - codes[i]);
+        shares[kept] = share;
+        int fails = Float.floatToRawIntBits((bound + rest) * share - needed) | bits;
         kept += ~fails >>> (Integer.SIZE - 1);
       }
       left = kept;
     }
+    for (int i = 0; i < left && sharesCount; i++) {
+      bounds[i] *= shares[i];
+    }
     return left;
   }
 
-  /** Gives each 64 docs of a window a bound of their scores. */
-  void boundBlocks(int base, float[] bounds) {
-    int longest = maxDoc / LEAST_DOCS_PER_WALKED_POSTING;
-    float unwalked = 0;
-    for (Word word : words) {
-      unwalked += word.all.walkCost() > longest ? word.scale * word.ceiling : 0;
+  /** What a clause can earn in each doc. It is negative for a doc that has been ranked. */
+  private static void bound(Clause clause, int[] docs, int count, int[] codes, float[] earned) {
+    Arrays.fill(earned, 0, count, 0);
+    for (Word form : clause.forms) {
+      form.source.codes(docs, count, codes);
+      for (int i = 0; i < count; i++) {
+        // Bounds order as their bits do, which leaves the sign free to mark the ranked.
+        int before = Float.floatToRawIntBits(earned[i]);
+        int ranked = (before | (form.ceiling - codes[i])) & Integer.MIN_VALUE;
+        int own = Float.floatToRawIntBits(form.scale * codes[i]);
+        earned[i] = Float.intBitsToFloat(Math.max(before, own) | ranked);
+      }
     }
-    Arrays.fill(bounds, 0, DocSet.WINDOW_LONGS, unwalked);
-    for (Word word : words) {
-      if (word.all.walkCost() <= longest) {
-        word.all.addBlockBounds(base, word.scale, bounds);
+  }
+
+  /** Gives each 64 docs of a window a bound of their scores. */
+  void boundBlocks(int base, Batch batch) {
+    float[] bounds = batch.bounds();
+    float[] most = batch.clauseBounds();
+    float[] own = batch.sharesOfWords();
+    Arrays.fill(bounds, 0, WINDOW_LONGS, 0);
+    for (Clause clause : clauses) {
+      if (clause.forms.length == 1) {
+        addBlockBounds(clause.forms[0], base, bounds);
+        continue;
+      }
+      Arrays.fill(most, 0, WINDOW_LONGS, 0);
+      for (Word form : clause.forms) {
+        Arrays.fill(own, 0, WINDOW_LONGS, 0);
+        addBlockBounds(form, base, own);
+        for (int i = 0; i < WINDOW_LONGS; i++) {
+          most[i] = Math.max(most[i], own[i]);
+        }
+      }
+      for (int i = 0; i < WINDOW_LONGS; i++) {
+        bounds[i] += most[i];
+      }
+    }
+  }
+
+  private void addBlockBounds(Word form, int base, float[] bounds) {
+    if (form.all.walkCost() <= maxDoc / LEAST_DOCS_PER_WALKED_POSTING) {
+      form.all.addBlockBounds(base, form.scale, bounds);
+    } else {
+      for (int i = 0; i < WINDOW_LONGS; i++) {
+        bounds[i] += form.scale * form.ceiling;
       }
     }
   }
 
   /** A doc with a lower code in this list has a lower score. */
   int leastCode(ListPostings list, float score) {
-    for (Word word : words) {
-      if (word.source == list) {
-        float others = ceiling() - word.scale * word.ceiling;
-        return Math.clamp((long) ((score - others) / word.scale), 0, list.ceiling() + 1);
+    for (Clause clause : clauses) {
+      for (Word form : clause.forms) {
+        if (form.source == list) {
+          float needed = score - (ceiling() - clause.ceiling());
+          return needed <= clause.ceilingWithout(form)
+              ? 0
+              : Math.clamp((long) (needed / form.scale), 0, list.ceiling() + 1);
+        }
       }
     }
     return 0;

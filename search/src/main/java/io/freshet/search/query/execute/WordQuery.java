@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.FieldSpans;
 import io.freshet.search.index.terms.Term;
@@ -24,6 +26,9 @@ final class WordQuery {
    */
   private static final double LOOSE_SHARE = 0.5;
 
+  /** Another form of the word, or a synonym, means the same. It only loses a close race. */
+  private static final double OTHER_FORM_SHARE = 0.9;
+
   /**
    * A field that is the query earns its weight so many times more for each word. By BM25 a field
    * earns less than its weight, so none that merely holds the words comes near.
@@ -39,6 +44,7 @@ final class WordQuery {
    * @param factor what multiplies its weight in a score
    * @param own the clause that its terms are from
    * @param spelling the words of which its terms may be the stems
+   * @param by how it comes from what was typed, in the words of an explanation
    */
   record Form(
       Term[] terms,
@@ -46,10 +52,26 @@ final class WordQuery {
       Clause own,
       Clause spelling,
       @Nullable LooseWord loose,
-      double factor) {}
+      double factor,
+      float rarity,
+      String by) {
+    static Form of(Clause own, Clause spelling, double share, float rarity, String by) {
+      Term[] terms = new Term[own.getTermsCount()];
+      int[] offsets = new int[terms.length];
+      for (int i = 0; i < terms.length; i++) {
+        terms[i] = new Term(own.getTerms(i));
+        offsets[i] = own.getPositions(i);
+      }
+      return new Form(terms, offsets, own, spelling, null, share * rarity, rarity, by);
+    }
+  }
 
   final FieldWeights fields;
-  final boolean any;
+
+  /** How many of the wanted clauses a match must meet. */
+  final int least;
+
+  final Overlap overlap;
 
   /** Whether the cache can say where the searched fields lie in every doc. */
   final boolean spansFit;
@@ -91,34 +113,25 @@ final class WordQuery {
     memory = shards.memory();
     bySegment = new SegmentWords[shards.segments().size()];
     fields = new FieldWeights(words, statistics);
-    any = words.getAny();
+    least =
+        Math.min(
+            words.getWantedCount(),
+            words.getAny() ? Math.max(1, words.getLeast()) : Integer.MAX_VALUE);
     Iterator<Float> rarities = statistics.getRaritiesList().iterator();
     double allWords = 0;
     for (Clause clause : words.getWantedList()) {
       List<Form> forms = new ArrayList<>();
-      int times = 1 + clause.getRepeats();
-      Clause spelling = clause;
-      for (Clause form : Forms.of(List.of(clause))) {
-        spelling = spellingOf(form, spelling);
-        forms.add(exact(form, spelling, times * (double) next(rarities)));
-        if (Forms.isLoose(form)) {
-          double factor = times * LOOSE_SHARE * next(rarities);
-          forms.add(new Form(new Term[0], new int[0], form, form, new LooseWord(form), factor));
-        }
-      }
+      addForms(clause, 1 + clause.getRepeats(), "word", rarities, forms);
       wanted.add(forms);
       allWords += forms.getFirst().factor;
     }
     // A segment that lacks a plain word is then spared the search for completions and spellings.
     wanted.sort(Comparator.comparing(WordQuery::hasLoose));
-    Clause spelling = Clause.getDefaultInstance();
-    for (Clause form : Forms.of(words.getUnwantedList())) {
-      spelling = spellingOf(form, spelling);
-      unwanted.add(exact(form, spelling, 0));
-    }
+    overlap = new Overlap(search, wanted);
+    words.getUnwantedList().forEach(clause -> unwanted.addAll(unscored(clause)));
     whole =
         words.hasWhole()
-            ? exact(words.getWhole(), words.getWhole(), WHOLE_FIELD_SHARE * allWords)
+            ? Form.of(words.getWhole(), words.getWhole(), WHOLE_FIELD_SHARE * allWords, 1, "word")
             : null;
     wholeFields = whole == null ? null : new WholeFields(whole.terms);
     touchTerms(shards.segments(), statistics.getRaritiesCount() > 0);
@@ -127,7 +140,11 @@ final class WordQuery {
   /** Each segment would otherwise wait for one cache miss after another. */
   private void touchTerms(List<Segment> segments, boolean isScored) {
     List<Term> terms = new ArrayList<>();
-    wanted.forEach(forms -> forms.forEach(form -> Collections.addAll(terms, form.terms)));
+    for (Form form : Iterables.concat(wanted)) {
+      if (form.spelling.getRelation() != Clause.Relation.SPACING) {
+        Collections.addAll(terms, form.terms);
+      }
+    }
     if (wholeFields != null && isScored) {
       terms.add(wholeFields.marker());
     }
@@ -153,19 +170,45 @@ final class WordQuery {
     return rarities.hasNext() ? rarities.next() : 0;
   }
 
-  /** Stemmed forms follow the form whose words they stem. */
-  private static Clause spellingOf(Clause form, Clause lastSpelling) {
-    return lastSpelling.getStemmedList().contains(form) ? lastSpelling : form;
+  static List<Form> unscored(Clause clause) {
+    List<Form> forms = new ArrayList<>();
+    addForms(clause, 0, "word", Collections.emptyIterator(), forms);
+    return forms;
   }
 
-  private static Form exact(Clause clause, Clause spelling, double factor) {
-    Term[] terms = new Term[clause.getTermsCount()];
-    int[] offsets = new int[terms.length];
-    for (int i = 0; i < terms.length; i++) {
-      terms[i] = new Term(clause.getTerms(i));
-      offsets[i] = clause.getPositions(i);
+  /** In the order of {@link Forms#of}. */
+  private static void addForms(
+      Clause clause, double share, String by, Iterator<Float> rarities, List<Form> into) {
+    into.add(Form.of(clause, clause, share, next(rarities), by));
+    if (Forms.isLoose(clause)) {
+      float rarity = next(rarities);
+      double factor = share * LOOSE_SHARE * rarity;
+      String how =
+          clause.getTypos() == 0 ? "prefix" : clause.getPrefix() ? "prefix_or_typo" : "typo";
+      LooseWord loose = new LooseWord(clause);
+      into.add(new Form(new Term[0], new int[0], clause, clause, loose, factor, rarity, how));
     }
-    return new Form(terms, offsets, clause, spelling, null, factor);
+    for (Clause stem : clause.getStemmedList()) {
+      String how = by.equals("word") ? "stem" : by;
+      into.add(Form.of(stem, clause, share * OTHER_FORM_SHARE, next(rarities), how));
+    }
+    for (Clause variant : clause.getVariantsList()) {
+      boolean isCloser =
+          variant.getRelation() == Clause.Relation.ACCENTS
+              || variant.getRelation() == Clause.Relation.JOINED;
+      double own = isCloser ? share / OTHER_FORM_SHARE : share * OTHER_FORM_SHARE;
+      addForms(variant, own, Ascii.toLowerCase(variant.getRelation().name()), rarities, into);
+    }
+  }
+
+  /** No doc's words score as much. */
+  double unreachableScore() {
+    double factors = 0;
+    for (List<Form> forms : wanted) {
+      factors += forms.stream().mapToDouble(Form::factor).max().orElse(0);
+    }
+    return (factors * overlap.fieldFactor(1, 1) + (whole == null ? 0 : whole.factor))
+        * fields.sum();
   }
 
   SegmentWords in(Segment segment) {

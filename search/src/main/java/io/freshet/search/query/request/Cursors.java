@@ -12,13 +12,11 @@ import java.util.Base64;
 
 /** Writes and checks the text that leads from one page to the next. */
 public final class Cursors {
-  private static final int FORMAT = 3;
+  /** Earlier ones are of other scores. Their keys still hold where no words are scored. */
+  private static final int FORMAT = 4;
 
-  /** Of release 0.3.0. Like the one before, it does not say whether a sort key is a timestamp. */
-  private static final int FORMAT_WITHOUT_TIMESTAMPS = 2;
-
-  /** Up to release 0.2.0. Its keys still hold where no words are scored. */
-  private static final int FORMAT_OF_OTHER_SCORES = 1;
+  /** Earlier ones do not say whether a sort key is a timestamp. */
+  private static final int FIRST_FORMAT_WITH_TIMESTAMPS = 3;
 
   private static final float HIGHEST_RARITY = 40 * Limits.TERMS;
   private static final float LONGEST_TEXT = 1 << 21;
@@ -49,13 +47,12 @@ public final class Cursors {
       throw notACursor(text);
     }
     Search search = into.build();
-    if (cursor.getFormat() != FORMAT
-        && cursor.getFormat() != FORMAT_WITHOUT_TIMESTAMPS
-        && (cursor.getFormat() != FORMAT_OF_OTHER_SCORES || Forms.areScored(search))) {
+    if (cursor.getFormat() > FORMAT
+        || cursor.getFormat() < (Forms.areScored(search) ? FORMAT : 1)) {
       throw notACursor(text);
     }
     Search.Builder asWritten = search.toBuilder();
-    if (cursor.getFormat() != FORMAT) {
+    if (cursor.getFormat() < FIRST_FORMAT_WITH_TIMESTAMPS) {
       asWritten.getSortBuilderList().forEach(key -> key.clearIsTimestamp());
     }
     if (cursor.getOrderHash() != orderHash(asWritten.build())) {

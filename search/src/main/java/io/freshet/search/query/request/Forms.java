@@ -31,10 +31,14 @@ public final class Forms {
 
   /** Whether the order of the hits depends on what their words score. */
   public static boolean areScored(Search search) {
+    return isOrderedByScore(search) && search.getWords().getWantedCount() > 0;
+  }
+
+  public static boolean isOrderedByScore(Search search) {
     boolean byScore = search.getSortCount() == 0;
     for (SortKey key : search.getSortList()) {
       byScore |= key.getKind() == SortKey.Kind.SCORE;
     }
-    return byScore && search.getWords().getWantedCount() > 0;
+    return byScore;
   }
 }

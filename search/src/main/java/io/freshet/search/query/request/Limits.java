@@ -5,6 +5,8 @@ final class Limits {
   static final int QUERY_CHARS = 2048;
   static final int TERMS = 128;
   static final int LOOSE_WORDS = 16;
+  static final int SYNONYMS = 256;
+  static final int EXPLAINED_HITS = 100;
   static final int HITS = 1000;
   static final int PAGE_DEPTH = 10_000;
   static final int FILTER_CONDITIONS = 256;

@@ -36,6 +36,9 @@ public final class RequestParser {
       List.of(
           "q",
           "match",
+          "min_match",
+          "suggest",
+          "explain",
           "search_in",
           "without",
           "prefix",
@@ -93,6 +96,19 @@ public final class RequestParser {
     boolean hybrid = search.hasVector() && words.getWantedCount() > 0;
     search.setDepth(
         limit == 0 ? 0 : Math.max(offset + limit, hybrid ? SearchRequest.FUSION_DEPTH : 0));
+
+    search.setExplain(body.flag("explain"));
+    if (search.getExplain() && offset + limit > Limits.EXPLAINED_HITS) {
+      throw body.required("explain")
+          .refuse(
+              "offset plus limit may then be at most %d; page deeper with 'after'"
+                  .formatted(Limits.EXPLAINED_HITS));
+    }
+    if (body.flag("suggest")) {
+      body.optional("q")
+          .ifPresent(
+              q -> search.setProofread(WordsParser.proofread(q, body.flag("prefix"), words)));
+    }
 
     search.setCount(body.flag("count"));
     List<FacetRequest> facets =

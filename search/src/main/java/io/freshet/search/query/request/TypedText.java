@@ -9,8 +9,10 @@ import io.freshet.search.index.text.TermKind;
 import io.freshet.search.index.text.Token;
 import io.freshet.search.query.wire.Clause;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -35,6 +37,9 @@ final class TypedText {
   /** Bare and joined forms. Of joined ones that start together, the longest is first. */
   private final List<Token> variants = new ArrayList<>();
 
+  /** By position. */
+  private final Map<Integer, Token> accented = new HashMap<>();
+
   /** The longest marked form of each word, by the word's start. No two share a symbol. */
   private final NavigableMap<Integer, Token> marks = new TreeMap<>();
 
@@ -51,6 +56,8 @@ final class TypedText {
       }
       if (token.kind() == TermKind.BARE || token.kind() == TermKind.JOINED) {
         variants.add(token);
+      } else if (token.kind() == TermKind.ACCENTED) {
+        accented.put(token.position(), token);
       } else if (token.kind() == TermKind.MARKED) {
         if (marks.isEmpty() || !overlap(marks.lastEntry().getValue(), token)) {
           marks.put(words.getLast().start(), token);
@@ -90,7 +97,10 @@ final class TypedText {
           boolean mayGoOn = prefix && endsText(variant) && word.term().endsWith(variant.term());
           clause.addVariants(plain(List.of(variant)).setPrefix(mayGoOn));
         } else if (variant.kind() == TermKind.JOINED && overlap(variant, word)) {
-          clause.addVariants(stemmed(List.of(variant)).setPrefix(prefix && endsText(variant)));
+          clause.addVariants(
+              stemmed(List.of(variant))
+                  .setPrefix(prefix && endsText(variant))
+                  .setRelation(Clause.Relation.JOINED));
         }
       }
       for (Token start : unfinished) {
@@ -98,9 +108,33 @@ final class TypedText {
           clause.addVariants(plain(List.of(start)).setPrefix(true));
         }
       }
-      clauses.add(clause.build());
+      clauses.add(withAccents(clause, List.of(word)).build());
     }
     return clauses;
+  }
+
+  /** Those of {@link #words(boolean)}, in the same order. */
+  List<Token> tokens() {
+    return words;
+  }
+
+  List<Token> joinedTokens() {
+    return joined(words);
+  }
+
+  /** Whether only white space stands between the word at this index and the next. */
+  boolean hasSpaceAfter(int index) {
+    int end = words.get(index).end();
+    int next = words.get(index + 1).start();
+    return end < next && text.substring(end, next).isBlank();
+  }
+
+  private Clause.Builder withAccents(Clause.Builder clause, List<Token> run) {
+    List<Token> written =
+        Lists.transform(run, word -> accented.getOrDefault(word.position(), word));
+    return written.equals(run)
+        ? clause
+        : clause.addVariants(plain(written).setRelation(Clause.Relation.ACCENTS));
   }
 
   /** The last two words as one, the last three, and so on, if a dictionary told them apart. */
@@ -280,7 +314,7 @@ final class TypedText {
     if (!bare.equals(words)) {
       phrase.addVariants(plain(bare));
     }
-    return phrase.build();
+    return withAccents(phrase, words).build();
   }
 
   /** The words as they would be, had those that punctuation joins been written as one. */
@@ -325,7 +359,7 @@ final class TypedText {
         && CharMatcher.whitespace().indexIn(text, token.end()) < 0;
   }
 
-  private Clause.Builder stemmed(List<Token> tokens) {
+  Clause.Builder stemmed(List<Token> tokens) {
     return stemmed(tokens, _ -> true);
   }
 
@@ -334,7 +368,7 @@ final class TypedText {
     return stemmed(tokens, word -> !word.hasSymbol() && outerSymbols(word).isEmpty());
   }
 
-  private Clause.Builder stemmed(List<Token> tokens, Predicate<Token> which) {
+  Clause.Builder stemmed(List<Token> tokens, Predicate<Token> which) {
     Clause.Builder clause = plain(tokens);
     if (tokens.stream().anyMatch(which)) {
       for (String language : languages) {

@@ -1,35 +1,35 @@
 package io.freshet.search.query.request;
 
-import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Multiset;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Language;
 import io.freshet.model.config.Names;
-import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.terms.WholeFields;
 import io.freshet.search.index.text.NormalText;
+import io.freshet.search.index.text.Token;
 import io.freshet.search.query.wire.Clause;
+import io.freshet.search.query.wire.Proofread;
 import io.freshet.search.query.wire.TextField;
 import io.freshet.search.query.wire.Words;
 import io.freshet.search.query.wire.WordsOrBuilder;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Reads the words of a search. A pair of double quotes makes a phrase; no other character is an
  * operator, so any text that a viewer types is a valid query.
  */
 final class WordsParser {
-  private static final int LETTERS_FOR_ONE_TYPO = 5;
-  private static final int LETTERS_FOR_TWO_TYPOS = 9;
-  private static final int MOST_LETTERS_FOR_TYPOS = 40;
+  private static final List<String> MATCHES = List.of("all", "any", "best");
 
   /** Stands for a text of only punctuation. No item meets it, since no term holds a tab. */
   private static final Clause NO_WORD = Clause.newBuilder().addTerms("\t").addPositions(0).build();
@@ -47,20 +47,62 @@ final class WordsParser {
       // Or a viewer who types quotes would find nothing.
       words.getFieldsBuilderList().forEach(field -> field.setPhrases(true));
     }
-    words.setAny(body.optional("match").map(WordsParser::matchesAny).orElse(false));
-    boolean prefix = body.flag("prefix");
+    Optional<Input> share = body.optional("min_match");
+    String match =
+        body.optional("match").map(WordsParser::match).orElse(share.isPresent() ? "any" : "all");
     boolean typos = body.flag("typos");
-    body.optional("q").ifPresent(q -> addWanted(q, words, prefix, typos));
+    Leniency leniency = new Leniency(body.flag("prefix"), typos, typos || match.equals("best"));
+    body.optional("q").ifPresent(q -> addWanted(q, words, leniency));
+    words.setAny(!match.equals("all")).setBest(match.equals("best") && words.getWantedCount() > 1);
+    share.ifPresent(at -> words.setLeast(least(at, words)));
     body.optional("without").ifPresent(without -> words.addAllUnwanted(unwanted(without, words)));
     return words.build();
   }
 
-  private static boolean matchesAny(Input match) {
-    return switch (match.text()) {
-      case "all" -> false;
-      case "any" -> true;
-      default -> throw match.refuse(Names.unknown("choice", match.text(), List.of("all", "any")));
-    };
+  /**
+   * @param spacing whether words may have been typed together or apart
+   */
+  private record Leniency(boolean prefix, boolean typos, boolean spacing) {}
+
+  private static String match(Input match) {
+    if (!MATCHES.contains(match.text())) {
+      throw match.refuse(Names.unknown("choice", match.text(), MATCHES));
+    }
+    return match.text();
+  }
+
+  private static int least(Input share, WordsOrBuilder words) {
+    if (!words.getAny()) {
+      throw share.refuse("with 'match: all' every word must match; use 'any' or 'best'");
+    }
+    double value = share.json().isNumber() ? share.number() : 0;
+    if (value <= 0 || value > 1) {
+      throw share.refuse("expected a share of the words above 0 and up to 1, such as 0.75");
+    }
+    return BigDecimal.valueOf(value)
+        .multiply(BigDecimal.valueOf(words.getWantedCount()))
+        .setScale(0, RoundingMode.CEILING)
+        .intValue();
+  }
+
+  /** The first words of a query that may have typos, but not one that is still being typed. */
+  static Proofread proofread(Input q, boolean prefix, Words words) {
+    String typed = new NormalText(q.text()).text();
+    Proofread.Builder proofread = Proofread.newBuilder().setText(typed);
+    TypedText text = new TypedText(typed, languagesOf(words));
+    for (Token word : text.tokens()) {
+      int typos = Typos.allowedIn(word.term());
+      if (typos > 0
+          && proofread.getWordsCount() < Limits.LOOSE_WORDS
+          && !(prefix && word.end() == typed.length())) {
+        proofread
+            .addWordsBuilder()
+            .setWord(text.stemmed(List.of(word)).setTypos(typos))
+            .setStart(word.start())
+            .setEnd(word.end());
+      }
+    }
+    return proofread.build();
   }
 
   private List<TextField> allFields() {
@@ -107,7 +149,7 @@ final class WordsParser {
     Language language = field.spec().language();
     return TextField.newBuilder()
         .setField(field.id())
-        .setWeight(IndexFields.wordWeight(field.spec(), weight))
+        .setWeight(weight)
         .setLanguage(language == null ? "" : language.name())
         .setPhrases(field.spec().phrases())
         .build();
@@ -115,7 +157,7 @@ final class WordsParser {
 
   private static List<Clause> unwanted(Input without, WordsOrBuilder words) {
     List<Clause> clauses = new ArrayList<>();
-    for (Stretch stretch : stretches(without, words)) {
+    for (Stretch stretch : Stretch.allOf(without, languagesOf(words))) {
       if (stretch.quoted()) {
         clauses.add(stretch.text().exactPhrase());
       } else {
@@ -125,52 +167,53 @@ final class WordsParser {
     return clauses.stream().distinct().toList();
   }
 
-  private static List<Stretch> stretches(Input input, WordsOrBuilder words) {
-    return Stretch.allOf(
-        input,
-        words.getFieldsList().stream()
-            .map(TextField::getLanguage)
-            .filter(language -> !language.isEmpty())
-            .distinct()
-            .toList());
+  private static List<String> languagesOf(WordsOrBuilder words) {
+    return words.getFieldsList().stream()
+        .map(TextField::getLanguage)
+        .filter(language -> !language.isEmpty())
+        .distinct()
+        .toList();
   }
 
-  private static void addWanted(Input q, Words.Builder words, boolean prefix, boolean typos) {
-    Multiset<Clause> clauses = LinkedHashMultiset.create();
+  private void addWanted(Input q, Words.Builder words, Leniency leniency) {
+    List<String> languages = languagesOf(words);
+    // By the clause as it was typed, before its neighbours gave it further variants.
+    Map<Clause, Clause.Builder> clauses = new LinkedHashMap<>();
     List<String> typed = new ArrayList<>();
-    for (Stretch stretch : stretches(q, words)) {
-      typed.addAll(stretch.text().plainWords());
+    int roomForSynonyms = Limits.SYNONYMS;
+    for (Stretch stretch : Stretch.allOf(q, languages)) {
+      TypedText text = stretch.text();
       if (stretch.quoted()) {
-        clauses.add(stretch.text().phrase());
+        count(text.phrase(), clauses);
       } else {
-        for (Clause word : stretch.text().words(prefix && stretch.last())) {
-          clauses.add(
-              word.toBuilder().setTypos(typos ? allowedTypos(word.getTerms(0)) : 0).build());
+        List<Clause.Builder> own = new ArrayList<>();
+        for (Clause word : text.words(leniency.prefix && stretch.last())) {
+          int typos = leniency.typos ? Typos.allowedIn(word.getTerms(0)) : 0;
+          own.add(count(word.toBuilder().setTypos(typos).build(), clauses));
         }
+        Spacing.addTo(own, text, leniency.spacing ? Limits.LOOSE_WORDS - typed.size() : 0);
+        roomForSynonyms =
+            Thesaurus.of(configuration.synonyms()).addTo(own, text, languages, roomForSynonyms);
       }
+      typed.addAll(text.plainWords());
     }
-    if (clauses.elementSet().stream().filter(clause -> clause.getTypos() > 0).count()
-        > Limits.LOOSE_WORDS) {
+    if (roomForSynonyms < 0) {
+      throw q.refuse("the words may have at most " + Limits.SYNONYMS + " synonyms in all");
+    }
+    if (clauses.keySet().stream().filter(at -> at.getTypos() > 0).count() > Limits.LOOSE_WORDS) {
       throw q.refuse("typos can be forgiven in at most " + Limits.LOOSE_WORDS + " words");
     }
     if (clauses.isEmpty() && !new NormalText(q.text()).text().isBlank()) {
-      clauses.add(NO_WORD);
+      words.addWanted(NO_WORD);
     }
-    clauses.forEachEntry(
-        (clause, times) -> words.addWanted(clause.toBuilder().setRepeats(times - 1)));
+    clauses.values().forEach(words::addWanted);
     for (int i = 0; i < typed.size() && typed.size() <= WholeFields.MOST_WORDS; i++) {
       words.getWholeBuilder().addTerms(typed.get(i)).addPositions(i);
     }
   }
 
-  /** A word with a digit is a number or a code, in which a different character is no typo. */
-  private static int allowedTypos(String word) {
-    int letters = word.codePointCount(0, word.length());
-    if (letters < LETTERS_FOR_ONE_TYPO
-        || letters > MOST_LETTERS_FOR_TYPOS
-        || word.codePoints().anyMatch(Character::isDigit)) {
-      return 0;
-    }
-    return letters < LETTERS_FOR_TWO_TYPOS ? 1 : 2;
+  private static Clause.Builder count(Clause clause, Map<Clause, Clause.Builder> clauses) {
+    return clauses.merge(
+        clause, clause.toBuilder(), (known, _) -> known.setRepeats(known.getRepeats() + 1));
   }
 }

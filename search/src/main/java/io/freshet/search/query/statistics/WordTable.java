@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.freshet.search.index.terms.FieldLengths;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.query.request.Forms;
+import io.freshet.search.query.request.Typos;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.TextField;
@@ -11,6 +12,7 @@ import io.freshet.search.query.wire.WordCounts;
 import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.function.Predicate;
 
 /** One table of statistics, ready for looking words up. Any thread may call. */
@@ -52,17 +54,37 @@ public final class WordTable {
       statistics.addMeanLengths(
           lengths.mean(Layout.key(text.getField().getGroup(), text.getField().getField())));
     }
-    for (Clause form : Forms.of(asked.getWantedList())) {
-      double sum = 0;
-      for (String word : form.getTermsList()) {
-        sum += rarity(count(word));
-      }
-      statistics.addRarities((float) sum);
-      if (Forms.isLoose(form)) {
-        statistics.addRarities((float) rarity(commonestLike(form)));
-      }
+    for (Clause clause : asked.getWantedList()) {
+      addRarities(clause, Double.POSITIVE_INFINITY, statistics);
     }
     return search.toBuilder().setStatistics(statistics).build();
+  }
+
+  /**
+   * In the order of {@link Forms#of}. A word is as common as the commonest of its stems, and what
+   * stands in for it is never rarer. Or an odd form would outrank the one that was typed.
+   */
+  private void addRarities(Clause clause, double most, WordStatistics.Builder into) {
+    double rarity = Math.min(most, rarity(clause));
+    for (Clause stem : clause.getStemmedList()) {
+      rarity = Math.min(rarity, rarity(stem));
+    }
+    into.addRarities((float) rarity);
+    if (Forms.isLoose(clause)) {
+      into.addRarities((float) Math.min(rarity, rarity(commonestLike(clause))));
+    }
+    into.addAllRarities(Collections.nCopies(clause.getStemmedCount(), (float) rarity));
+    for (Clause variant : clause.getVariantsList()) {
+      addRarities(variant, variant.getRelation() == Clause.Relation.ACCENTS ? most : rarity, into);
+    }
+  }
+
+  private double rarity(Clause form) {
+    double sum = 0;
+    for (String word : form.getTermsList()) {
+      sum += rarity(count(word));
+    }
+    return sum;
   }
 
   /** BM25's. It is strict, so that every processor gives the same bits. */
@@ -82,7 +104,11 @@ public final class WordTable {
     long most = form.getPrefix() ? commonestFrom(word, _ -> true) : unlisted;
     if (form.getTypos() > 0) {
       String fixed = word.substring(0, word.offsetByCodePoints(0, Forms.FIXED_LETTERS));
-      most = Math.max(most, commonestFrom(fixed, other -> isNear(word, other, form.getTypos())));
+      most =
+          Math.max(
+              most,
+              commonestFrom(
+                  fixed, other -> Typos.isNear(word, other, form.getTypos(), form.getPrefix())));
     }
     return most;
   }
@@ -94,27 +120,5 @@ public final class WordTable {
       most = counts[i] > most && accepts.test(words[i]) ? counts[i] : most;
     }
     return most;
-  }
-
-  private static boolean isNear(String one, String other, int edits) {
-    return Math.abs(one.length() - other.length()) <= edits && isNear(one, 0, other, 0, edits);
-  }
-
-  /** It runs on the loop, where compiling an automaton would take too long. */
-  private static boolean isNear(String one, int from, String other, int otherFrom, int edits) {
-    int i = from;
-    int j = otherFrom;
-    while (i < one.length() && j < other.length() && one.charAt(i) == other.charAt(j)) {
-      i++;
-      j++;
-    }
-    if (i == one.length() || j == other.length() || edits == 0) {
-      return one.length() - i + other.length() - j <= edits;
-    }
-    boolean isSwap = one.regionMatches(i + 1, other, j, 1) && one.regionMatches(i, other, j + 1, 1);
-    return isNear(one, i + 1, other, j + 1, edits - 1)
-        || isNear(one, i + 1, other, j, edits - 1)
-        || isNear(one, i, other, j + 1, edits - 1)
-        || (isSwap && isNear(one, i + 2, other, j + 2, edits - 1));
   }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's way to the table that holds at a cut. On the loop only. */
 public final class WordTables {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** Table n replaces table n - 2, so the present one stays while the next waits for its turn. */
   private static final int SLOTS = 2;
@@ -41,6 +41,11 @@ public final class WordTables {
   private static final int AGE_PER_LIFE = 4;
   private static final long LONG_LIFE = 1_000_000;
   private static final int ITEMS_PER_CHANGE_OF_A_LONG_LIFE = 2;
+
+  // Where changes are few, it lasts only until a small share of the items may have other text.
+  private static final int ITEMS_PER_CHANGE_OF_A_SHORT_LIFE = 32;
+  private static final long SHORTEST_LIFE = 200;
+  private static final Duration LEAST_TIME_BETWEEN_TABLES = Duration.ofSeconds(20);
 
   // Ids are hashed, so a few shards stand for all, unless they are nearly empty.
   private static final int SHARDS_COUNTED = 4;
@@ -230,6 +235,8 @@ public final class WordTables {
             .setNumber(last == null ? 0 : last.getNumber() + 1)
             .setIndex(last != null && follows ? last.getIndex() : attempt.index())
             .setAfter(after)
+            .setMadeAge(ageOf(attempt))
+            .setMadeMillis(loop.wallMillis())
             .setBorn(Math.max(after, ageOf(attempt)));
     String key = PREFIX + next.getNumber() % SLOTS;
     long revision =
@@ -237,7 +244,7 @@ public final class WordTables {
             .filter(at -> at.key().equals(key))
             .mapToLong(Metadata.Entry::revision)
             .sum();
-    return count(attempt, next)
+    return count(attempt, next, last == null ? 0 : changesToExpect(last, next))
         .thenCompose(table ->
             metadata
                 .compareAndSet(key, revision, table.toByteString())
@@ -250,8 +257,16 @@ public final class WordTables {
                     loop));
   }
 
+  /** Those that would come, at the rate since the last table, before another is worth its cost. */
+  private static long changesToExpect(StoredTable last, StoredTable.Builder next) {
+    return (next.getMadeAge() - last.getMadeAge())
+        * LEAST_TIME_BETWEEN_TABLES.toMillis()
+        / Math.max(1, next.getMadeMillis() - last.getMadeMillis());
+  }
+
   /** It outlasts the search that set it off, since others wait for it too. */
-  private CompletableFuture<StoredTable> count(Attempt by, StoredTable.Builder table) {
+  private CompletableFuture<StoredTable> count(
+      Attempt by, StoredTable.Builder table, long expectedChanges) {
     int shards = by.map().shards().size();
     int wanted = Math.min(shards, ageOf(by) < YOUNG ? SHARDS_COUNTED_WHILE_YOUNG : SHARDS_COUNTED);
     BitSet asked = new BitSet();
@@ -276,14 +291,17 @@ public final class WordTables {
               () -> {
                 WordCounts counts =
                     Census.sum(replies.stream().map(QueryReply::getWordCounts).toList());
-                long life = life(table.getBorn(), counts.getItems() * shards / counted);
+                long life =
+                    life(table.getBorn(), counts.getItems() * shards / counted, expectedChanges);
                 return table.setCounts(counts).setUntil(table.getBorn() + life).build();
               });
         });
   }
 
-  private static long life(long age, long items) {
-    return Math.min(
-        age / AGE_PER_LIFE, Math.max(LONG_LIFE, items / ITEMS_PER_CHANGE_OF_A_LONG_LIFE));
+  private static long life(long age, long items, long expectedChanges) {
+    long longest =
+        Math.min(age / AGE_PER_LIFE, Math.max(LONG_LIFE, items / ITEMS_PER_CHANGE_OF_A_LONG_LIFE));
+    long shortest = Math.max(SHORTEST_LIFE, items / ITEMS_PER_CHANGE_OF_A_SHORT_LIFE);
+    return Math.min(longest, Math.max(shortest, expectedChanges));
   }
 }

@@ -79,6 +79,9 @@ class TokenTest {
   }
 
   private static List<String> terms(String text) {
-    return Token.allOf(text).stream().map(Token::term).toList();
+    return Token.allOf(text).stream()
+        .filter(at -> at.kind() != TermKind.ACCENTED)
+        .map(Token::term)
+        .toList();
   }
 }
