@@ -61,6 +61,9 @@ public final class RecordBuilder {
 
   /** A value older than the one announced never leaves the assembler. */
   private Cell asPending(Cell cell) {
+    if (cell.waitsForNextLife()) {
+      return withoutValue(cell.withOwed(null));
+    }
     GroupSpec group = configuration.group(cell.group());
     return group != null && group.serveStale()
         ? cell.withOwed(cell.highestShown())
@@ -124,7 +127,7 @@ public final class RecordBuilder {
       cell = cell.version() == null ? cell : cell.withFields(Fields.EMPTY);
       result = cell.version() == null ? result : result.with(cell);
     }
-    boolean isOutdated = input.owed() != null && !source.serveStale();
+    boolean isOutdated = input.owed() != null && (!source.serveStale() || input.waitsForNextLife());
     return (isOutdated && cell.version() != null && cell.owed() == null)
         ? result.with(asPending(cell))
         : result;
@@ -184,7 +187,9 @@ public final class RecordBuilder {
       if (group.required() && lacksRow(group, row)) {
         return "it needs " + group.name() + ", whose source has no row for it";
       }
-      if (group.canHide() && cell.owed() != null && !group.serveStale()) {
+      if (group.canHide()
+          && cell.owed() != null
+          && (!group.serveStale() || cell.waitsForNextLife())) {
         return "a newer value of " + group.name() + ", which could hide it, is owed";
       }
       if (group.canHide()

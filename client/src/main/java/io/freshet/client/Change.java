@@ -3,6 +3,7 @@ package io.freshet.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -17,8 +18,12 @@ public final class Change {
   private final boolean needsSeq;
 
   private Change(ObjectNode line, boolean needsSeq) {
-    this.id = line.get("id").stringValue();
-    this.json = Wire.PLAIN.writeValueAsBytes(line);
+    this(line.get("id").stringValue(), Wire.PLAIN.writeValueAsBytes(line), needsSeq);
+  }
+
+  private Change(String id, byte[] json, boolean needsSeq) {
+    this.id = id;
+    this.json = json;
     this.needsSeq = needsSeq;
   }
 
@@ -62,6 +67,20 @@ public final class Change {
     return new Change(line(id, group).putPOJO("patch", fields), true);
   }
 
+  /** The same write, for only the item of this life among those that have had its id. */
+  public Change inLife(Version life) {
+    return inLife(Wire.PLAIN.writeValueAsString(life));
+  }
+
+  /** The same, for a life that is a time, such as that of the item's creation. */
+  public Change inLife(Instant life) {
+    return inLife("\"" + life + "\"");
+  }
+
+  private Change inLife(String life) {
+    return new Change(id, endingIn(",\"life\":" + life + "}"), needsSeq);
+  }
+
   String id() {
     return id;
   }
@@ -75,8 +94,11 @@ public final class Change {
     if (!needsSeq) {
       return json;
     }
-    byte[] ending =
-        (",\"writer\":\"" + writer + "\",\"seq\":" + nextSeq.getAsLong() + "}").getBytes(UTF_8);
+    return endingIn(",\"writer\":\"" + writer + "\",\"seq\":" + nextSeq.getAsLong() + "}");
+  }
+
+  private byte[] endingIn(String text) {
+    byte[] ending = text.getBytes(UTF_8);
     return ByteBuffer.allocate(json.length - 1 + ending.length)
         .put(json, 0, json.length - 1)
         .put(ending)

@@ -1,5 +1,6 @@
 package io.freshet.model;
 
+import io.freshet.model.json.VersionJson;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ public record Cell(
     Marks marks) {
   /** Values above this size are stored apart from their row, and travel only when they change. */
   public static final int MAX_INLINE_BYTES = 40;
+
+  /** The stamp of the hold that keeps the next item's value from being served with this one. */
+  public static final long NEXT_LIFE = 999;
 
   static final int HAS_VERSION = 1;
   static final int HAS_OWED = 2;
@@ -61,6 +65,11 @@ public record Cell(
   /** The version that the source gave the value: the one to compare with the source's own. */
   public @Nullable Version sourceVersion() {
     return version != null && marks.given() != null ? marks.given() : version;
+  }
+
+  /** The source's version of the value or, if there is none, the floor. */
+  public @Nullable Version statedVersion() {
+    return marks.given() != null ? marks.given() : version;
   }
 
   /** The owed version if there is one, else the source's version of the value. */
@@ -119,6 +128,20 @@ public record Cell(
 
   public Cell withPrecedence(long other) {
     return new Cell(group, changedAt, version, owed, bulk, other, fields, marks);
+  }
+
+  /** In the owner's cell that of the item, and in any other the one that its write quoted. */
+  public @Nullable Life life() {
+    return marks.lineage().life();
+  }
+
+  /** Whether its value is for a later item than the one that has its id now. */
+  public boolean waitsForNextLife() {
+    return owed != null && life() != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == NEXT_LIFE;
+  }
+
+  public Cell withLife(@Nullable Life life) {
+    return withMarks(marks.withLineage(marks.lineage().withLife(life)));
   }
 
   public Cell withMarks(Marks other) {

@@ -14,9 +14,39 @@ public sealed interface Change {
     return this instanceof Delete || this instanceof DeleteLatest;
   }
 
-  /** The change without its place, if it has one. */
+  /** The change without its life and its place. */
   default Change unplaced() {
     return this;
+  }
+
+  /** The same, and for a dead letter's change what its source stated. */
+  default Change stated() {
+    Change change = unplaced();
+    return change instanceof Replay replay ? replay.change() : change;
+  }
+
+  /** This change with another {@link #stated} one. */
+  default Change around(Change other) {
+    return switch (this) {
+      case OfLife(Change change, Life life) -> new OfLife(change.around(other), life);
+      case Placed placed -> new Placed(placed.change().around(other), placed.place(), placed.log());
+      case Replay replay -> new Replay((Versioned) other, replay.stamp());
+      default -> other;
+    };
+  }
+
+  /** The life of the item that it is for; null if it names none. */
+  default @Nullable Life life() {
+    return null;
+  }
+
+  default Change lifeless() {
+    return this instanceof OfLife named ? named.change() : this;
+  }
+
+  /** The change for one life of its id; itself if that is null. */
+  default Change in(@Nullable Life life) {
+    return life == null ? this : new OfLife(lifeless(), life);
   }
 
   /** Names one write of one writer, so that a resend is applied once. */
@@ -96,6 +126,23 @@ public sealed interface Change {
               || (other.sourceMillis != 0 && sourceMillis > other.sourceMillis));
     }
 
+    public Place madeAt(long millis, long position) {
+      return new Place(stream, offset, epoch, millis, position, table);
+    }
+
+    /** Whether the time may have been rounded down to a second, as MySQL's for a snapshot is. */
+    public boolean hasRoundedTime() {
+      return sourceMillis != 0 && sourceMillis % 1000 == 0;
+    }
+
+    /** A snapshot's row has a time, and no position in the log. */
+    public boolean isSnapshotAfter(Place event) {
+      return sourcePosition == 0
+          && event.hasSource()
+          && event.liesBefore(this)
+          && sourceMillis > event.sourceMillis;
+    }
+
     public boolean isCopyOf(@Nullable Place other) {
       return other != null
           && sourcePosition != 0
@@ -130,8 +177,39 @@ public sealed interface Change {
     }
   }
 
-  /** A change with the place of its event, which tells staging what has overtaken it. */
-  record Placed(Change change, Place place) implements Change {
+  /** A change that says which of its id's items it is for. No other change holds one. */
+  record OfLife(Change change, Life life) implements Change {
+    @Override
+    public ItemId id() {
+      return change.id();
+    }
+
+    @Override
+    public int group() {
+      return change.group();
+    }
+
+    @Override
+    public boolean deletes() {
+      return change.deletes();
+    }
+
+    @Override
+    public Change unplaced() {
+      return change.unplaced();
+    }
+  }
+
+  /**
+   * A change with the place of its event, which tells staging what has overtaken it.
+   *
+   * @param log null unless the event is from a database's log
+   */
+  record Placed(Change change, Place place, @Nullable LogEvent log) implements Change {
+    public Placed(Change change, Place place) {
+      this(change, place, null);
+    }
+
     @Override
     public ItemId id() {
       return change.id();
@@ -156,6 +234,35 @@ public sealed interface Change {
   /** A change that names a version of its group's source. */
   sealed interface Versioned extends Change {
     Version version();
+
+    /** What an event states, at another version. Any other change stays as it is. */
+    default Versioned at(Version other) {
+      return switch (this) {
+        case Put put -> new Put(id(), group(), other, put.fields());
+        case Amend amend -> new Amend(id(), group(), other, amend.fields());
+        case Create create -> new Create(id(), group(), other, create.fields(), create.over());
+        case Announce _ -> new Announce(id(), group(), other);
+        case AnnounceCreation creation ->
+            new AnnounceCreation(id(), group(), other, creation.over());
+        case Remove remove -> new Remove(id(), group(), other, remove.pardons());
+        case Delete _ -> new Delete(id(), group(), other);
+        default -> this;
+      };
+    }
+
+    /**
+     * A whole value or an announcement as the creation of its item. Any other change stays as it
+     * is.
+     *
+     * @param over the version of a tombstone that it overrules
+     */
+    default Versioned asCreation(@Nullable Version over) {
+      return switch (this) {
+        case Amend _, Remove _, Delete _, Withhold _ -> this;
+        case Valued value -> new Create(id(), group(), version(), value.fields(), over);
+        case Announce _, AnnounceCreation _ -> new AnnounceCreation(id(), group(), version(), over);
+      };
+    }
   }
 
   /** A source's value at one of its versions. */

@@ -48,6 +48,7 @@ public record Marks(
     boolean streamedDelete,
     boolean fetched,
     long unsettledAt,
+    Lineage lineage,
     List<Inherited> inherited,
     @Nullable Replaced replaced,
     long seenAt) {
@@ -85,6 +86,7 @@ public record Marks(
   private static final int HAS_REPLACED = 65536;
   private static final int HAS_REPLACED_AT = 131072;
   private static final int HAS_SEEN_AT = 262144;
+  private static final int HAS_LINEAGE = 524288;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     return with(draft -> {
@@ -139,6 +141,10 @@ public record Marks(
     return sequence == unsettledAt ? this : with(draft -> draft.unsettledAt = sequence);
   }
 
+  public Marks withLineage(Lineage other) {
+    return with(draft -> draft.lineage = other);
+  }
+
   public Marks withInherited(List<Inherited> values) {
     return with(draft -> draft.inherited = values);
   }
@@ -153,9 +159,12 @@ public record Marks(
 
   /** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
-    return lastDelete == null && lastCreation == null && replaced == null
+    return lastDelete == null && lastCreation == null && replaced == null && lineage.isEmpty()
         ? NONE
-        : NONE.withLastDelete(lastDelete).withLastCreation(lastCreation).withReplaced(replaced);
+        : NONE.withLineage(lineage)
+            .withLastDelete(lastDelete)
+            .withLastCreation(lastCreation)
+            .withReplaced(replaced);
   }
 
   public boolean isEmpty() {
@@ -177,6 +186,7 @@ public record Marks(
         | (streamedDelete ? STREAMED_DELETE : 0)
         | (fetched ? FETCHED : 0)
         | (unsettledAt != 0 ? HAS_UNSETTLED_AT : 0)
+        | (lineage.isEmpty() ? 0 : HAS_LINEAGE)
         | (inherited.isEmpty() ? 0 : HAS_INHERITED)
         | (replaced != null ? HAS_REPLACED : 0)
         | (replaced != null && replaced.place() != null ? HAS_REPLACED_AT : 0)
@@ -184,7 +194,7 @@ public record Marks(
         | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
-  /** A new mark is written last, so that earlier releases' marks keep their bytes. */
+  /** A mark that is not set takes no room, so that earlier releases' marks keep their bytes. */
   public void writeTo(ByteWriter out) {
     out.varint(flags());
     for (Version version : new @Nullable Version[] {given, shown, streamed, absentAt}) {
@@ -209,6 +219,9 @@ public record Marks(
     }
     if (unsettledAt != 0) {
       out.varint(unsettledAt);
+    }
+    if (!lineage.isEmpty()) {
+      lineage.writeTo(out);
     }
     if (!inherited.isEmpty()) {
       out.varint(inherited.size());
@@ -254,6 +267,7 @@ public record Marks(
             ? Stream.generate(in::varint32).limit(in.varint32()).toList()
             : List.of();
     read.unsettledAt = (flags & HAS_UNSETTLED_AT) != 0 ? in.varint() : 0;
+    read.lineage = (flags & HAS_LINEAGE) != 0 ? Lineage.readFrom(in) : Lineage.NONE;
     if ((flags & HAS_INHERITED) != 0) {
       read.inherited =
           Stream.generate(
@@ -293,6 +307,7 @@ public record Marks(
     draft.streamedDelete = streamedDelete;
     draft.fetched = fetched;
     draft.unsettledAt = unsettledAt;
+    draft.lineage = lineage;
     draft.inherited = inherited;
     draft.replaced = replaced;
     draft.seenAt = seenAt;
@@ -315,6 +330,7 @@ public record Marks(
     boolean streamedDelete;
     boolean fetched;
     long unsettledAt;
+    Lineage lineage = Lineage.NONE;
     List<Inherited> inherited = List.of();
     @Nullable Replaced replaced;
     long seenAt;
@@ -335,6 +351,7 @@ public record Marks(
           streamedDelete,
           fetched,
           unsettledAt,
+          lineage,
           inherited,
           replaced,
           seenAt);

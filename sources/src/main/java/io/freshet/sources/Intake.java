@@ -123,10 +123,9 @@ final class Intake implements Context.Writer {
                 .toList());
   }
 
+  /** The answer may be of a later life than its announcement. */
   private static Change inPlaceOf(Change announcement, Change answer) {
-    return announcement instanceof Change.Placed placed
-        ? new Change.Placed(answer, placed.place())
-        : answer;
+    return announcement.around(answer.lifeless()).in(answer.life());
   }
 
   /** Stages the looked-up values, and answers for the announcements that they stand for. */

@@ -7,6 +7,7 @@ import io.freshet.model.json.Json;
 import io.freshet.sources.kafka.Checkpoint;
 import io.freshet.sources.kafka.CheckpointStore;
 import io.freshet.sources.kafka.Doubts;
+import io.freshet.sources.kafka.Epochs;
 import io.freshet.sources.postgres.IdSpelling;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
@@ -80,6 +81,14 @@ public final class SourceBackups {
   /** What a source may have missed, though it is at the end of its log; null if nothing. */
   public @Nullable String doubt(String source) throws InterruptedException {
     return Doubts.first(context, source, lettersOf(source));
+  }
+
+  public Optional<JsonNode> epoch(String source) throws InterruptedException {
+    return Optional.ofNullable(Epochs.of(context, source).get()).map(Json.MAPPER::valueToTree);
+  }
+
+  public void restoreEpoch(String source, JsonNode value) throws InterruptedException {
+    Epochs.of(context, source).update(_ -> value.longValue());
   }
 
   public Optional<JsonNode> spelling(String source) throws InterruptedException {

@@ -47,6 +47,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * A node's connectors, lookups and derivations. Every node has one, and it runs what the cluster
@@ -84,6 +85,18 @@ public final class Sources implements AutoCloseable {
    */
   public static void validate(Configuration configuration) {
     var _ = new Blocks(configuration);
+  }
+
+  /** Fails if a change brings a setting that would give wrong answers. It may contact servers. */
+  public static CompletableFuture<Void> admit(@Nullable Configuration present, Configuration next) {
+    Map<String, JsonNode> earlier = present == null ? Map.of() : present.sources();
+    return CompletableFuture.runAsync(
+        () ->
+            new Blocks(next)
+                .sources.forEach((name, source) ->
+                    source.requireSoundAfter(
+                        earlier.getOrDefault(name, MissingNode.getInstance()))),
+        Thread::startVirtualThread);
   }
 
   /** Contacts each source's server from here, and says what would keep it from working. */

@@ -68,7 +68,6 @@ class ValidationTest {
           group: catalog, columns: {title: name} | group: moderation | cannot have a lookup too
           group: moderation | group: views | has versions: staging
           group: moderation | group: catalog | announcements need a lookup
-          format: announcements | format: debezium | name the row's version
           topic: verdicts | topic: a/b | not a valid name for a topic
           client.rack: a | enable.auto.commit: true | the connector sets this itself
           """)

@@ -2,12 +2,13 @@ package io.freshet.staging;
 
 import static io.freshet.model.Outcome.APPLIED;
 import static io.freshet.model.Outcome.DELETED;
-import static io.freshet.model.Outcome.SUPERSEDED;
+import static io.freshet.model.Outcome.INVALID;
 import static io.freshet.staging.Fixtures.A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.Life;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
@@ -50,16 +51,14 @@ class CopiedRequestTest {
   void lineStaysOffTheNewItemThoughItsCreationGoesInALaterBatch() {
     Change large = new Change.Put(A, 0, Version.of(1), Fields.of("x".repeat(600_000)));
     assertThat(send(CLIENT, LINE, large, CREATION)).containsExactly(DELETED, DELETED, APPLIED);
-    assertThat(send(CLIENT, LINE, large, CREATION)).startsWith(SUPERSEDED);
-    assertThat(send(CLIENT, LINE)).containsExactly(APPLIED);
+    assertThat(send(CLIENT, LINE, large, CREATION)).startsWith(INVALID);
   }
 
   @Test
-  void lineStaysOffTheNewItemThoughItsCreationGoesInALaterSlice() {
-    Origin slicing = CLIENT.slicing(List.of(LINE, CREATION));
-    assertThat(send(slicing, LINE)).containsExactly(DELETED);
-    assertThat(send(slicing, CREATION)).containsExactly(APPLIED);
-    assertThat(send(slicing, LINE)).containsExactly(SUPERSEDED);
+  void lineStaysOffTheNewItemThoughItsCreationGoesInALaterRequest() {
+    assertThat(send(CLIENT, LINE)).containsExactly(DELETED);
+    assertThat(send(CLIENT, CREATION)).containsExactly(APPLIED);
+    assertThat(send(CLIENT, LINE)).containsExactly(INVALID);
   }
 
   @Test
@@ -74,7 +73,8 @@ class CopiedRequestTest {
   }
 
   @Test
-  void lineThatIsRepeatedAfterTheCreationIsTheNewItems() {
-    assertThat(send(CLIENT, LINE, CREATION, LINE)).containsExactly(DELETED, APPLIED, APPLIED);
+  void lineThatIsRepeatedAfterTheCreationIsTheNewItemsIfItNamesALife() {
+    assertThat(send(CLIENT, LINE, CREATION, LINE.in(new Life(Version.of(3)))))
+        .containsExactly(DELETED, APPLIED, APPLIED);
   }
 }

@@ -63,6 +63,12 @@ public final class ImportCommand extends RemoteCommand {
   private @Nullable String versionColumn;
 
   @Option(
+      names = "--life-column",
+      paramLabel = "COLUMN",
+      description = "Holds the life of each row's item, such as its time of creation.")
+  private @Nullable String lifeColumn;
+
+  @Option(
       names = "--as-of",
       paramLabel = "FENCE",
       description = "For a group that staging numbers: a fence from before the export.")
@@ -120,7 +126,14 @@ public final class ImportCommand extends RemoteCommand {
     }
     JsonNode schema = client.call(Request.of("GET", "/v1/config"));
     Target target =
-        Target.of(schema, group, parseVersion("--version", version), versionColumn, asOf, options);
+        Target.of(
+            schema,
+            group,
+            parseVersion("--version", version),
+            versionColumn,
+            lifeColumn,
+            asOf,
+            options);
     if (complete && version != null && schema.path("groups").path(group).has("connector")) {
       throw new InvalidInputException(
           "rows at version 0 replace no value of a connector's, so --complete needs --version-column");

@@ -25,6 +25,7 @@ record Target(
     List<Column> columns,
     @Nullable JsonNode version,
     boolean hasVersionColumn,
+    boolean hasLifeColumn,
     @Nullable String asOf) {
   /**
    * @param schema the reply of {@code /v1/config}
@@ -34,6 +35,7 @@ record Target(
       String group,
       @Nullable JsonNode version,
       @Nullable String versionColumn,
+      @Nullable String lifeColumn,
       @Nullable String asOf,
       FileOptions options) {
     JsonNode spec = schema.path("groups").get(group);
@@ -57,6 +59,9 @@ record Target(
     if (versionColumn != null) {
       columns.add(Column.version(versionColumn));
     }
+    if (lifeColumn != null) {
+      columns.add(Column.version(lifeColumn));
+    }
     spec.path("fields")
         .forEachEntry((name, type) ->
             columns.add(
@@ -68,7 +73,7 @@ record Target(
                             .valueStream()
                             .map(JsonNode::asString)
                             .toList())));
-    return new Target(group, columns, version, versionColumn != null, asOf);
+    return new Target(group, columns, version, versionColumn != null, lifeColumn != null, asOf);
   }
 
   /**
@@ -96,8 +101,12 @@ record Target(
     if (asOf == null) {
       line.set("version", hasVersionColumn ? row.cell(1) : version);
     }
+    int column = hasVersionColumn ? 2 : 1;
+    if (hasLifeColumn) {
+      line.set("life", row.cell(column++));
+    }
     ObjectNode fields = line.putObject("fields");
-    for (int column = hasVersionColumn ? 2 : 1; column < columns.size(); column++) {
+    for (; column < columns.size(); column++) {
       if (row.cell(column) != null) {
         fields.set(columns.get(column).name(), row.cell(column));
       }

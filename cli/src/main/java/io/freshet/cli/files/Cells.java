@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -24,6 +25,8 @@ final class Cells {
   /** What stands for "no value" in a column that does not hold words. */
   private static final Set<String> NOTHING =
       Set.of("", "null", "\\n", "na", "n/a", "#n/a", "none", "nan");
+
+  private static final Pattern ISO_DAY = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
   private final boolean typed;
   private final FileOptions options;
@@ -65,7 +68,9 @@ final class Cells {
       case null ->
           text.startsWith("[")
               ? JsonLinesTable.parseJson(text)
-              : NODES.numberNode(numbers.read(text, true));
+              : ISO_DAY.matcher(text).lookingAt()
+                  ? NODES.stringNode(times.read(text, column).toString())
+                  : NODES.numberNode(numbers.read(text, true));
       case LONG, DOUBLE -> NODES.numberNode(numbers.read(text, type == FieldType.LONG));
       case BOOLEAN -> ConversionTable.convert(new Document(cell), type);
       case TIMESTAMP -> NODES.stringNode(times.read(text, column).toString());

@@ -6,6 +6,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -31,6 +32,7 @@ final class ChangeLine {
     DELETE,
     CREATE,
     RESTORE,
+    LIFE,
     WRITER,
     SEQ;
 
@@ -55,6 +57,7 @@ final class ChangeLine {
   @Nullable GroupSpec group;
   @Nullable Version version;
   @Nullable Fields fields;
+  @Nullable Life life;
   String writer = "";
   long seq;
   boolean creates;
@@ -85,11 +88,21 @@ final class ChangeLine {
         change = create(put, target, configuration);
       }
     }
+    if (unused.remove(Key.LIFE)) {
+      requireOwnLife(requireNonNull(configuration.group(change.group())));
+    }
     if (!unused.isEmpty()) {
       throw new InvalidInputException(
           "\"" + unused.iterator().next().label + "\" does not go with the line's other keys");
     }
-    return change;
+    return change.in(life);
+  }
+
+  private static void requireOwnLife(GroupSpec target) {
+    if (target.link() != null || target.derive() != null) {
+      throw new InvalidInputException(
+          "group " + target.name() + " is linked or derived, so its writes name no \"life\"");
+    }
   }
 
   static InvalidInputException missing(Key key) {

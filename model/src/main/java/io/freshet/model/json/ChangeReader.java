@@ -7,6 +7,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
@@ -129,6 +130,7 @@ public final class ChangeReader {
         case VERSION, ANNOUNCE, RESTORE -> line.version = VersionJson.read(in);
         case EXPECT ->
             line.version = in.hasToken(JsonToken.VALUE_NULL) ? null : VersionJson.read(in);
+        case LIFE -> line.life = new Life(VersionJson.fromSource(VersionJson.read(in)));
         case WRITER -> line.writer = ValueReader.string(in, "a writer's name", MAX_WRITER_BYTES);
         case SEQ -> line.seq = ValueReader.integer(in);
         case CREATE -> line.creates = ValueReader.flag(in);

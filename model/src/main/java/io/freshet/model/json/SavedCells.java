@@ -6,6 +6,8 @@ import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.KnownFields;
+import io.freshet.model.Life;
+import io.freshet.model.Lineage;
 import io.freshet.model.Marks;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
@@ -60,6 +62,10 @@ public final class SavedCells {
     RecordWriter.writeVersion(out, "shown", marks.shown());
     RecordWriter.writeVersion(out, "streamed", marks.streamed());
     RecordWriter.writeVersion(out, "absent_at", marks.absentAt());
+    Lineage lineage = marks.lineage();
+    RecordWriter.writeVersion(out, "logged", lineage.isLogged() ? lineage.logged().asList() : null);
+    RecordWriter.writeVersion(out, "life", lineage.life() == null ? null : lineage.life().start());
+    RecordWriter.writeVersion(out, "refused", lineage.refused());
     writeFlag(out, "withdrawn", marks.withdrawnAt() != 0);
     writeFlag(out, "replayed", marks.replayed());
     writeFlag(out, "gone", marks.gone());
@@ -143,7 +149,17 @@ public final class SavedCells {
       switch (name) {
         case "id" -> id = ItemId.of(text(in));
         case "fields" -> fields = FieldsReader.readStored(in, group);
-        case "deleted", "version", "owed", "given", "shown", "streamed", "absent_at", "replaced" ->
+        case "deleted",
+            "version",
+            "owed",
+            "given",
+            "shown",
+            "streamed",
+            "absent_at",
+            "replaced",
+            "logged",
+            "life",
+            "refused" ->
             versions.put(name, VersionJson.read(in));
         case "unknown" -> known = readUnknownFields(in, group);
         case "inherited" -> inherited = readInherited(in, configuration);
@@ -187,6 +203,7 @@ public final class SavedCells {
       int width = Math.clamp(numbers.getOrDefault("width", 0L), 0, group.fieldSlots());
       known = KnownFields.AS_IN_VALUE.withWidth(width);
     }
+    Version life = versions.get("life");
     Marks marks =
         new Marks(
             versions.get("given"),
@@ -203,6 +220,10 @@ public final class SavedCells {
             flags.contains("streamed_delete"),
             flags.contains("fetched"),
             0,
+            new Lineage(
+                Lineage.Logged.of(versions.get("logged")),
+                life == null ? null : new Life(life),
+                versions.get("refused")),
             inherited,
             replaced(versions.get("replaced"), numbers),
             0);

@@ -1,7 +1,10 @@
 package io.freshet.model.json;
 
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -22,6 +25,20 @@ public final class VersionJson {
     }
   }
 
+  /** A life is written as a version is. */
+  public static Life readLife(JsonNode value) {
+    try {
+      return new Life(read(value));
+    } catch (InvalidInputException e) {
+      throw new InvalidInputException("the life: " + e.getMessage());
+    }
+  }
+
+  /** A time stands for its microseconds since 1970. */
+  public static Version of(Instant time) {
+    return Version.of(time.getEpochSecond() * 1_000_000 + time.get(ChronoField.MICRO_OF_SECOND));
+  }
+
   public static void write(JsonGenerator out, Version version) {
     if (version.size() == 1) {
       out.writeNumber(version.part(0));
@@ -35,6 +52,9 @@ public final class VersionJson {
   }
 
   static Version read(JsonParser in) {
+    if (in.hasToken(JsonToken.VALUE_STRING) && ValueReader.looksLikeATime(in.getString())) {
+      return of(ValueReader.timestamp(in.getString()));
+    }
     if (!in.hasToken(JsonToken.START_ARRAY)) {
       return Version.of(ValueReader.integer(in));
     }

@@ -991,6 +991,11 @@ components:
         patch: {type: object}
         delete: {const: true}
         create: {type: boolean, description: Lets a put of the owner group start a new item under a deleted id.}
+        life:
+          description: Which of the items that have had this id the line is for.
+          oneOf:
+            - {$ref: "#/components/schemas/Version"}
+            - {type: string, description: An ISO 8601 time.}
         restore: {$ref: "#/components/schemas/Version", description: In a backup's lines only.}
         writer: {type: string}
         seq: {type: integer, minimum: 0}

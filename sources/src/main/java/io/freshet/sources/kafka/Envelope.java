@@ -45,10 +45,13 @@ final class Envelope {
   /** The event without its schema. Decimals are numbers, and a delete's old row is its "after". */
   final JsonNode payload;
 
+  final LogPosition inLog;
+
   private final Map<String, JsonNode> columnSchemas = new HashMap<>();
 
   Envelope(JsonNode event) {
     payload = Columns.payload(event);
+    inLog = LogPosition.of(payload.path("source"));
     String op = text(payload.path("op"));
     if (!Set.of("c", "r", "u", "d", "t").contains(op)) {
       throw new InvalidInputException(
@@ -78,8 +81,8 @@ final class Envelope {
         event.past().stream(),
         event.offset(),
         event.epoch(),
-        ofSource("ts_ms"),
-        is("r") ? 0 : ofSource("lsn"),
+        LogPosition.count(payload.path("source"), "ts_ms"),
+        is("r") ? 0 : inLog.position(),
         table(event.topic()));
   }
 
@@ -97,19 +100,12 @@ final class Envelope {
     return Hashing.farmHashFingerprint64().hashUnencodedChars(name).asInt() >>> 1 | 1;
   }
 
-  /** The log position of the snapshot that the row is from; 0 if there is none. */
-  long snapshot() {
-    return is("r") && !isOfIncrementalSnapshot() ? ofSource("lsn") : 0;
+  /** Whether the row is from a snapshot that has paused the stream, and so is ahead of it. */
+  boolean isOfBlockingSnapshot() {
+    return is("r") && inLog.showsStream() && !isOfIncrementalSnapshot();
   }
 
-  private long ofSource(String key) {
-    JsonNode value = payload.path("source").path(key);
-    return value.isIntegralNumber() && value.canConvertToLong()
-        ? Math.max(0, value.longValue())
-        : 0;
-  }
-
-  /** Whether it was read beside the stream, in its order, and so at no position of the log. */
+  /** Whether it was read beside the stream, in its order. */
   boolean isOfIncrementalSnapshot() {
     return text(payload.path("source").path("snapshot")).equals("incremental");
   }

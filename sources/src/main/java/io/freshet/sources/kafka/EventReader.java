@@ -6,6 +6,10 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
+import io.freshet.model.LogEvent;
+import io.freshet.model.LogEvent.Kind;
+import io.freshet.model.LogEvent.Numbering;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
@@ -40,6 +44,7 @@ final class EventReader {
   final RowValues values;
   private final int group;
   private final boolean owns;
+  private final boolean isByColumn;
 
   EventReader(Configuration configuration, Format format, JsonMapping mapping, RecordKeys keys) {
     this.configuration = configuration;
@@ -49,6 +54,7 @@ final class EventReader {
     values = new RowValues(configuration, mapping);
     group = mapping.group().id();
     owns = group == configuration.owner();
+    isByColumn = !mapping.version().text().matches("source\\..*|ts_.s");
   }
 
   /** The event's change, or why it has none with as much as can be read of it. */
@@ -113,6 +119,9 @@ final class EventReader {
     private Change.Place place;
     private UnsureNulls unsure = UnsureNulls.NONE;
     private long snapshot;
+    private LogPosition inLog = LogPosition.NONE;
+    private @Nullable LogEvent log;
+    private @Nullable Life life;
     private @Nullable ItemId foundId;
     private boolean changesId;
 
@@ -122,7 +131,7 @@ final class EventReader {
     }
 
     ReadEvent event() {
-      return new ReadEvent(event, place, traits, unsure, snapshot);
+      return new ReadEvent(event, place, traits, unsure, snapshot, log, life);
     }
 
     Rejection rejection(String reason) {
@@ -159,6 +168,7 @@ final class EventReader {
       }
       ItemId id = id();
       Version version = version();
+      life = values.life(document, schema);
       if (mapping.isDeleted(document)) {
         return removal(id, version);
       }
@@ -173,20 +183,30 @@ final class EventReader {
     private Change debezium(Envelope envelope) {
       document = envelope.payload;
       place = envelope.placeOf(event);
-      snapshot = envelope.snapshot();
+      inLog = envelope.inLog;
+      snapshot = envelope.isOfBlockingSnapshot() ? place.sourceMillis() : 0;
       note(envelope);
       if (envelope.is("t")) {
         throw new InvalidInputException(
             "the table was truncated, and its rows are being withdrawn");
       }
+      log = inLog.as(kindOf(envelope), numbering(envelope));
       if (envelope.is("d")) {
         requireTrueId(envelope);
+        // An old row that is not whole has a default there.
+        Life old =
+            mapping.life() == null || envelope.mayBeMadeUp(mapping.life())
+                ? null
+                : orNull(() -> values.life(document, schema));
+        life = old != null && old.start().part(0) > 1 ? old : null;
         // An item's delete needs no version, so a made-up one that cannot be read must not stop it.
         return delete(id(), owns ? orNull(this::version) : version());
       }
       ItemId id = id();
       Version version = version();
+      life = values.life(document, schema);
       if (mapping.isDeleted(document)) {
+        log = log.isOfSnapshot() ? log : inLog.as(Kind.DELETE, log.numbering());
         return removal(id, version);
       }
       Fields fields = values.ofEnvelope(document, schema);
@@ -194,11 +214,32 @@ final class EventReader {
       if (Arrays.asList(fields.toArray(0)).contains(Fields.Marker.KEEP)) {
         return amendment(id, required(version), fields);
       }
-      if (version == null && envelope.isOfIncrementalSnapshot() && isVersionedByLog()) {
-        traits.add(Trait.VERSIONLESS);
-        return new Change.Put(id, group, Version.of(0), fields);
-      }
+
       return value(id, version, fields);
+    }
+
+    private Kind kindOf(Envelope envelope) {
+      if (envelope.is("r")) {
+        return inLog.showsStream() || envelope.isOfIncrementalSnapshot()
+            ? Kind.LATER_ROW
+            : Kind.INITIAL_ROW;
+      }
+      return envelope.is("d")
+          ? Kind.DELETE
+          : traits.contains(Trait.CREATION) ? Kind.INSERT : Kind.UPDATE;
+    }
+
+    /** A row of PostgreSQL's incremental snapshot has no position, and needs none. */
+    private Numbering numbering(Envelope envelope) {
+      boolean isInLog =
+          inLog.position() != 0
+              || (envelope.isOfIncrementalSnapshot() && document.path("source").has("lsn"));
+      if (!mapping.namesVersion()) {
+        return isInLog || envelope.isOfIncrementalSnapshot()
+            ? Numbering.POSITION
+            : Numbering.COLUMN;
+      }
+      return isInLog && !isByColumn ? Numbering.SHARED_POSITION : Numbering.COLUMN;
     }
 
     private Change amendment(ItemId id, Version version, Fields fields) {
@@ -219,7 +260,7 @@ final class EventReader {
       // another.
       changesId = envelope.changes(mapping.id());
       noteIf(Trait.CREATION, changesId);
-      long lsn = place.sourcePosition();
+
       noteIf(Trait.TRUNCATION, envelope.is("t"));
       traits.addAll(SnapshotLog.traitsOf(envelope));
       noteIf(Trait.PRECEDES_TOMBSTONE, envelope.is("d"));
@@ -228,7 +269,6 @@ final class EventReader {
           Trait.LEAVES_OUT_VALUES,
           !envelope.is("d") && !traits.contains(Trait.CREATION) && envelope.leavesOutValues());
       noteIf(Trait.ID_OUTSIDE_KEY, event.followsAHole() && hasIdOutsideKey(event));
-      noteIf(Trait.STRADDLES_SNAPSHOT, lsn != 0 && lsn <= event.past().snapshot());
     }
 
     private void noteIf(Trait trait, boolean holds) {
@@ -251,16 +291,15 @@ final class EventReader {
     }
 
     private Change delete(ItemId id, @Nullable Version version) {
-      boolean ofOldRow =
-          mapping.version().find(document) != null
-              && mapping.version().text().matches("(after|before)\\..*");
+      boolean ofOldRow = mapping.version().find(document) != null && isByColumn;
       boolean mayBeADefault = ofOldRow && version != null && version.part(0) <= 1;
       if (owns) {
         // The log's position tells a copy better than a version that may be any column's default.
         boolean isInDoubt = mayBeADefault || (ofOldRow && place.sourcePosition() != 0);
         return removal(id, isInDoubt ? null : version);
       }
-      noteIf(Trait.DOUBTFUL_VERSION, mayBeADefault);
+      // MySQL's old rows are whole.
+      noteIf(Trait.DOUBTFUL_VERSION, mayBeADefault && !document.path("source").has("file"));
       // A delete carries at best the row's last version, so it goes just above that.
       return removal(
           id, version == null ? null : version.withPart(VersionJson.MAX_SOURCE_PARTS, 1));
@@ -319,17 +358,13 @@ final class EventReader {
           : mapping.idOf(document);
     }
 
-    /** A transaction that was open during a snapshot has lower positions than the snapshot's. */
     private @Nullable Version version() {
-      if (traits.contains(Trait.STRADDLES_SNAPSHOT) && isVersionedByLog()) {
-        return Version.of(event.past().snapshot(), place.sourcePosition());
+      Numbering numbering = log == null ? Numbering.COLUMN : log.numbering();
+      Version version = numbering == Numbering.POSITION ? null : mapping.versionOf(document);
+      if (version != null) {
+        return version;
       }
-      Version version = mapping.versionOf(document);
-      return version != null ? version : headerVersion();
-    }
-
-    private boolean isVersionedByLog() {
-      return mapping.version().text().equals("source.lsn");
+      return numbering == Numbering.COLUMN ? headerVersion() : inLog.version();
     }
 
     private @Nullable Version headerVersion() {
@@ -340,7 +375,9 @@ final class EventReader {
     private Version required(@Nullable Version version) {
       if (version == null) {
         throw new InvalidInputException(
-            "there is no version at " + Names.quote(mapping.version().text()));
+            format == Format.DEBEZIUM && !mapping.namesVersion()
+                ? "the event has no position in a log of PostgreSQL or MySQL; name a column with paths.version"
+                : "there is no version at " + Names.quote(mapping.version().text()));
       }
       return version;
     }

@@ -51,7 +51,7 @@ record KafkaEvent(
    * What its partition says of it.
    *
    * @param stream names the partition in this life of the topic; 0 if that is not known
-   * @param snapshot the database's log position in the last snapshot row before it; 0 if none
+   * @param snapshot the database's time at the last blocking snapshot before it; 0 if none
    * @param holeAt where compaction took unread events that may have been of its item
    * @param mayOvertake whether other partitions may have older events that are still unread
    * @param doubtsMarkers whether a hole that was taken for a transaction's marker may be
@@ -104,12 +104,7 @@ record KafkaEvent(
         partition,
         Long.parseLong(position.group(3)),
         Objects.requireNonNullElse(letter.epoch(), 0),
-        new Past(
-            stream,
-            content.path("snapshot_lsn").asLong(0),
-            content.path("compacted_from").asLong(Past.NO_HOLE),
-            false,
-            false),
+        new Past(stream, 0, content.path("compacted_from").asLong(Past.NO_HOLE), false, false),
         bytes(content, "key"),
         bytes(content, "version"),
         bytes(content, "value"),

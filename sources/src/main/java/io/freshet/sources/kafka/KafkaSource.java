@@ -35,6 +35,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** A source of {@code type: kafka}. */
 public final class KafkaSource implements Source {
@@ -42,6 +43,8 @@ public final class KafkaSource implements Source {
 
   private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
   private static final Pattern SECRET_PROPERTY = Pattern.compile("password|secret|jaas|\\.key$");
+  private static final Pattern NO_VERSION =
+      Pattern.compile("source\\.(file|pos|row|gtid|thread|server_id|txId|xmin|sequence)|ts_[mun]s");
   private static final Set<String> LOGIN_WORDS = Set.of("required", "username", "password");
   private static final Map<String, String> DEFAULTS =
       Map.of(
@@ -77,8 +80,10 @@ public final class KafkaSource implements Source {
   final GroupSpec group;
   final EventReader reader;
   final boolean isOnlyWriter;
+  final boolean mayMissLives;
   final String name;
   private final Map<String, String> properties;
+  private final Setting block;
   private final @Nullable ConnectCheck connectCheck;
   private final boolean isDebezium;
 
@@ -93,6 +98,7 @@ public final class KafkaSource implements Source {
         "brokers",
         "topic",
         "tables",
+        "reuses_ids",
         "group",
         "format",
         "paths",
@@ -107,6 +113,8 @@ public final class KafkaSource implements Source {
     topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
     reader = reader(block, group, configuration);
     tables = tables(block);
+    this.block = block;
+    mayMissLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
     connectCheck = block.get("connect").isGiven() ? new ConnectCheck(block.get("connect")) : null;
     isDebezium = Settings.text(block.get("format"), "").equals("debezium");
     properties = Settings.textMap(block.get("properties"));
@@ -152,10 +160,23 @@ public final class KafkaSource implements Source {
     }
     Setting paths =
         Settings.optionalBlock(
-            block.get("paths"), "id", "version", "fields", "deleted", "create", "key", "ignore");
+            block.get("paths"),
+            "id",
+            "version",
+            "life",
+            "fields",
+            "deleted",
+            "create",
+            "key",
+            "ignore");
     boolean debezium = format == EventReader.Format.DEBEZIUM;
-    if (debezium && !paths.get("version").isGiven()) {
-      throw paths.get("version").error("missing; name the row's version, such as after.version");
+    if (debezium && group.lookup() != null && !paths.get("version").isGiven()) {
+      throw paths
+          .get("version")
+          .error("missing; name the column that the group's lookup gives as its version");
+    }
+    if (group.link() != null && paths.get("life").isGiven()) {
+      throw paths.get("life").error("a parent has no life; only items have");
     }
     JsonMapping mapping =
         debezium
@@ -176,7 +197,35 @@ public final class KafkaSource implements Source {
   }
 
   @Override
-  public Running start(Context context, Activity activity) {
+  public void requireSoundAfter(JsonNode earlier) {
+    Setting version = block.get("paths").get("version");
+    if (isDebezium
+        && version.isGiven()
+        && NO_VERSION.matcher(version.text()).matches()
+        && !version.json().equals(earlier.at("/paths/version"))) {
+      throw version.error(
+          version.text()
+              + " does not order a row's changes; leave the version out, and the database's log orders them");
+    }
+    JsonNode known = earlier.path("topic");
+    List<String> read =
+        Stream.concat(Stream.of(known), known.valueStream()).map(Columns::text).toList();
+    List<String> added = topics.stream().filter(topic -> !read.contains(topic)).toList();
+    List<String> compacted =
+        mayMissLives && !added.isEmpty() ? ReuseOfIds.compactedAmong(added, this) : List.of();
+    if (!compacted.isEmpty()) {
+      throw block
+          .get("topic")
+          .error(
+              compacted.getFirst()
+                  + " is compacted, so a new item could get the values of a deleted one with its id; "
+                  + ReuseOfIds.REMEDY);
+    }
+  }
+
+  @Override
+  public Running start(Context cluster, Activity activity) {
+    Context context = Epochs.watch(cluster, name);
     Gaps gaps = new Gaps(context, activity, group.id());
     Sweeper sweeper = new Sweeper(this, context, activity, gaps);
     activity.isBusyWhile(() -> sweeper.work() != null);

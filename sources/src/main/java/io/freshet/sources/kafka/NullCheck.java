@@ -13,7 +13,6 @@ import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
-import io.freshet.staging.rules.NewRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +41,11 @@ final class NullCheck {
         case Change.Amend amend when isCurrent() -> new Known(amend.fields(), version, newest);
         default -> new Known(value, held, newest);
       };
+    }
+
+    Known belowAnyVersion() {
+      Version lowest = Version.of(0);
+      return new Known(value, lowest, isCurrent() ? lowest : null);
     }
 
     boolean isCurrent() {
@@ -87,6 +91,10 @@ final class NullCheck {
         // Nothing that was stored is of this row.
         stored.remove(value.id());
         items.put(value.id(), new Known(null, null, null));
+      } else if (reading.change() instanceof Change.Valued value
+          && isRaised(reading, value, stored.get(value.id()))) {
+        stored.remove(value.id());
+        items.computeIfPresent(value.id(), (_, known) -> known.belowAnyVersion());
       }
       passed.add(judge(reading, group, items));
     }
@@ -94,9 +102,15 @@ final class NullCheck {
   }
 
   private static boolean isOfANewRow(Reading reading, Change.Valued value, @Nullable Cell cell) {
-    Change.Place place = requireNonNull(reading.event().inStream());
     return value instanceof Change.Create
-        || (cell != null && NewRows.startsAgain(cell, place, value.version(), false));
+        || (cell != null && reading.event().startsAgain(cell, value.version()));
+  }
+
+  /** Whether staging takes it above the stored value, though its position is no higher. */
+  private static boolean isRaised(Reading reading, Change.Valued value, @Nullable Cell cell) {
+    return cell != null
+        && !value.version().isAfter(cell.sourceVersion())
+        && reading.event().versionIn(cell, value.version()).isAfter(cell.sourceVersion());
   }
 
   /** Only whether a value is null, and whether it is an array, counts here. */

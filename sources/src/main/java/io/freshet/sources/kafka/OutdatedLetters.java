@@ -139,7 +139,13 @@ record OutdatedLetters(KafkaSource source, Context context, DeadLetters letters)
     Reading withdrawal =
         Reading.of(
             new ReadEvent(
-                read.event(), read.inStream(), Set.of(Trait.ROW_IS_GONE), UnsureNulls.NONE, 0),
+                read.event(),
+                read.inStream(),
+                Set.of(Trait.ROW_IS_GONE),
+                UnsureNulls.NONE,
+                0,
+                null,
+                null),
             new Change.Withdraw(target.id(), target.group(), null, null));
     Reading first = mayHide ? reading : reading.first();
     return first == null ? withdrawal : withdrawal.after(first);

@@ -62,21 +62,23 @@ final class Progress {
    * Call it before the records are read.
    *
    * @param end where the partition ends now
+   * @return whether compaction has taken events that came after this reader had caught up
    */
-  void pass(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata reached, long end)
+  boolean pass(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata reached, long end)
       throws InterruptedException {
     long now = System.currentTimeMillis();
+    boolean hadCaughtUp = beganAt > 0 && eventAt >= beganAt;
+    boolean isCompacted = false;
     if (reached.offset() - next > records.size()) {
       long expected = next;
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        noteHole(expected, record.offset(), end);
+        isCompacted |= noteHole(expected, record.offset(), end);
         expected = record.offset() + 1;
       }
-      noteHole(expected, reached.offset(), end);
+      isCompacted |= noteHole(expected, reached.offset(), end);
       long retention = topics.tombstoneMillis(partition.topic());
       // Half of it, since the producers' clocks are not this node's.
       if (now - Math.max(beganAt, eventAt) > retention / 2) {
-        boolean hadCaughtUp = beganAt > 0 && eventAt >= beganAt;
         if (hasMetAHole
             && hadCaughtUp
             && now - eventAt > Math.max(retention, SHORTEST_OUTAGE_MILLIS)) {
@@ -90,25 +92,27 @@ final class Progress {
     if (!records.isEmpty()) {
       hasReadAllUpTo(Math.min(now, records.getLast().timestamp()));
     }
+    return isCompacted && hadCaughtUp;
   }
 
   /**
    * Compaction takes a key's earlier events with any that it takes. So what is read from its first
    * hole on has no hole in its key's events behind it, unless compaction has run again.
    */
-  private void noteHole(long from, long to, long end) {
+  private boolean noteHole(long from, long to, long end) {
     if (from == to || topics.tombstoneMillis(partition.topic()) == Long.MAX_VALUE) {
-      return;
+      return false;
     }
     if (to - from == 1 && topics.hasTransactions(partition)) {
       hasMarkers = true;
-      return;
+      return false;
     }
     if (!hasMetAHole || from >= holeUntil) {
       holeAt = from;
     }
     hasMetAHole = true;
     holeUntil = end;
+    return true;
   }
 
   void hasReadAllUpTo(long millis) {

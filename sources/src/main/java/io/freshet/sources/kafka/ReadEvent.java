@@ -2,6 +2,8 @@ package io.freshet.sources.kafka;
 
 import com.google.common.collect.Sets;
 import io.freshet.model.Change;
+import io.freshet.model.Life;
+import io.freshet.model.LogEvent;
 import io.freshet.sources.stream.Event;
 import io.freshet.sources.stream.Letter;
 import java.util.Set;
@@ -12,10 +14,16 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * A record, with what reading it has shown.
  *
- * @param snapshot the log position of the snapshot that it is from; 0 if there is none
+ * @param snapshot the time of the blocking snapshot that it is from; 0 if there is none
  */
 record ReadEvent(
-    KafkaEvent event, Change.Place inStream, Set<Trait> traits, UnsureNulls unsure, long snapshot)
+    KafkaEvent event,
+    Change.Place inStream,
+    Set<Trait> traits,
+    UnsureNulls unsure,
+    long snapshot,
+    @Nullable LogEvent log,
+    @Nullable Life life)
     implements Event {
   enum Trait {
     /** A creation, or any event of Debezium's. Neither comes late, so it may be a new row's. */
@@ -27,8 +35,7 @@ record ReadEvent(
     LONE_TOMBSTONE,
     /** A delete whose version may be made up, as Debezium fills a partial old row with defaults. */
     DOUBTFUL_VERSION,
-    /** A change that came after a snapshot, at a position that is no higher. */
-    STRADDLES_SNAPSHOT,
+
     /** It names no version, and takes one from what is stored. */
     VERSIONLESS,
     LEAVES_OUT_VALUES,
@@ -57,11 +64,12 @@ record ReadEvent(
   }
 
   ReadEvent with(Trait trait) {
-    return new ReadEvent(event, inStream, Sets.union(traits, Set.of(trait)), unsure, snapshot);
+    return new ReadEvent(
+        event, inStream, Sets.union(traits, Set.of(trait)), unsure, snapshot, log, life);
   }
 
   ReadEvent afterHoleAt(long offset) {
-    return new ReadEvent(event.afterHoleAt(offset), inStream, traits, unsure, snapshot);
+    return new ReadEvent(event.afterHoleAt(offset), inStream, traits, unsure, snapshot, log, life);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */
@@ -84,9 +92,7 @@ record ReadEvent(
   @Override
   public JsonNode content() {
     ObjectNode content = event.content();
-    if (is(Trait.STRADDLES_SNAPSHOT)) {
-      content.put("snapshot_lsn", event.past().snapshot());
-    }
+
     if (is(Trait.LACKS_ITS_BASE)) {
       content.put("compacted_from", event.past().holeAt());
     }

@@ -173,7 +173,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
 
   private List<Gap> losses() throws InterruptedException {
     return openGaps("").stream()
-        .filter(gap -> !Set.of(UNDECIDED_GAP, UNLISTED_GAP).contains(gap.cause()))
+        .filter(gap -> !Set.of(UNDECIDED_GAP, UNLISTED_GAP, ReuseOfIds.GAP).contains(gap.cause()))
         .toList();
   }
 

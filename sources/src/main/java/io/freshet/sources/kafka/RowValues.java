@@ -5,10 +5,13 @@ import static io.freshet.sources.kafka.Columns.text;
 import com.google.common.base.Splitter;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.Life;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
+import io.freshet.model.json.Json;
+import io.freshet.model.json.VersionJson;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
 import io.freshet.sources.values.ColumnType;
@@ -82,6 +85,21 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
             Columns.isPlaceholder(value)
                 ? Fields.Marker.KEEP
                 : read(value, field, schemaAt(schema, place), connector));
+  }
+
+  /** The item's life. A time counts in microseconds, whatever its column's unit. */
+  @Nullable Life life(JsonNode document, JsonNode schema) {
+    JsonPath path = mapping.life();
+    JsonNode value = path == null ? null : path.find(document);
+    if (path != null
+        && value != null
+        && ConnectValues.read(
+                value, schemaAt(schema, path.pointer()), (one, _) -> new Document(one))
+            instanceof Scalar(ColumnType type, String time)
+        && type == ColumnType.TIMESTAMP) {
+      return VersionJson.readLife(Json.MAPPER.stringNode(time));
+    }
+    return mapping.lifeOf(document);
   }
 
   private static boolean mayCountDays(JsonNode value, FieldSpec field) {
@@ -161,10 +179,13 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
 
   /** The schema of a field's column; a missing node if the event has none. */
   JsonNode schemaAt(JsonNode ofEvent, JsonPath place) {
+    return schemaAt(ofEvent, mapping.container().pointer().append(place.pointer()));
+  }
+
+  private static JsonNode schemaAt(JsonNode ofEvent, JsonPointer path) {
     if (!ofEvent.has("fields")) {
       return MissingNode.getInstance();
     }
-    JsonPointer path = mapping.container().pointer().append(place.pointer());
     JsonNode found = member(ofEvent, path);
     return found.isMissingNode() && path.matchesProperty("payload")
         ? member(ofEvent, path.tail())

@@ -10,7 +10,6 @@ import io.freshet.model.Gap;
  * @param oldest the sum of the topic's oldest offsets, from before any of the rows was staged
  */
 record Snapshot(String topic, Marker first, Marker last, long oldest) {
-  private static final String MOVE = "moved:";
 
   /**
    * The event of a first or a last row.
@@ -51,11 +50,11 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
   /** Whether it makes up for the gap, given that it is whole. A move shows in its very rows. */
   boolean mends(Gap gap) {
     return isMove(gap)
-        ? Long.parseLong(gap.cause().substring(MOVE.length())) <= last.place().sourceMillis()
+        ? Long.parseLong(gap.cause().substring(Epochs.GAP.length())) <= last.place().sourceMillis()
         : gap.openedAtMillis() <= last.readAt();
   }
 
   private static boolean isMove(Gap gap) {
-    return gap.cause().startsWith(MOVE);
+    return gap.cause().startsWith(Epochs.GAP);
   }
 }

@@ -1,9 +1,7 @@
 package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.math.LongMath;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Row;
@@ -108,16 +106,18 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable B
     if (!isVersionless(reading)) {
       return row.isDeleted() ? reading : withBase(reading, event, cell, uncompacted);
     }
+    return removal(reading, cell, sweep);
+  }
+
+  /** A lone tombstone ends the value before it in its partition. */
+  static Reading removal(Reading reading, Cell cell, Runnable sweep) {
+    ReadEvent event = (ReadEvent) reading.event();
     Change.Place valueAt = cell.marks().valueAt();
     if (event.inStream().liesBefore(valueAt)) {
       return Reading.skipped(event);
     }
     Change.Valued change = (Change.Valued) requireNonNull(reading.change());
-    if (!event.is(Trait.LONE_TOMBSTONE)) {
-      // At the stored version staging tells an equal row, one that adds a field, and any other.
-      Version version = requireNonNullElse(cell.sourceVersion(), change.version());
-      return Reading.of(event, new Change.Put(change.id(), group.id(), version, change.fields()));
-    }
+
     Version latest = cell.latest();
     if (latest == null || cell.marks().gone() || cell.isWithdrawn()) {
       return Reading.skipped(event);
@@ -130,31 +130,17 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable B
     }
     int further = VersionJson.MAX_SOURCE_PARTS;
     Version above = latest.withPart(further, latest.part(further) + 1);
-    return Reading.of(
-        justAfter(valueAt, event),
-        Context.removal(context.configuration(), change.id(), group.id(), above));
-  }
-
-  /**
-   * A tombstone has no time. Its delete came after the value that it ends, which is enough to tell
-   * a later row's events from copies of that one's.
-   */
-  private static ReadEvent justAfter(Change.Place value, ReadEvent tombstone) {
-    Change.Place at = tombstone.inStream();
-    long position =
-        value.sourcePosition() == 0 ? 0 : LongMath.saturatedAdd(value.sourcePosition(), 1);
-    Change.Place place =
-        new Change.Place(at.stream(), at.offset(), at.epoch(), value.sourceMillis(), position, 0);
-    return new ReadEvent(tombstone.event(), place, tombstone.traits(), UnsureNulls.NONE, 0);
+    return Reading.of(event, change.at(above));
   }
 
   /** The stored value is the base only if no event can be missing between the two. */
   private Reading withBase(Reading reading, ReadEvent event, Cell cell, Set<Long> uncompacted) {
     Target target = requireNonNull(reading.target());
-    Version version =
+    Version named =
         reading.change() instanceof Change.Amend amend
             ? amend.version()
             : reading.rejection() == null ? null : reading.rejection().version();
+    Version version = named == null ? null : event.versionIn(cell, named);
     // A letter that is replayed finds its own version owed, and its own place.
     boolean isOwed = version != null && cell.owed() != null && !version.isAfter(cell.owed());
     Version latest = isOwed ? cell.sourceVersion() : cell.latest();

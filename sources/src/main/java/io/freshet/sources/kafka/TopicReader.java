@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
+import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Hurry;
@@ -53,8 +54,10 @@ final class TopicReader {
   private final Bases bases;
   private final StoredCheck check;
   private final Damage damage = new Damage();
+  private final BehindSnapshot behindSnapshot = new BehindSnapshot();
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, Progress> progress = new HashMap<>();
+  private boolean hasReportedCompaction;
 
   TopicReader(
       KafkaSource source,
@@ -69,9 +72,7 @@ final class TopicReader {
     this.checkpoint = checkpoint;
     this.sweeper = sweeper;
     this.gaps = gaps;
-    sink =
-        new Sink(
-            context, Origin.live(activity.name()), activity, source.isOnlyWriter ? source : null);
+    sink = new Sink(context, Origin.live(activity.name()), activity);
     bases = new Bases(source, activity.secrets());
     check = new StoredCheck(context, source.group, sweeper::callFor, bases);
     consumer =
@@ -89,16 +90,21 @@ final class TopicReader {
         TopicEnds ends = new TopicEnds(admin, source.topics, activity, sweeper::hasReadUpTo)) {
       Commits commits = new Commits(consumer, checkpoint, start(topics));
       while (!topics.haveChanged()) {
-        List<Reading> readings = poll(topics);
-        commits.passOnNowAndThen(stage(readings), this::offsets);
+        List<Reading> readings = inTheirTurn(poll(topics));
+        Future<?> staged = stage(readings);
         if (!readings.isEmpty()) {
           hurry.end();
         }
-        var _ = sink.send().thenRun(ends.onceStaged(consumer));
+        if (behindSnapshot.isEmpty()) {
+          commits.passOnNowAndThen(staged, this::offsets);
+          var _ = sink.send().thenRun(ends.onceStaged(consumer));
+        }
         showState();
       }
       sink.flush();
-      checkpoint.advance(offsets());
+      if (behindSnapshot.isEmpty()) {
+        checkpoint.advance(offsets());
+      }
     } catch (AuthenticationException e) {
       throw new UnavailableException(KafkaSource.explain(e));
     } finally {
@@ -107,6 +113,9 @@ final class TopicReader {
   }
 
   private Map<TopicPartition, OffsetAndMetadata> start(Topics topics) throws InterruptedException {
+    if (!source.mayMissLives) {
+      ReuseOfIds.endGap(context, source);
+    }
     // Before any fetch, so that a topic that is replaced later is noticed.
     consumer.assign(topics.partitions());
     String group = consumer.groupMetadata().groupId();
@@ -156,7 +165,12 @@ final class TopicReader {
         TopicPartition partition = next.getKey();
         Progress at = requireNonNull(progress.get(partition));
         long end = next.getValue().offset() + consumer.currentLag(partition).orElse(0);
-        at.pass(records.records(partition), next.getValue(), end);
+        if (at.pass(records.records(partition), next.getValue(), end)
+            && source.mayMissLives
+            && !hasReportedCompaction) {
+          ReuseOfIds.reportCompaction(context, source);
+          hasReportedCompaction = true;
+        }
         for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
           KafkaEvent event =
               at.eventOf(record, isCurrent, mayOvertake, source.group.lookup() != null);
@@ -242,6 +256,15 @@ final class TopicReader {
     return TopicReload.sum(
         consumer.beginningOffsets(
             Sets.filter(progress.keySet(), partition -> partition.topic().equals(topic))));
+  }
+
+  private List<Reading> inTheirTurn(List<Reading> readings) throws InterruptedException {
+    List<Target> targets = BehindSnapshot.toRead(readings);
+    if (!targets.isEmpty()) {
+      sink.flush();
+    }
+    return behindSnapshot.passed(
+        readings, Target.read(context, targets, cell -> cell), System.nanoTime() / 1_000_000);
   }
 
   /** The future completes once these events, and all before them, are durable. */

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -133,6 +134,10 @@ final class Topics implements AutoCloseable {
     return await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
   }
 
+  boolean isCompacted(String topic) {
+    return settings.get().containsKey(topic) && tombstoneMillis(topic) != Long.MAX_VALUE;
+  }
+
   /** How long compaction spares a tombstone; for ever in a topic that is not compacted. */
   long tombstoneMillis(String topic) {
     Config config = settings.get().get(topic);
@@ -156,10 +161,12 @@ final class Topics implements AutoCloseable {
   /** Leaves out the topics whose settings the user may not read. */
   private Map<String, Config> fetchSettings() {
     Map<String, Config> found = new HashMap<>();
+    DescribeConfigsOptions patience =
+        new DescribeConfigsOptions().timeoutMs((int) KafkaSource.BROKER_PATIENCE.toMillis());
     for (String name : names) {
       ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
       try {
-        found.put(name, await(admin.describeConfigs(List.of(topic)).all()).get(topic));
+        found.put(name, await(admin.describeConfigs(List.of(topic), patience).all()).get(topic));
       } catch (AuthorizationException | UnknownTopicOrPartitionException e) {
         // Its tombstones are taken to last as long as usual, and it is never swept.
       }

@@ -293,6 +293,9 @@ final class Catalog {
             table.oid(),
             mapping.group().id(),
             publication.cover(mapped, table.partitioned(), table.owned())));
+    if (mapping.life() != null) {
+      identities.add(List.of("life", mapping.life().id()));
+    }
     for (FieldSpec field : mapping.group().fields()) {
       identities.add(List.of(field.id(), field.type(), field.dimensions()));
     }

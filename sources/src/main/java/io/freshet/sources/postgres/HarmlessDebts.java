@@ -11,6 +11,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
+import io.freshet.sources.support.WriteStep;
 import io.freshet.staging.Origin;
 import java.util.ArrayList;
 import java.util.List;

@@ -78,8 +78,7 @@ final class LogReader implements AutoCloseable {
     Context context =
         ReusedIds.watch(
             HarmlessDebts.watch(
-                EarlyReleases.watch(
-                    ReplayedRows.watch(session.rivals.before(session.context), session), session),
+                EarlyReleases.watch(session.rivals.before(session.context), session),
                 session.tables),
             session.tables,
             change -> change instanceof Change.Create || change instanceof Change.AnnounceCreation);

@@ -12,6 +12,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
+import io.freshet.sources.support.WriteStep;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import java.util.ArrayList;
@@ -24,16 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a new item under a deleted id the rows that the source's other tables have for it. The
- * tombstone has refused those that came before the creation, and what it kept may be from before a
- * {@code hide_when}. So the creation's own request repeats the rows of its transaction, and
- * announces the other groups, which {@link RowFetcher} then reads. It goes by what staging holds,
- * so it holds after a crash too.
+ * tombstone has kept those of the creation's transaction. What it kept of earlier ones may be out
+ * of date, as no sweep looks at it. So the creation's own request announces those groups, which
+ * {@link RowFetcher} then reads. It goes by what staging holds, so it holds after a crash too.
  *
  * @param groups those of the source's that belong to an item, but for the owner
  * @param mayCreate whether a change of the owner group may be an item's first
  */
-record ReusedIds(
-    Context context, List<Integer> groups, Predicate<Change> mayCreate, RefusedPuts refused)
+record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCreate)
     implements WriteStep {
   /** Above every change of a transaction, so that none of those ends the debt before it is read. */
   private static final long LAST_ORDINAL = 1L << 52;
@@ -57,9 +56,7 @@ record ReusedIds(
             .filter(group -> group.link() == null)
             .map(GroupSpec::id)
             .toList();
-    return groups.isEmpty()
-        ? context
-        : new ReusedIds(context, groups, mayCreate, new RefusedPuts()).before(context);
+    return groups.isEmpty() ? context : new ReusedIds(context, groups, mayCreate).before(context);
   }
 
   @Override
@@ -75,11 +72,6 @@ record ReusedIds(
     List<WriteResult> results = new ArrayList<>();
     for (Change change : changes) {
       results.add((creates(change) ? ofCreations : ofOthers).next());
-      if (results.getLast().outcome() == Outcome.DELETED
-          && groups.contains(change.group())
-          && change instanceof Change.Versioned row) {
-        refused.note(row);
-      }
     }
     return results;
   }
@@ -111,12 +103,7 @@ record ReusedIds(
         if (answer.outcome() == Outcome.APPLIED) {
           wakeForKeptDebts(requireNonNull(rows.get(Target.of(all.get(i)))), answer);
         }
-      } else if (all.get(i) instanceof Change.Put put && isUnfit(answer)) {
-        // The next try announces the group, and its reading says what is wrong with the row.
-        refused.forget(put);
-        results.set(
-            results.size() - 1,
-            WriteResult.refused(Outcome.UNAVAILABLE, String.valueOf(answer.reason())));
+
       } else if (answer.outcome().asksForResend() && !results.getLast().outcome().asksForResend()) {
         results.set(results.size() - 1, answer);
       }
@@ -133,20 +120,15 @@ record ReusedIds(
     }
   }
 
-  private static boolean isUnfit(WriteResult answer) {
-    return answer.findsItemTooLarge()
-        || (answer.outcome().isFailure() && !answer.outcome().asksForResend());
-  }
-
   /** Null if the group needs nothing. */
   private @Nullable Change filling(Change.Versioned creation, Row row, int group) {
     Cell cell = row.cell(group);
     if (!row.isDeleted() && (cell.changedAt() == 0 || cell.latest() != null)) {
       return null;
     }
-    Change.Put own = refused.before(creation, group);
-    if (own != null) {
-      return own;
+    Version kept = cell.owed() == null ? cell.sourceVersion() : null;
+    if (kept != null && askingAfter(kept).equals(askingAfter(creation.version()))) {
+      return null;
     }
     // A debt that the tombstone has kept may be a takedown, which no missing row may end.
     boolean isOwed =

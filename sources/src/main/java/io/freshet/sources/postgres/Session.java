@@ -72,7 +72,7 @@ final class Session {
     phase = epoch.phase();
     continuity = new Continuity(epoch.trail(), slot.position(), slot.server());
     lag = new Lag<>(connector.activity);
-    context = connector.context;
+    context = RowLives.watch(connector.context, catalog.tables());
     activity = connector.activity;
     tables = catalog.tables();
     this.catalog = catalog;
@@ -107,11 +107,6 @@ final class Session {
   void advance(long position) {
     watermark.advance(position);
     lag.pass(end -> end <= position);
-  }
-
-  /** Whether an earlier session may have staged the commit at this position. */
-  boolean mayHaveBeenRead(long commit) {
-    return commit < firstHeartbeat;
   }
 
   /** Whether every row that staging holds for the tables is from this epoch, and so current. */

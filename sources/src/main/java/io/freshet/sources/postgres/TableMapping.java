@@ -3,12 +3,14 @@ package io.freshet.sources.postgres;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.sources.support.Settings;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table of a source, and the group that it feeds.
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
  * @param owns whether the group is the owner
  * @param columns the column of each of the group's fields, in their order
  * @param links the link of each linked group in the configuration
+ * @param life the field that holds the item's life; null if none does
  */
 record TableMapping(
     String table,
@@ -24,9 +27,10 @@ record TableMapping(
     boolean owns,
     String idColumn,
     List<String> columns,
-    List<FieldRef> links) {
+    List<FieldRef> links,
+    @Nullable FieldSpec life) {
   static TableMapping read(Setting entry, Configuration configuration) {
-    entry.allowOnly("table", "group", "id", "columns");
+    entry.allowOnly("table", "group", "id", "columns", "life");
     GroupSpec group = Settings.writtenGroup(entry.get("group"), configuration);
     if (group.lookup() != null) {
       throw entry
@@ -41,6 +45,21 @@ record TableMapping(
         group.id() == configuration.owner(),
         Settings.text(entry.get("id"), "id"),
         Stream.of(fields).map(field -> Settings.text(columns.get(field), field)).toList(),
-        configuration.groups().stream().map(GroupSpec::link).filter(Objects::nonNull).toList());
+        configuration.groups().stream().map(GroupSpec::link).filter(Objects::nonNull).toList(),
+        entry.get("life").isGiven() ? life(entry.get("life"), group, columns) : null);
+  }
+
+  private static FieldSpec life(Setting column, GroupSpec group, Setting columns) {
+    if (group.link() != null) {
+      throw column.error("a parent has no life; only items have");
+    }
+    return group.fields().stream()
+        .filter(field -> field.type() == FieldType.TIMESTAMP || field.type() == FieldType.LONG)
+        .filter(
+            field -> Settings.text(columns.get(field.name()), field.name()).equals(column.text()))
+        .findFirst()
+        .orElseThrow(() ->
+            column.error(
+                "this column must also fill a timestamp or long field of group " + group.name()));
   }
 }

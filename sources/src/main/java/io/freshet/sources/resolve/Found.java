@@ -1,6 +1,7 @@
 package io.freshet.sources.resolve;
 
 import io.freshet.model.Fields;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param fields null if the copy has no value for the item
  * @param saysDeleted whether a successful reply says so, which is more than finding nothing
  */
-record Found(@Nullable Version version, @Nullable Fields fields, boolean saysDeleted) {
-  static final Found NOTHING = new Found(null, null, false);
+record Found(
+    @Nullable Version version, @Nullable Fields fields, boolean saysDeleted, @Nullable Life life) {
+  static final Found NOTHING = new Found(null, null, false, null);
 
   /**
    * @param fields null if the reply says that the value is deleted
    */
-  Found(@Nullable Version version, @Nullable Fields fields) {
-    this(version, fields, fields == null);
+  Found(@Nullable Version version, @Nullable Fields fields, @Nullable Life life) {
+    this(version, fields, fields == null, life);
   }
 }

@@ -61,7 +61,8 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
     }
     return new Found(
         mapping.versionOf(document),
-        mapping.isDeleted(document) ? null : mapping.fieldsOf(document));
+        mapping.isDeleted(document) ? null : mapping.fieldsOf(document),
+        mapping.lifeOf(document));
   }
 
   /** Any router or proxy may send a 404, so one counts only if it names the item. */
@@ -69,7 +70,7 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
     try {
       JsonNode document = Json.readExactTree(body);
       return mapping.idOf(document).equals(id)
-          ? new Found(mapping.versionOf(document), null, false)
+          ? new Found(mapping.versionOf(document), null, false, null)
           : Found.NOTHING;
     } catch (InvalidInputException e) {
       return Found.NOTHING;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
@@ -132,7 +133,7 @@ public final class Lookup implements Payer, Running {
   /** Completes once a takedown in the answer is staged. Any other answer shows in the status. */
   @Override
   public CompletableFuture<?> contradicted(Change answer) {
-    if (!(answer instanceof Change.Valued reply)) {
+    if (!(answer.unplaced() instanceof Change.Valued reply)) {
       return completedFuture(true);
     }
     activity.problem(
@@ -150,7 +151,7 @@ public final class Lookup implements Payer, Running {
       var _ =
           askReplica(announcement.id(), announcement.version(), Endpoint.Priority.RETRY)
               .thenCompose(answer ->
-                  answer instanceof Change.Valued reply
+                  answer.unplaced() instanceof Change.Valued reply
                       ? hideIfMissed(reply)
                       : completedFuture(true));
     }
@@ -206,11 +207,13 @@ public final class Lookup implements Payer, Running {
                   ? "the source does not know the item yet"
                   : "the source's reply names no version");
     }
+    Life life = spec.link() == null ? found.life() : null;
     if (found.fields() != null) {
-      return completedFuture(new Change.Fetched(id, group, version, found.fields(), announced));
+      return completedFuture(
+          new Change.Fetched(id, group, version, found.fields(), announced).in(life));
     }
     if (found.saysDeleted() && group != context.configuration().owner()) {
-      return removal(id, version);
+      return removal(id, version).thenApply(removal -> removal.in(life));
     }
     // The reply's version orders it, so the row may be read after it.
     return context

@@ -51,7 +51,8 @@ public final class LookupSettings {
   public LookupSettings(Setting block, GroupSpec group) {
     this.group = group;
     boolean sql = block.get("query").isGiven();
-    List<String> own = sql ? List.of("user", "password") : List.of("headers", "paths", "ca_file");
+    List<String> own =
+        sql ? List.of("user", "password", "life") : List.of("headers", "paths", "ca_file");
     List<String> common =
         List.of(
             "url",
@@ -97,7 +98,12 @@ public final class LookupSettings {
     if (!sql.contains("?")) {
       throw block.get("query").error("needs a place for the ids, as in: where id = any(?)");
     }
-    SqlLookup.Query query = new SqlLookup.Query(sql, group, timeout(block));
+    SqlLookup.Query query =
+        new SqlLookup.Query(
+            sql,
+            group,
+            block.get("life").isGiven() ? block.get("life").text() : null,
+            timeout(block));
     return new Copy(
         secrets -> new SqlLookup(database, query, secrets), batched(block), new Pause());
   }
@@ -109,7 +115,7 @@ public final class LookupSettings {
     HttpService.Address address = HttpService.Address.read(url, block, timeout(block));
     Setting paths =
         Settings.optionalBlock(
-            block.get("paths"), "items", "id", "version", "fields", "deleted", "ignore");
+            block.get("paths"), "items", "id", "version", "life", "fields", "deleted", "ignore");
     JsonMapping mapping = JsonMapping.read(paths, group);
     boolean single = address.url().contains(HttpService.ID);
     if (!single && !block.get("batch_size").isGiven()) {

@@ -9,6 +9,7 @@ import io.freshet.model.CaseFolding;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
@@ -28,7 +29,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,8 +47,12 @@ import org.jspecify.annotations.Nullable;
  * {@code id}, {@code version}, one for each field, and perhaps {@code deleted}.
  */
 final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
-  /** What to ask each copy of the database. */
-  record Query(String sql, GroupSpec group, Duration timeout) {}
+  /**
+   * What to ask each copy of the database.
+   *
+   * @param life the column with the item's life; null if there is none
+   */
+  record Query(String sql, GroupSpec group, @Nullable String life, Duration timeout) {}
 
   /** The ids of a larger reply are asked for in halves. */
   private static final long MAX_REPLY_BYTES = 16 << 20;
@@ -190,7 +197,12 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
         new IdColumn(SqlText.Shape.of(row.getMetaData(), place), link.equality(row, place));
     String id = String.valueOf(row.getString(place));
     try {
-      Found found = new Found(version(row), isDeleted(row) ? null : fields(link, row));
+      Version life = query.life() == null ? null : version(row, query.life());
+      Found found =
+          new Found(
+              version(row, "version"),
+              isDeleted(row) ? null : fields(link, row),
+              life == null ? null : new Life(life));
       return new Answer(column, id, () -> found);
     } catch (InvalidInputException e) {
       return new Answer(
@@ -202,8 +214,12 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
     }
   }
 
-  private static @Nullable Version version(ResultSet row) throws SQLException {
-    String text = row.getString("version");
+  private static @Nullable Version version(ResultSet row, String column) throws SQLException {
+    String text = row.getString(column);
+    if (text != null
+        && row.getMetaData().getColumnType(row.findColumn(column)) == Types.TIMESTAMP) {
+      return VersionJson.of(row.getObject(column, OffsetDateTime.class).toInstant());
+    }
     return text == null
         ? null
         : VersionJson.read(Json.readTree(text.replace('{', '[').replace('}', ']').getBytes(UTF_8)));

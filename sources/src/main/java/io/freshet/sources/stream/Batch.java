@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.LogEvent;
 import io.freshet.model.Version;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -213,7 +214,14 @@ final class Batch {
 
   private static boolean commutes(Change change, Event event) {
     return (change instanceof Change.Put || change instanceof Change.Announce)
-        && event.doubtAboutVersion() == null;
+        && event.doubtAboutVersion() == null
+        && !isOfSnapshot(event);
+  }
+
+  /** Nothing but its place in the stream orders such a row. */
+  private static boolean isOfSnapshot(Event event) {
+    LogEvent log = event.log();
+    return log != null && log.isOfSnapshot();
   }
 
   /** The change with the effect of its group's last one too; null if they must stay apart. */
@@ -334,10 +342,17 @@ final class Batch {
   private static boolean mayBeOfTwoRows(Event earlier, Event later) {
     Change.Place first = earlier.inStream();
     Change.Place next = later.inStream();
-    return first != null
-        && next != null
-        && (first.hasSource() || next.hasSource())
-        && (first.stream() != next.stream() || first.wasMadeAfter(next));
+    boolean mayBeOutOfOrder =
+        first != null
+            && next != null
+            && (first.hasSource() || next.hasSource())
+            && (first.stream() != next.stream()
+                || first.sourceMillis() > next.sourceMillis()
+                || first.sourcePosition() > next.sourcePosition());
+    return mayBeOutOfOrder
+        || isOfSnapshot(earlier)
+        || isOfSnapshot(later)
+        || !Objects.equals(earlier.life(), later.life());
   }
 
   private static boolean takesValuesFrom(Change earlier, Change later) {

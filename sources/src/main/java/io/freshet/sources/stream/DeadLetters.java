@@ -16,7 +16,6 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.LetterStore;
-import io.freshet.staging.rules.NewRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -192,14 +191,13 @@ public final class DeadLetters {
 
   private Letter letterFor(Event event, Rejection rejection, Row row) {
     Cell cell = row.cell(rejection.group());
-    Version version = rejection.version();
+    Version version =
+        rejection.version() == null ? null : event.versionIn(cell, rejection.version());
     Version withheld = version;
-    Change.Place place = event.inStream();
-    if (place != null
-        && version != null
+    if (version != null
         && !version.equals(cell.owed())
         && !(row.isDeleted() && cell.group() == context.configuration().owner())
-        && NewRows.startsAgain(cell, place, version, event.isCreation())) {
+        && event.startsAgain(cell, version)) {
       withheld = placeholders.above(cell, null);
     } else if (rejection.needsHold() || Objects.equals(version, cell.sourceVersion())) {
       withheld = placeholders.above(cell, version);

@@ -21,28 +21,22 @@ final class Delivery {
   private final Activity activity;
   private final DeadLetters deadLetters;
   private final RefusedRows refusedRows;
-  private final @Nullable RepeatedDeletes repeatedDeletes;
 
-  Delivery(Context context, Origin origin, Activity activity, @Nullable Source onlyWriter) {
+  Delivery(Context context, Origin origin, Activity activity) {
     this.context = context;
     this.origin = origin;
     this.activity = activity;
     deadLetters = new DeadLetters(context, activity);
     refusedRows = new RefusedRows(deadLetters, context.configuration().owner());
-    repeatedDeletes =
-        onlyWriter == null
-            ? null
-            : new RepeatedDeletes(context, origin, activity, deadLetters, onlyWriter);
   }
 
   void deliver(Batch.Wave wave) throws InterruptedException {
     List<Batch.Entry> entries = wave.entries();
     List<Change> sent =
         entries.stream().map(entry -> entry.event().placed(entry.change())).toList();
-    List<WriteResult> answers =
-        DroppedAmendments.judge(context, sent, context.deliver(origin, sent, activity));
     List<WriteResult> results =
-        repeatedDeletes == null ? answers : repeatedDeletes.settle(entries, answers);
+        DroppedAmendments.judge(context, sent, context.deliver(origin, sent, activity));
+
     Map<Event, Rejection> rejections = new LinkedHashMap<>(wave.rejections());
     List<Change> withheld = new ArrayList<>();
     for (int i = 0; i < entries.size(); i++) {

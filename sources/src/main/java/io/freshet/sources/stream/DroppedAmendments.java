@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A tombstone keeps the values of groups that can hide, and those that were made after its delete.
  * But it may answer "deleted" both to an amendment that it has kept, and to one that had no value
- * to take its unchanged fields from. And the id's next item answers "conflict" to the old one's.
+ * to take its unchanged fields from.
  */
 final class DroppedAmendments {
   private DroppedAmendments() {}
@@ -38,17 +38,13 @@ final class DroppedAmendments {
         Target.read(context, unsure.stream().map(sent::get).map(Target::of).toList());
     List<WriteResult> judged = new ArrayList<>(results);
     for (int i : unsure) {
-      Change.Amend amend = (Change.Amend) stated(sent.get(i));
-      Change.Place place = ((Change.Placed) sent.get(i)).place();
+      Change.Amend amend = (Change.Amend) sent.get(i).stated();
+      Change.Place place = ((Change.Placed) sent.get(i).lifeless()).place();
       Row row = requireNonNull(rows.get(Target.of(amend)));
       Cell cell = row.cell(amend.group());
       Version stored = Version.max(cell.sourceVersion(), cell.marks().given());
       WriteResult answer = results.get(i);
-      if (answer.outcome() == Outcome.CONFLICT) {
-        if (wentWithItsItem(context, row, amend.group(), place)) {
-          judged.set(i, changed(answer, Outcome.DELETED, answer.version(), null));
-        }
-      } else if (amend.version().isAfter(stored)
+      if (amend.version().isAfter(stored)
           && (canHide(context, amend.group())
               || place.followsInLogOrTime(lastDelete(context, row)))) {
         String reason = "the group has no current value to keep unchanged fields from";
@@ -58,25 +54,10 @@ final class DroppedAmendments {
     return judged;
   }
 
-  /**
-   * Whether the database made an event before it deleted the item, and the group, which is not the
-   * owner, has had nothing since.
-   */
-  static boolean wentWithItsItem(Context context, Row row, int group, Change.@Nullable Place made) {
-    Cell cell = row.cell(group);
-    Change.Place delete = lastDelete(context, row);
-    // A truncation sets that mark too, but only a delete leaves a cell that has nothing.
-    return cell.changedAt() != 0
-        && cell.latest() == null
-        && delete != null
-        && delete.wasMadeAfter(made)
-        && !canHide(context, group);
-  }
-
   private static boolean isUnsure(Context context, Change change, Outcome outcome) {
-    return (outcome == Outcome.DELETED || outcome == Outcome.CONFLICT)
-        && change instanceof Change.Placed
-        && stated(change) instanceof Change.Amend
+    return outcome == Outcome.DELETED
+        && change.lifeless() instanceof Change.Placed
+        && change.stated() instanceof Change.Amend
         && change.group() != context.configuration().owner();
   }
 
@@ -91,9 +72,5 @@ final class DroppedAmendments {
 
   private static boolean canHide(Context context, int group) {
     return requireNonNull(context.configuration().group(group)).canHide();
-  }
-
-  private static Change stated(Change change) {
-    return change.unplaced() instanceof Change.Replay replay ? replay.change() : change.unplaced();
   }
 }

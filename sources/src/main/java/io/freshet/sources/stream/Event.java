@@ -1,6 +1,14 @@
 package io.freshet.sources.stream;
 
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Life;
+import io.freshet.model.LogEvent;
+import io.freshet.model.Version;
+import io.freshet.staging.rules.Holds;
+import io.freshet.staging.rules.LogOrder;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -20,12 +28,40 @@ public interface Event {
     return null;
   }
 
+  /** What it says of its database's log; null if it is not from one. It then has a place too. */
+  default @Nullable LogEvent log() {
+    return null;
+  }
+
+  /** The life of its item; null if it names none. */
+  default @Nullable Life life() {
+    return null;
+  }
+
+  /** How staging orders it against a cell that is no deleted owner's; null if by its version. */
+  default @Nullable LogOrder orderIn(Cell cell) {
+    LogEvent log = log();
+    return log == null
+        ? null
+        : new LogOrder(cell, null, requireNonNull(inStream()), log, Holds.stampOf(cell) != 0);
+  }
+
+  /** The version under which staging takes it, in place of the one that it names. */
+  default Version versionIn(Cell cell, Version named) {
+    LogOrder order = orderIn(cell);
+    return order == null ? named : order.versionFor(named);
+  }
+
+  /** Whether it is of a newer row than the cell's, though its version is no higher. */
+  default boolean startsAgain(Cell cell, Version named) {
+    LogOrder order = orderIn(cell);
+    return order != null && order.startsAgain(named);
+  }
+
   /** The change as it goes to staging for this event. */
   default Change placed(Change change) {
     Change.Place place = inStream();
-    return place == null || change instanceof Change.DeleteLatest
-        ? change
-        : new Change.Placed(change, place);
+    return (place == null ? change : new Change.Placed(change, place, log())).in(life());
   }
 
   /** Whether the source holds it after the event at this position. */

@@ -17,6 +17,8 @@ import io.freshet.model.WriteResult;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
+import io.freshet.staging.rules.EarlyRows;
+import io.freshet.staging.rules.LogOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -183,11 +185,12 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
         || !target.equals(attempt.letter().target())) {
       return false;
     }
-    return DroppedAmendments.wentWithItsItem(
-        context,
+    return EarlyRows.wentWithItsItem(
+        context.configuration(),
         requireNonNull(rows.get(target)),
         target.group(),
-        attempt.reading().event().inStream());
+        attempt.reading().event().inStream(),
+        attempt.reading().change());
   }
 
   private static boolean isOfARowThatIsGone(Attempt attempt, Change change) {
@@ -235,7 +238,9 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
       }
     }
     Cell cell = row.cell(change.group());
-    if (change instanceof Change.Amend amend && isJustBefore(cell, attempt.letter(), amend)) {
+    if (change instanceof Change.Amend amend
+        && isJustBefore(
+            cell, attempt.letter(), attempt.reading().event().versionIn(cell, amend.version()))) {
       versioned = filled(amend, cell);
     }
     return new Change.Replay(versioned, attempt.letter().stampIn(cell));
@@ -245,16 +250,16 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
    * Staging takes no unchanged values from a group that is owed. But if no event is missing between
    * the stored value and this one, the debt is only this letter's, or a later one's.
    */
-  private static boolean isJustBefore(Cell cell, Letter letter, Change.Amend amend) {
+  private static boolean isJustBefore(Cell cell, Letter letter, Version version) {
     Version stored = cell.sourceVersion();
     if (stored == null
         || cell.owed() == null
         || cell.isWithdrawn()
         || cell.marks().gone()
-        || !amend.version().isAfter(stored)) {
+        || !version.isAfter(stored)) {
       return false;
     }
-    return amend.version().isNextAfter(stored)
+    return version.isNextAfter(stored)
         || (letter.follows() != null && !Version.of(letter.follows()).isAfter(stored));
   }
 
@@ -304,6 +309,11 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
     if (named == null || letter.placeholder() != null) {
       return false;
     }
+    LogOrder order = isDeleted ? null : event.orderIn(cell);
+    if (order != null && order.isOvertaken(named)) {
+      return true;
+    }
+    named = order == null ? named : order.versionFor(named);
     if (place != null && lastDelete != null && event.mayBeOfANewItem()) {
       // Its versions may have started again, so only its place tells it from the deleted row's.
       return place.isBefore(lastDelete) || (!isDeleted && held != null && held.isAfter(named));

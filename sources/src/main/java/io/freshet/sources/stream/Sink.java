@@ -62,15 +62,8 @@ public final class Sink implements AutoCloseable {
   private Flight waiting;
 
   public Sink(Context context, Origin origin, Activity activity) {
-    this(context, origin, activity, null);
-  }
 
-  /**
-   * @param onlyWriter the events' source, if no other writes their group. A delete may then end the
-   *     hold of a row that started its versions again
-   */
-  public Sink(Context context, Origin origin, Activity activity, @Nullable Source onlyWriter) {
-    delivery = new Delivery(context, origin, activity, onlyWriter);
+    delivery = new Delivery(context, origin, activity);
     verdicts = new Verdicts(context.configuration());
     open = new Flight(verdicts, false);
     waiting = new Flight(verdicts, true);

@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** A kind of source with its settings read: one entry under {@code sources}. */
 public interface Source {
@@ -26,6 +27,15 @@ public interface Source {
   String kind();
 
   List<GroupSpec> groups();
+
+  /**
+   * Refuses a new setting that would give wrong answers. One that is in force stays allowed. It may
+   * contact the server.
+   *
+   * @param earlier the entry as it is in force; missing if there is none
+   * @throws InvalidInputException naming the cause and the place
+   */
+  default void requireSoundAfter(JsonNode earlier) {}
 
   /** Starts the connector, which keeps trying until it is closed. */
   Running start(Context context, Activity activity);

@@ -84,6 +84,11 @@ public record Context(
     return new SourceGaps(metadata);
   }
 
+  public Context with(Writer other) {
+    return new Context(
+        configuration, clusterId, shardCount, staging, metadata, other, wakeUps, scratch);
+  }
+
   public int shards() {
     return shardCount.getAsInt();
   }

@@ -3,6 +3,7 @@ package io.freshet.sources.support;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
@@ -30,6 +31,8 @@ import tools.jackson.databind.node.BooleanNode;
  * does not need are ignored, unless they look like a {@linkplain KeyDrift renamed field}. Its
  * methods throw {@link InvalidInputException}.
  *
+ * @param namesVersion whether the version's path was given
+ * @param life where the item's life is; null if the documents name none
  * @param container the object that holds the fields
  * @param places by field, its path within the container
  * @param deleted where {@code true} says that the source has no value for the item
@@ -38,6 +41,8 @@ import tools.jackson.databind.node.BooleanNode;
 public record JsonMapping(
     JsonPath id,
     JsonPath version,
+    boolean namesVersion,
+    @Nullable JsonPath life,
     @Nullable JsonPath deleted,
     @Nullable JsonPath create,
     JsonPath container,
@@ -78,12 +83,23 @@ public record JsonMapping(
     JsonPath deleted = flag(paths, "deleted", ofFields);
     JsonPath create = flag(paths, "create", ofFields);
     List<JsonPath> others = new ArrayList<>(List.of(id, version));
-    Stream.of(deleted, create).filter(Objects::nonNull).forEach(others::add);
+    JsonPath life = paths.get("life").isGiven() ? JsonPath.read(paths.get("life"), ".") : null;
+    Stream.of(life, deleted, create).filter(Objects::nonNull).forEach(others::add);
     if (paths.get("ignore").isGiven()) {
       paths.get("ignore").values().forEach(path -> others.add(JsonPath.read(path, ".")));
     }
     KeyDrift drift = new KeyDrift(group, container, places, others);
-    return new JsonMapping(id, version, deleted, create, container, places, group, drift);
+    return new JsonMapping(
+        id,
+        version,
+        paths.get("version").isGiven(),
+        life,
+        deleted,
+        create,
+        container,
+        places,
+        group,
+        drift);
   }
 
   /**
@@ -112,6 +128,11 @@ public record JsonMapping(
     } catch (InvalidInputException e) {
       throw new InvalidInputException("the version: " + e.getMessage());
     }
+  }
+
+  public @Nullable Life lifeOf(JsonNode document) {
+    JsonNode value = life == null ? null : life.find(document);
+    return value == null ? null : VersionJson.readLife(value);
   }
 
   public boolean isDeleted(JsonNode document) {

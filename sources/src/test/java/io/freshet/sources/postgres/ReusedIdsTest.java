@@ -50,7 +50,7 @@ class ReusedIdsTest {
     Context context =
         new Context(configuration, "c", () -> 1, staging, null, writer, wakeUps, null);
 
-    new ReusedIds(context, List.of(verdict), _ -> true, new RefusedPuts())
+    new ReusedIds(context, List.of(verdict), _ -> true)
         .write(
             Origin.live("db"),
             List.of(new Change.Create(id, configuration.owner(), created, Fields.EMPTY)));

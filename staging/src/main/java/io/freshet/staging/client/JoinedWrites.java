@@ -29,8 +29,6 @@ final class JoinedWrites {
     WriteRequest first = parts.getFirst().request();
     return first.getSource().equals(request.getSource())
         && first.getUrgent() + request.getUrgent() == 0
-        && first.getBatch().getLinesBeforeCreations().isEmpty()
-        && request.getBatch().getLinesBeforeCreations().isEmpty()
         && first.getConfiguration() == request.getConfiguration()
         && first.getBatch().getSplits() == request.getBatch().getSplits();
   }

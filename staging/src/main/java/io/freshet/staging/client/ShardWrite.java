@@ -14,7 +14,6 @@ import io.freshet.runtime.Futures;
 import io.freshet.staging.Origin;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.ChangeCodec;
-import io.freshet.staging.rules.LinesBeforeCreations;
 import io.freshet.staging.rules.Overtaking;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SenderFields;
@@ -49,13 +48,12 @@ final class ShardWrite {
       Configuration configuration,
       Origin origin,
       List<? extends Change> changes,
-      LinesBeforeCreations beforeCreations,
       WriteResult[] results) {}
 
   /** One request's changes, with their places in the whole. */
   private final class Part {
     final ByteWriter encoded = new ByteWriter(1024);
-    final ByteWriter beforeCreations = new ByteWriter(0);
+
     final ImmutableIntArray.Builder places = ImmutableIntArray.builder();
     final Batch.Builder batch = Batch.newBuilder();
     int count;
@@ -69,17 +67,17 @@ final class ShardWrite {
       Change change = whole.changes().get(place);
       ChangeCodec.write(encoded, change);
       SenderFields.note(batch, whole.configuration(), change.group());
-      whole.beforeCreations().note(beforeCreations, change);
+
       places.add(place);
       lastPlace = place;
       count++;
-      repeatable &= !(change instanceof Change.Expect expect && expect.once() == null);
-      compares |= change instanceof Change.Expect;
+      repeatable &= !(change.unplaced() instanceof Change.Expect expect && expect.once() == null);
+      compares |= change.unplaced() instanceof Change.Expect;
       urgent += isUrgent ? 1 : 0;
     }
 
     boolean endsBefore(Change next) {
-      int bytes = encoded.size() + beforeCreations.size();
+      int bytes = encoded.size();
       if (whole.origin().bulk()) {
         return bytes >= MAX_REQUEST_BYTES || count == MAX_BULK_ROWS_PER_REQUEST;
       }
@@ -294,7 +292,6 @@ final class ShardWrite {
                     .setBulk(whole.origin().bulk())
                     .setCount(part.count)
                     .setSplits(splits)
-                    .setLinesBeforeCreations(part.beforeCreations.toByteString())
                     .setChanges(part.encoded.toByteString()))
             .build();
     return whole

@@ -99,13 +99,8 @@ public final class StagingClient implements Staging {
     List<? extends Change> addressed = addressed(configuration, changes);
     ShardWrite.Whole whole =
         new ShardWrite.Whole(
-            routes,
-            switches,
-            configuration,
-            origin,
-            addressed,
-            origin.linesBeforeCreations(changes),
-            new WriteResult[changes.size()]);
+            routes, switches, configuration, origin, addressed, new WriteResult[changes.size()]);
+
     List<ShardWrite> writes = ShardWrite.route(whole, map, IntStream.range(0, changes.size()));
     return Futures.onLoop(
         loop,

@@ -9,6 +9,8 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
+import io.freshet.model.LogEvent;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -44,12 +46,18 @@ public final class ChangeCodec {
   private static final int FETCHED = 22;
   private static final int SEEN = 23;
 
+  private static final int LOGGED = 24;
+  private static final int OF_LIFE = 25;
+
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
   private ChangeCodec() {}
 
   public static void write(ByteWriter out, Change change) {
-    out.sized(change.id().utf8()).varint(change.group());
+    writeKind(out.sized(change.id().utf8()).varint(change.group()), change);
+  }
+
+  private static void writeKind(ByteWriter out, Change change) {
     switch (change) {
       case Change.Put put -> writeValue(out.varint(PUT), put);
       case Change.Amend amend -> writeValue(out.varint(AMEND), amend);
@@ -77,6 +85,15 @@ public final class ChangeCodec {
       }
       case Change.DeleteLatest(_, _, Change.Place place) ->
           place.writeTo(out.varint(DELETE_LATEST));
+      case Change.OfLife named -> {
+        named.life().start().writeTo(out.varint(OF_LIFE));
+        writeKind(out, named.change());
+      }
+      case Change.Placed(Change stated, Change.Place place, LogEvent log) when log != null -> {
+        place.writeTo(out.varint(LOGGED));
+        log.writeTo(out);
+        writeKind(out, stated);
+      }
       case Change.Placed placed -> {
         placed.place().writeTo(out.varint(PLACED));
         write(out, placed.change());
@@ -110,7 +127,10 @@ public final class ChangeCodec {
 
   public static Change read(ByteReader in) {
     ItemId id = ItemId.fromUtf8(in.sized());
-    int group = in.varint32();
+    return readKind(in, id, in.varint32());
+  }
+
+  private static Change readKind(ByteReader in, ItemId id, int group) {
     int kind = in.varint32();
     return switch (kind) {
       case PUT, AMEND, CREATE, FOUND, FETCHED, CORRECT -> {
@@ -135,6 +155,15 @@ public final class ChangeCodec {
       case ANNOUNCE_CREATION ->
           new Change.AnnounceCreation(id, group, Version.readFrom(in), optionalVersion(in));
       case DELETE_LATEST -> new Change.DeleteLatest(id, group, Change.Place.readFrom(in));
+      case OF_LIFE -> {
+        Life life = new Life(Version.readFrom(in));
+        yield new Change.OfLife(readKind(in, id, group), life);
+      }
+      case LOGGED -> {
+        Change.Place place = Change.Place.readFrom(in);
+        LogEvent log = LogEvent.readFrom(in);
+        yield new Change.Placed(readKind(in, id, group), place, log);
+      }
       case PLACED -> {
         Change.Place place = Change.Place.readFrom(in);
         yield new Change.Placed(read(in), place);

@@ -2,8 +2,10 @@ package io.freshet.staging.rules;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.Marks;
 import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +15,66 @@ import org.jspecify.annotations.Nullable;
  * that item's creation, or before the old item's delete. A row that its database made after the
  * delete is not the old item's. It waits on the tombstone, and the next item starts with it.
  */
-record EarlyRows(Step step) {
+public record EarlyRows(Step step) {
+  /**
+   * Whether the database made an event before it deleted the item, and the group, which is not the
+   * owner, has had nothing since.
+   *
+   * @param change null if the event cannot be read
+   */
+  public static boolean wentWithItsItem(
+      Configuration configuration,
+      Row row,
+      int group,
+      Change.@Nullable Place made,
+      @Nullable Change change) {
+    Cell cell = row.cell(group);
+    GroupSpec spec = configuration.group(group);
+    if (cell.changedAt() == 0
+        || cell.latest() != null
+        || spec == null
+        || (spec.canHide()
+            && !(change instanceof Change.Valued value && approves(spec, value.fields())))
+        || group == configuration.owner()) {
+      return false;
+    }
+    // A truncation sets that mark too, but only a delete leaves a cell that has nothing.
+    Change.Place delete = row.cell(configuration.owner()).marks().lastDelete();
+    return precedes(made, delete);
+  }
+
+  /** A takedown outlasts its item. What lets an item be served must not. */
+  private static boolean approves(GroupSpec group, Fields value) {
+    return group.required() && !group.hides(value);
+  }
+
+  private static boolean precedes(Change.@Nullable Place made, Change.@Nullable Place delete) {
+    return delete != null
+        && made != null
+        && delete.followsInLogOrTime(made)
+        && !mayFollow(made, delete);
+  }
+
+  /** Whether a tombstone's cell is known to have approved the deleted item, and no later one. */
+  boolean approvedDeletedItem(Cell cell) {
+    GroupSpec group = step.configuration().group(cell.group());
+    return step.edition().isSince05()
+        && group != null
+        && cell.hasRow()
+        && cell.owed() == null
+        && precedes(cell.marks().valueAt(), lastDelete())
+        && approves(group, step.valueOf(cell))
+        && !step.hidAtLastChange(cell);
+  }
+
   /** Whether this step's tombstone takes the change, for the sake of the next item. */
   boolean takes(Change change) {
     Cell cell = step.row().cell(change.group());
     // A line with no place is answered "deleted" for good, so it must not replace an early row.
     boolean mayChangeOne = step.place() != null || !(change instanceof Change.Versioned);
-    return (mayChangeOne && waits(cell)) || (isStated(cell) && follows(step.place(), lastDelete()));
+    return new Lives(step).isOfNextItem(cell)
+        || (mayChangeOne && waits(cell))
+        || (isStated(cell) && follows(step.place(), lastDelete()));
   }
 
   /** Whether a tombstone's cell is for the next item. */
@@ -51,13 +106,27 @@ record EarlyRows(Step step) {
   }
 
   private boolean outlasts(Cell cell, Change.@Nullable Place delete) {
-    return follows(cell.marks().valueAt(), delete)
+    return (follows(cell.marks().valueAt(), delete) || new Lives(step).isOfNextItem(cell))
         && (cell.hasRow() || cell.owed() != null)
         && isStated(cell);
   }
 
-  private static boolean follows(Change.@Nullable Place event, Change.@Nullable Place delete) {
-    return event != null && event.followsInLogOrTime(delete);
+  private boolean follows(Change.@Nullable Place event, Change.@Nullable Place delete) {
+    return (event != null && event.followsInLogOrTime(delete))
+        || (step.edition().isSince05() && mayFollow(event, delete));
+  }
+
+  /** In doubt a row stays. If it was the old item's, its own delete will end it. */
+  private static boolean mayFollow(Change.@Nullable Place row, Change.@Nullable Place delete) {
+    if (row == null || delete == null || delete.sourceMillis() == 0) {
+      return false;
+    }
+    long earlier = delete.sourceMillis() - row.sourceMillis();
+    if (row.sourcePosition() == 0) {
+      return earlier < (row.hasRoundedTime() ? 1000 : 1);
+    }
+    return row.sourcePosition() > delete.sourcePosition()
+        && earlier <= (row.hasRoundedTime() ? LogOrder.LONGEST_STATEMENT_MILLIS : 0);
   }
 
   private Change.@Nullable Place lastDelete() {

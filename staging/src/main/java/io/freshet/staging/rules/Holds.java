@@ -35,6 +35,11 @@ public final class Holds {
     return cell.owed() == null ? 0 : cell.owed().part(STAMP);
   }
 
+  /** The source's version that the cell owes, apart from any hold. */
+  static @Nullable Version announcedIn(Cell cell) {
+    return cell.owed() == null ? null : unstamped(cell.owed());
+  }
+
   Decision withhold(Change.Withhold withhold) {
     if (withhold.stamp() <= 0) {
       return Decision.invalid("a hold needs a positive stamp");
@@ -64,7 +69,7 @@ public final class Holds {
     Decision decision =
         stamp != 0 && ties(replay.change())
             ? winningTie(lifted, (Change.Valued) replay.change())
-            : new WriteRules(lifted).decide(replay.change());
+            : new WriteRules(lifted).decideInOneLife(replay.change());
     boolean othersHold = stamp != 0 && stamp != replay.stamp();
     if (decision.outcome().isFailure() || (decision.row() == null && (stamp == 0 || othersHold))) {
       return decision;
@@ -96,7 +101,7 @@ public final class Holds {
     return value instanceof Change.Remove remove
         ? new Absences(lifted, lifted.row().cell(value.group())).remove(remove, true)
         : new WriteRules(lifted)
-            .decide(
+            .decideInOneLife(
                 new Change.Correct(
                     value.id(),
                     value.group(),
@@ -108,7 +113,7 @@ public final class Holds {
 
   /** The cell without its hold. It still owes a version that was announced before that. */
   private Cell lifted() {
-    Version announced = unstamped(requireNonNull(cell.owed()));
+    Version announced = announcedIn(cell);
     Version owed = announced != null && announced.isAfter(source.bar()) ? announced : null;
     Version stored = cell.sourceVersion();
     Marks marks = cell.marks();

@@ -99,7 +99,8 @@ record Inheritance(Step step) {
     List<Inherited> held = new ArrayList<>();
     for (Cell cell : owner.version() == null ? List.<Cell>of() : step.row().cells()) {
       Version latest = cell.latest();
-      if (latest != null && endsWithItsItem(cell)) {
+      boolean namesItsItem = cell.life() != null && owner.life() != null;
+      if (latest != null && !namesItsItem && endsWithItsItem(cell)) {
         held.add(
             owner.marks().inherited().stream()
                 .filter(known -> known.group() == cell.group() && known.version().equals(latest))
@@ -148,6 +149,21 @@ record Inheritance(Step step) {
         && !exported.isAfter(owner.sourceVersion());
   }
 
+  /** The row without a cell's value, and without what follows from that. */
+  Row without(Cell cell, Row row) {
+    return cell.latest() == null
+        ? row
+        : withoutDependents(cell, row.with(new Tombstones(step).floor(cell)));
+  }
+
+  private Row withoutDependents(Cell cell, Row row) {
+    Row ended = row;
+    for (GroupSpec dependent : groups().filter(group -> group.dependsOn(cell.group())).toList()) {
+      ended = ended.with(new Tombstones(step).floor(row.cell(dependent.id())));
+    }
+    return ended;
+  }
+
   /** Whatever the group has been sent since stays. */
   private Row without(Inherited value, Row row) {
     Tombstones tombstones = new Tombstones(step);
@@ -163,10 +179,7 @@ record Inheritance(Step step) {
             isOwedAnew
                 ? tombstones.floor(cell.withOwed(value.version())).withOwed(cell.owed())
                 : tombstones.floor(cell));
-    for (GroupSpec dependent : groups().filter(group -> group.dependsOn(cell.group())).toList()) {
-      ended = ended.with(tombstones.floor(row.cell(dependent.id())));
-    }
-    return ended;
+    return withoutDependents(cell, ended);
   }
 
   /** Those of both indexes, and those that a rollback would bring back. */

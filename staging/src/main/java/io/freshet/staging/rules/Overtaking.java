@@ -138,7 +138,7 @@ public final class Overtaking<R> {
     }
     // Ahead of its creation, a takedown would meet the tombstone.
     Waiting<R> own = earlier.get(change.group());
-    if (own != null && (own.creates() || !isOrderedByVersion(change))) {
+    if (own != null && (own.creates() || !isOrderedByVersion(change.lifeless()))) {
       return own.why();
     }
     if (!isUrgent(configuration, change)) {
@@ -179,7 +179,7 @@ public final class Overtaking<R> {
 
   /** Any other delete must keep its place: a creation that it overtook might outlive it. */
   private static boolean isVersionedDelete(Change change) {
-    return change instanceof Change.Delete;
+    return change.lifeless() instanceof Change.Delete;
   }
 
   private static boolean isOrderedByVersion(Change change) {

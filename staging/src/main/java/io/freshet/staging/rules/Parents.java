@@ -107,7 +107,8 @@ public final class Parents {
           new Change.Withhold(parent, withhold.group(), withhold.version(), withhold.stamp());
       case Change.Replay replay ->
           new Change.Replay((Change.Versioned) address(replay.change()), replay.stamp());
-      case Change.Placed placed -> new Change.Placed(address(placed.change()), placed.place());
+      case Change.Placed placed ->
+          new Change.Placed(address(placed.change()), placed.place(), placed.log());
       case Change.Remove remove ->
           new Change.Remove(parent, remove.group(), remove.version(), remove.pardons());
       case Change.Release release -> new Change.Release(parent, release.group(), release.stamp());

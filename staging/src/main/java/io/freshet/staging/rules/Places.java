@@ -1,49 +1,119 @@
 package io.freshet.staging.rules;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.math.LongMath;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Lineage;
+import io.freshet.model.LogEvent;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.staging.earlier.NewRows;
 import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives an event one effect, whether it is read first, read again, copied or replayed from a dead
  * letter. A change from before the last delete is overtaken. So is a delete from before the last
- * creation, and a hold from before the value. Otherwise versions decide: places never order puts,
- * except that a row which its source has made anew may start its versions again.
+ * creation, and a hold from before the value. Otherwise versions decide, as far as {@link LogOrder}
+ * leaves a database's events to them.
+ *
+ * @param order null unless the event is from a database's log
  */
-record Places(Step step, Change.Place place) {
+record Places(Step step, Change.Place place, @Nullable LogOrder order) {
   /** Decides the change of a step that has a place. */
-  static Decision decide(Step step, Change change) {
+  static Decision decide(Step step, Change change, @Nullable LogEvent log) {
     Change.Place place = requireNonNull(step.place());
-    if (step.row().isDeleted() || !stated(change).deletes()) {
-      return new Places(step, place).decide(change);
+    if (log == null) {
+      Marks marks = step.row().cell(change.group()).marks();
+      boolean isUndated =
+          change instanceof Change.DeleteLatest
+              && step.edition().isSince05()
+              && !place.hasSource()
+              && Stream.of(marks.valueAt(), marks.lastDelete(), marks.lastCreation())
+                  .allMatch(earlier -> earlier == null || earlier.liesBefore(place));
+      if (isUndated) {
+        Change.Place dated = dated(place, marks);
+        return decide(
+            step.at(dated), new Change.DeleteLatest(change.id(), change.group(), dated), null);
+      }
+      return new Places(step, place, null).keepingEarlyRows(change);
+    }
+    Cell cell = step.row().cell(change.group());
+    boolean holdsCell =
+        change instanceof Change.Replay replay
+            && replay.stamp() != 0
+            && replay.stamp() == Holds.stampOf(cell);
+    Version deletedAt =
+        cell.group() == step.configuration().owner() ? step.row().deletedAt() : null;
+    LogOrder order = new LogOrder(cell, deletedAt, place, log, holdsCell);
+    return new Places(step, order.place(), order).inLogOrder(change, cell, order);
+  }
+
+  /** A delete whose time is not known came after its row's last change, perhaps just after. */
+  static Change.Place dated(Change.Place delete, Marks owner) {
+    Lineage.Logged last = owner.lineage().logged();
+    return last.position() == 0
+        ? delete.madeAt(1, 0)
+        : delete.madeAt(last.millis(), LongMath.saturatedAdd(last.position(), 1));
+  }
+
+  private Decision inLogOrder(Change change, Cell cell, LogOrder order) {
+    if (order.startsEpoch(versionOf(change)) && !isOvertakenInLog(change)) {
+      return step.conflict(cell, LogOrder.NEW_EPOCH);
+    }
+    Decision decision =
+        keepingEarlyRows(
+            change.stated() instanceof Change.Versioned event
+                ? change.around(order.asStaged(event))
+                : change);
+    Lineage.Logged reached = order.advanced();
+    // An event that becomes a dead letter comes again, as a hold or a replay.
+    boolean comesAgain =
+        decision.outcome() == Outcome.DELETED
+            || change.stated() instanceof Change.Announce
+            || change.stated() instanceof Change.AnnounceCreation;
+    if (reached == null
+        || decision.outcome().isFailure()
+        || (comesAgain && decision.row() == null)) {
+      return decision;
+    }
+    Row row = decision.row() != null ? decision.row() : touched(cell);
+    Marks marks = row.cell(cell.group()).marks();
+    return marked(decision, row, change, marks.withLineage(marks.lineage().withLogged(reached)));
+  }
+
+  private static @Nullable Version versionOf(Change change) {
+    return change.stated() instanceof Change.Versioned event && !(event instanceof Change.Withhold)
+        ? event.version()
+        : null;
+  }
+
+  private Decision keepingEarlyRows(Change change) {
+    if (step.row().isDeleted() || !change.stated().deletes()) {
+      return decide(change);
     }
     EarlyRows early = new EarlyRows(step);
-    Decision decision = new Places(step.on(early.forDelete()), place).decide(change);
+    Decision decision = new Places(step.on(early.forDelete()), place, order).decide(change);
     Row row = decision.row();
     return row != null && row.isDeleted()
         ? step.changed(decision.outcome(), requireNonNull(decision.version()), early.keptOn(row))
         : decision;
   }
 
-  private static Change stated(Change change) {
-    return change instanceof Change.Replay replay ? replay.change() : change;
-  }
-
   private Decision decide(Change change) {
-    Change stated = stated(change);
+    Change stated = change.stated();
     Cell cell = step.row().cell(change.group());
-    if (isOvertaken(stated, cell)) {
+    if (isOvertakenInLog(change) || (!followsDelete() && isOvertaken(stated, cell))) {
       return overtaken(change, stated, cell);
     }
     Version deletedAt = step.row().deletedAt();
-    if (deletedAt != null && mayPrecedeDelete(stated, cell, deletedAt)) {
+    if (deletedAt != null && !followsDelete() && mayPrecedeDelete(stated, cell, deletedAt)) {
       return Decision.unchanged(Outcome.DELETED, deletedAt);
     }
     Decision decision =
@@ -52,7 +122,7 @@ record Places(Step step, Change.Place place) {
               when deletedAt == null && place.isBefore(cell.marks().valueAt()) ->
               step.conflict(
                   cell, "the item has been written since this delete, which names no version");
-          case Change.DeleteLatest _ -> new WriteRules(step).decideByVersions(stated);
+          case Change.DeleteLatest _ -> withFloors(new WriteRules(step).decideByVersions(stated));
           case Change.Delete delete -> delete(delete, cell);
           case Change.Amend amend
               when (cell.marks().gone() && amend.version().isAfter(cell.latest()))
@@ -60,9 +130,10 @@ record Places(Step step, Change.Place place) {
               step.conflict(cell, "the row was deleted, so it has no unchanged fields");
           case Change.Remove remove when findsOnlyAFloor(remove, cell) ->
               Decision.unchanged(Outcome.DUPLICATE, cell.marks().given());
+          case Change.Valued value when confirms(value, cell) -> confirmed(value, cell);
           case Change.Valued value when startsAgain(change, value, cell) ->
               startAgain(change, value, cell);
-          default -> remembering(stated, new WriteRules(step).decide(change));
+          default -> remembering(stated, new WriteRules(step).decideInOneLife(change));
         };
     boolean mayBeAheadOfADelete =
         isCreation(stated)
@@ -71,6 +142,44 @@ record Places(Step step, Change.Place place) {
             && deletedAt == null
             && !place.isAt(cell.marks().lastCreation());
     return mayBeAheadOfADelete ? new Inheritance(step).afterCreation(decision) : decision;
+  }
+
+  private Decision withFloors(Decision deleted) {
+    Row row = deleted.row();
+    return order == null || row == null || !row.isDeleted()
+        ? deleted
+        : step.changed(
+            deleted.outcome(),
+            requireNonNull(deleted.version()),
+            new Tombstones(step.on(row)).withFloors());
+  }
+
+  private boolean isOvertakenInLog(Change change) {
+    return order != null
+        && (order.isOvertaken(versionOf(change))
+            || EarlyRows.wentWithItsItem(
+                step.configuration(), step.row(), change.group(), place, change.stated()));
+  }
+
+  /** Whether a snapshot repeats what the stream has brought, or the other way round. */
+  private boolean confirms(Change.Valued value, Cell cell) {
+    return order != null
+        && (value instanceof Change.Put || value instanceof Change.Create)
+        && order.mayRepeat(value.version())
+        && step.configuration().group(cell.group()) != null
+        && step.asSent(cell.group(), value.fields()).equals(step.valueOf(cell));
+  }
+
+  private Decision confirmed(Change.Valued value, Cell cell) {
+    Marks marks = cell.marks().withValueAt(place);
+    boolean creates = isCreation(value);
+    Decision kept =
+        Decision.unchanged(creates ? Outcome.APPLIED : Outcome.DUPLICATE, cell.version());
+    return marked(kept, touched(cell), value, creates ? marks.withLastCreation(place) : marks);
+  }
+
+  private boolean followsDelete() {
+    return order != null && order.followsDelete();
   }
 
   private boolean isOwner(Cell cell) {
@@ -105,7 +214,7 @@ record Places(Step step, Change.Place place) {
       default ->
           creation != null
               && place.isBefore(creation)
-              && (creation.wasMadeAfter(place) || NewRows.isSnapshotAfter(creation, place));
+              && (creation.wasMadeAfter(place) || creation.isSnapshotAfter(place));
     };
   }
 
@@ -125,12 +234,17 @@ record Places(Step step, Change.Place place) {
             && NewRows.wasRemovedWithoutAPlace(cell)
             && Holds.stampOf(cell) == 0
             && !step.groupOf(cell).hides(value.fields());
-    return !mayBeOlder
+    if (mayBeOlder || order != null) {
+      return !mayBeOlder && requireNonNull(order).startsAgain(value.version());
+    }
+    return !step.edition().isSince05()
         && NewRows.startsAgain(cell, place, value.version(), value instanceof Change.Create);
   }
 
   private Decision startAgain(Change change, Change.Valued value, Cell cell) {
-    if (isOwner(cell) && cell.hasRow() && change instanceof Change.Put) {
+    boolean isSameItem =
+        order != null && (cell.life() != null || value.version().equals(cell.sourceVersion()));
+    if (isOwner(cell) && cell.hasRow() && change instanceof Change.Put && !isSameItem) {
       return step.conflict(
           cell,
           "the row is newer than the stored one, but has a lower version. If it is a new item,"
@@ -141,7 +255,7 @@ record Places(Step step, Change.Place place) {
             value.id(), value.group(), value.version(), value.fields(), step.sequence() - 1, null);
     Decision decision =
         new WriteRules(step)
-            .decide(
+            .decideInOneLife(
                 change instanceof Change.Replay replay
                     ? new Change.Replay(correct, replay.stamp())
                     : correct);
@@ -214,14 +328,14 @@ record Places(Step step, Change.Place place) {
    * known.
    */
   private Decision payTruncatedDebt(Change replay, Cell cell) {
-    Decision paid = new WriteRules(step).decide(replay);
+    Decision paid = new WriteRules(step).decideInOneLife(replay);
     if (paid.row() == null) {
       return paid;
     }
     Version examined = paid.row().cell(cell.group()).version();
     Decision withdrawn =
         new WriteRules(step.on(paid.row()))
-            .decide(new Change.Withdraw(replay.id(), cell.group(), examined, null));
+            .decideInOneLife(new Change.Withdraw(replay.id(), cell.group(), examined, null));
     return withdrawn.row() == null ? paid : withdrawn;
   }
 
@@ -243,7 +357,8 @@ record Places(Step step, Change.Place place) {
         !step.row().isDeleted() && delete.version().equals(new SourceRules(step, owner).stated());
     Version version = namesStored ? Tombstones.justAbove(delete.version()) : delete.version();
     Decision decision =
-        new WriteRules(step).decide(new Change.Delete(delete.id(), delete.group(), version));
+        new WriteRules(step)
+            .decideInOneLife(new Change.Delete(delete.id(), delete.group(), version));
     Row row = decision.row() != null ? decision.row() : step.row();
     Version before = step.row().deletedAt();
     // A copy does not move the delete past the letters that came between the two.
@@ -309,7 +424,8 @@ record Places(Step step, Change.Place place) {
   private Decision marked(Decision decision, Row row, Change change, Marks marks) {
     Cell cell = row.cell(change.group()).withMarks(marks).at(step.sequence());
     Version version = decision.version() != null ? decision.version() : cell.latest();
-    return step.changed(decision.outcome(), requireNonNull(version), row.with(cell));
+    return step.changed(
+        decision.outcome(), requireNonNullElse(version, Version.of(0)), row.with(cell));
   }
 
   private static boolean isRemoval(Change change) {

@@ -35,7 +35,7 @@ record SourceRules(Step step, Cell cell) {
 
   /** The source's version of the value or, if there is none, the floor. */
   @Nullable Version stated() {
-    return cell.marks().given() != null ? cell.marks().given() : cell.version();
+    return cell.statedVersion();
   }
 
   Decision put(Version version, Fields fields) {

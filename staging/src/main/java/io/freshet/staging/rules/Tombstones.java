@@ -73,7 +73,11 @@ record Tombstones(Step step) {
     Row tombstone = Row.tombstone(step.sequence(), version);
     if (step.keepsMarks()) {
       for (Cell cell : step.row().with(owner).cells()) {
-        tombstone = tombstone.with(isKept(cell) ? cell.at(step.sequence()) : floor(cell));
+        boolean stays =
+            isKept(cell)
+                || new Lives(step).isOfNextItem(cell)
+                || (cell.life() != null && owner.latest() == null && cell.group() != owner.group());
+        tombstone = tombstone.with(stays ? cell.at(step.sequence()) : floor(cell));
       }
     }
     return step.changed(Outcome.APPLIED, version, tombstone);
@@ -123,7 +127,8 @@ record Tombstones(Step step) {
    */
   Decision create(Change.Versioned create, @Nullable Version over, Version deletedAt) {
     boolean isAbove = create.version().isAfter(deletedAt);
-    if (step.bulk() || !(isAbove || deletedAt.equals(over))) {
+    boolean overrules = deletedAt.equals(over) && (!step.bulk() || step.edition().isSince05());
+    if (!overrules && (step.bulk() || !isAbove)) {
       return Decision.unchanged(Outcome.DELETED, deletedAt);
     }
     Row row = newItem();
@@ -149,7 +154,9 @@ record Tombstones(Step step) {
     Step fresh = step.on(blank);
     Row row = blank;
     for (Cell cell : step.row().cells()) {
-      if (cell.latest() != null && (isKept(cell) || new EarlyRows(step).waits(cell))) {
+      EarlyRows early = new EarlyRows(step);
+      if (cell.latest() != null
+          && ((isKept(cell) && !early.approvedDeletedItem(cell)) || early.waits(cell))) {
         row = row.with(cell.at(step.sequence()));
       }
     }

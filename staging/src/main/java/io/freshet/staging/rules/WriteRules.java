@@ -14,6 +14,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,13 @@ public final class WriteRules {
     this.step = step;
   }
 
+  /** Whether a tombstone takes the group's writes, for the sake of a takedown. */
+  public static boolean tombstoneTakes(Configuration configuration, GroupSpec group) {
+    Step step =
+        new Step(configuration, Row.EMPTY, _ -> Fields.EMPTY, false, 0, Edition.CURRENT, null);
+    return new Tombstones(step).takesWrites(group);
+  }
+
   /** The same rules, for a change whose sender knew these fields of its group. */
   public WriteRules sentWith(@Nullable KnownFields known) {
     return new WriteRules(step.sentWith(known));
@@ -85,21 +93,31 @@ public final class WriteRules {
 
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
+    return step.edition().isSince05()
+        ? decide(change, new Lives(step)::decide)
+        : decideInOneLife(change);
+  }
+
+  Decision decideInOneLife(Change change) {
+    return decide(change, this::decideInPlace);
+  }
+
+  private Decision decide(Change change, Function<Change, Decision> rules) {
     try {
       return new Models(step)
-          .following(Dependents.following(step, change.group(), decideInPlace(change)));
+          .following(Dependents.following(step, change.group(), rules.apply(change)));
     } catch (InvalidInputException e) {
       // The entry is committed, so a throw would stop every replica at every start.
       return Decision.invalid(requireNonNull(e.getMessage()));
     }
   }
 
-  private Decision decideInPlace(Change change) {
+  Decision decideInPlace(Change change) {
     if (change instanceof Change.Placed placed) {
-      return Places.decide(step.at(placed.place()), placed.change());
+      return Places.decide(step.at(placed.place()), placed.change(), placed.log());
     }
     if (change instanceof Change.DeleteLatest delete && step.isSince04()) {
-      return Places.decide(step.at(delete.place()), delete);
+      return Places.decide(step.at(delete.place()), delete, null);
     }
     return decideByVersions(change);
   }
@@ -219,7 +237,7 @@ public final class WriteRules {
       case Change.Create create -> source.put(create.version(), create.fields());
       case Change.Remove remove -> new Absences(step, cell).remove(remove, false);
       case Change.Fetched reply -> new Fetches(step, cell).store(reply);
-      case Change.Placed _ -> decide(change);
+      case Change.Placed _, Change.OfLife _ -> decideInOneLife(change.lifeless());
       case Change.Found found -> source.found(found);
       case Change.Correct correct -> source.correct(correct);
       case Change.Amend amend -> source.amend(amend);
@@ -257,7 +275,7 @@ public final class WriteRules {
           derived || group.link() != null ? null : "is neither derived nor linked";
       case Change.Remove _ when group.id() == step.configuration().owner() ->
           "owns items, so its rows are deleted and not removed";
-      case Change.Placed _ -> null;
+      case Change.Placed _, Change.OfLife _ -> null;
       case Change.Put _ when derived -> null;
       case Change _ when derived -> "is derived, so it takes only a put at its pending version";
       case Change.RestoreCell _, Change.Seen _, Change.Withdraw _ -> null;

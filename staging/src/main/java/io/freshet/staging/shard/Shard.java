@@ -20,9 +20,9 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.earlier.LinesBeforeCreations;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Edition;
-import io.freshet.staging.rules.LinesBeforeCreations;
 import io.freshet.staging.rules.ParentChange;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SenderFields;
@@ -391,12 +391,13 @@ public final class Shard implements StateMachine<List<ByteString>> {
   }
 
   private Decision apply(
-      Change change,
+      Change sent,
       Batch batch,
       LinesBeforeCreations named,
       Edition edition,
       Rewrites rewrites,
       long now) {
+    Change change = sent.lifeless();
     boolean bulk = batch.getBulk();
     Configuration current =
         requireNonNull(configuration, "a leader logs the configuration before any change");
@@ -404,7 +405,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && held.row.isDeleted() ? Row.EMPTY : held.row;
     Change.WriterSeq once = writerSeqOf(change);
     if (once == null) {
-      once = named.nameOf(change, row, current);
+      once = named.nameOf(change, row, current, WriteRules::tombstoneTakes);
     }
     Fingerprint fingerprint =
         once == null ? Fingerprint.NONE : Fingerprint.of(change, current, edition);
@@ -439,7 +440,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     WriteRules rules =
         new WriteRules(current, seen, held, bulk, sequence() + 1, edition)
             .sentWith(SenderFields.of(batch, change.group()));
-    Decision decision = rules.decide(change);
+    Decision decision = rules.decide(sent);
     if (!rewrites.hasRoomFor(held, decision)) {
       return Rewrites.CUT;
     }

@@ -25,7 +25,7 @@ class CorrectionsTest {
   }
 
   private static Change at(long offset, Change change) {
-    return new Change.Placed(change, new Change.Place(1, offset));
+    return Item.event(change, new Change.Place(1, offset));
   }
 
   private void correctAndTakeDown(Change mistyped) {
@@ -97,10 +97,9 @@ class CorrectionsTest {
   void aRowMadeAnewMayRepeatTheOldOnesVersions() {
     Change.Place old = new Change.Place(1, 1, 0, 1000, 10, 0);
     Change.Place anew = new Change.Place(1, 2, 0, 2000, 20, 0);
-    item.live(new Change.Placed(MISTYPED, old));
+    item.live(Item.event(MISTYPED, old));
     item.live(
-        new Change.Placed(
-            new Change.Create(A, MODERATION, Version.of(1), Fields.of("spam"), null), anew));
+        Item.event(new Change.Create(A, MODERATION, Version.of(1), Fields.of("spam"), null), anew));
     assertThat(item.cell(MODERATION).sourceVersion()).isEqualTo(Version.of(1));
     assertThat(item.live(MISTYPED)).isEqualTo(Outcome.APPLIED);
   }

@@ -29,18 +29,17 @@ class EarlyRowsTest {
   }
 
   private static Change insert(long stream, long time, int group, long version, String value) {
-    return new Change.Placed(
+    return Item.event(
         new Change.Create(A, group, Version.of(version), Fields.of(value)), place(stream, time));
   }
 
   private static Change offer(long time, long version, String value) {
-    return new Change.Placed(
+    return Item.event(
         new Change.Put(A, OFFER, Version.of(version), Fields.of(value)), place(1, time));
   }
 
   private static Change removal(long time, long version) {
-    return new Change.Placed(
-        new Change.Remove(A, OFFER, Version.of(version, 0, 0, 0, 1)), place(1, time));
+    return Item.event(new Change.Remove(A, OFFER, Version.of(version, 0, 0, 0, 1)), place(1, time));
   }
 
   private static Item after(List<Change> changes) {
@@ -78,7 +77,7 @@ class EarlyRowsTest {
   @Test
   void rowOfAnotherDatabaseGoesByItsTime() {
     Change put = new Change.Put(A, OFFER, Version.of(4), Fields.of("new"));
-    Change early = new Change.Placed(put, new Change.Place(1, 3, 1, 21, 0, 8));
+    Change early = Item.event(put, new Change.Place(1, 3, 1, 21, 0, 8));
     assertThat(offerAfter(DELETE, early, CREATION).fields()).isEqualTo(Fields.of("new"));
   }
 
@@ -109,16 +108,17 @@ class EarlyRowsTest {
   @Test
   void removalOfARowThatEndedWithItsItemHasNothingToLoseTo() {
     Item item = after(List.of(DELETE, removal(3, 3), insert(1, 4, OFFER, 1, "again"), CREATION));
-    assertThat(item.live(removal(21, 1))).isEqualTo(Outcome.DUPLICATE);
+    assertThat(item.live(removal(21, 1))).isEqualTo(Outcome.APPLIED);
     assertThat(item.live(offer(2, 3, "old"))).isEqualTo(Outcome.SUPERSEDED);
 
     item.live(insert(1, 22, OFFER, 2, "new"));
-    assertThat(item.live(removal(23, 1))).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(item.live(removal(23, 1))).isEqualTo(Outcome.APPLIED);
+    assertThat(item.cell(OFFER).hasRow()).isFalse();
   }
 
   @Test
   void eventThatContradictsAnEarlyRowIsAConflict() {
     Item item = after(List.of(DELETE, offer(21, 4, "new")));
-    assertThat(item.live(offer(22, 4, "other"))).isEqualTo(Outcome.CONFLICT);
+    assertThat(item.live(offer(21, 4, "other"))).isEqualTo(Outcome.CONFLICT);
   }
 }

@@ -8,6 +8,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.KnownFields;
+import io.freshet.model.LogEvent;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
@@ -19,6 +20,20 @@ final class Item {
   Row row = Row.EMPTY;
   long sequence;
   KnownFields sender;
+
+  /** The change as a connector sends it. A place with a source is a database's, with a column. */
+  static Change event(Change change, Change.Place place) {
+    LogEvent.Kind kind =
+        switch (change.stated()) {
+          case Change.Create _, Change.AnnounceCreation _ -> LogEvent.Kind.INSERT;
+          case Change.Delete _, Change.DeleteLatest _, Change.Remove _ -> LogEvent.Kind.DELETE;
+          default -> place.sourcePosition() == 0 ? LogEvent.Kind.LATER_ROW : LogEvent.Kind.UPDATE;
+        };
+    LogEvent log =
+        new LogEvent(kind, LogEvent.Numbering.COLUMN, place.sourcePosition(), 0, false, 0);
+    return new Change.Placed(
+        change, place, place.hasSource() && !(change instanceof Change.Withdraw) ? log : null);
+  }
 
   WriteRules.Decision decide(Change change, boolean bulk) {
     ByteWriter logged = new ByteWriter(32);

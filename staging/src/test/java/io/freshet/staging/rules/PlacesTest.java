@@ -25,7 +25,7 @@ class PlacesTest {
   private final Item item = new Item();
 
   private Outcome at(long offset, Change change) {
-    return item.live(new Change.Placed(change, new Change.Place(0, offset)));
+    return item.live(Item.event(change, new Change.Place(0, offset)));
   }
 
   private Outcome deleteLatest(long stream, long offset) {
@@ -116,7 +116,7 @@ class PlacesTest {
   @Test
   void databasesPositionTellsACopyButANewDatabaseIsNotTakenForOne() {
     assertThat(deleteMadeAt(1, 10, 200)).isEqualTo(APPLIED);
-    item.live(new Change.Placed(create(2, false), new Change.Place(0, 2, 11, 300)));
+    item.live(Item.event(create(2, false), new Change.Place(0, 2, 11, 300)));
     assertThat(deleteMadeAt(3, 10, 200)).isEqualTo(DUPLICATE);
     assertThat(deleteMadeAt(4, 12, 50)).isEqualTo(APPLIED);
   }
@@ -128,10 +128,10 @@ class PlacesTest {
 
   @Test
   void truncationSparesARowThatWasInsertedAgainUnchanged() {
-    item.live(new Change.Placed(create(1, false), new Change.Place(0, 1, 10, 100)));
-    item.live(new Change.Placed(create(1, false), new Change.Place(0, 3, 12, 300)));
+    item.live(Item.event(create(1, false), new Change.Place(0, 1, 10, 100)));
+    item.live(Item.event(create(1, false), new Change.Place(0, 3, 12, 300)));
     Change withdrawal = new Change.Withdraw(A, CATALOG, item.cell(CATALOG).version(), null);
-    assertThat(item.live(new Change.Placed(withdrawal, new Change.Place(1, 0, 11, 200))))
+    assertThat(item.live(Item.event(withdrawal, new Change.Place(1, 0, 11, 200))))
         .isEqualTo(SUPERSEDED);
   }
 
@@ -148,7 +148,7 @@ class PlacesTest {
   }
 
   private Outcome madeAt(long stream, long position, Change change) {
-    return item.live(new Change.Placed(change, place(stream, position)));
+    return item.live(Item.event(change, place(stream, position)));
   }
 
   private static Change.Place place(long stream, long position) {
@@ -161,14 +161,14 @@ class PlacesTest {
 
   @Test
   void offsetThatIsUsedAgainIsNotOvertakenByTheLostEvents() {
-    item.live(new Change.Placed(create(1, false), new Change.Place(0, 11, 1, 0, 0, 0)));
-    assertThat(item.live(new Change.Placed(delete(2), new Change.Place(0, 1, 2, 0, 0, 0))))
+    item.live(Item.event(create(1, false), new Change.Place(0, 11, 1, 0, 0, 0)));
+    assertThat(item.live(Item.event(delete(2), new Change.Place(0, 1, 2, 0, 0, 0))))
         .isEqualTo(APPLIED);
   }
 
   @Test
   void databasesOrderOutweighsOffsets() {
-    item.live(new Change.Placed(create(1, false), new Change.Place(0, 11, 10, 100)));
+    item.live(Item.event(create(1, false), new Change.Place(0, 11, 10, 100)));
     assertThat(deleteMadeAt(1, 20, 200)).isEqualTo(APPLIED);
   }
 
@@ -191,14 +191,12 @@ class PlacesTest {
   }
 
   @Test
-  void eventThatContradictsWhatATombstoneKeepsIsAConflict() {
+  void laterEventAtTheVersionThatATombstoneKeepsReplacesIt() {
     madeAt(0, 1, insert(MODERATION, 2, "taken_down"));
     madeAt(1, 2, delete(1));
     assertThat(madeAt(0, 1, insert(MODERATION, 2, "taken_down"))).isEqualTo(DELETED);
-    assertThat(madeAt(0, 5, put(MODERATION, 2, "ok"))).isEqualTo(Outcome.CONFLICT);
+    assertThat(madeAt(0, 5, put(MODERATION, 2, "ok"))).isEqualTo(DELETED);
 
-    madeAt(0, 5, new Change.Withhold(A, MODERATION, Version.of(2), 1));
-    madeAt(0, 5, new Change.Replay((Change.Versioned) put(MODERATION, 2, "ok"), 1));
     madeAt(1, 6, insert(CATALOG, 2, "new"));
     assertThat(item.cell(MODERATION).owed()).isNull();
     assertThat(item.cell(MODERATION).fields()).isEqualTo(Fields.of("ok"));
@@ -208,19 +206,13 @@ class PlacesTest {
   void laterSnapshotsRowWithALowerVersionIsOfANewRow() {
     madeAt(0, 5, put(MODERATION, 3, "ok"));
     Change row = put(MODERATION, 2, "taken_down");
-    assertThat(item.live(new Change.Placed(row, new Change.Place(0, 1, 1, 9, 0, 7))))
+    assertThat(item.live(Item.event(row, new Change.Place(0, 1, 1, 9, 0, 7))))
         .isEqualTo(SUPERSEDED);
-    assertThat(item.live(new Change.Placed(row, new Change.Place(0, 6, 1, 4, 0, 7))))
+    assertThat(item.live(Item.event(row, new Change.Place(0, 6, 1, 4, 0, 7))))
         .isEqualTo(SUPERSEDED);
-    assertThat(item.live(new Change.Placed(row, new Change.Place(0, 7, 1, 9, 0, 7))))
-        .isEqualTo(APPLIED);
+    assertThat(item.live(Item.event(row, new Change.Place(0, 7, 1, 9, 0, 7)))).isEqualTo(APPLIED);
     assertThat(madeAt(0, 5, put(MODERATION, 3, "ok"))).isEqualTo(SUPERSEDED);
     assertThat(madeAt(0, 10, put(MODERATION, 3, "cleared"))).isEqualTo(APPLIED);
-
-    madeAt(1, 5, put(CATALOG, 5, "its version is its position"));
-    Change.Place snapshot = new Change.Place(1, 7, 1, 9, 0, 7);
-    assertThat(item.live(new Change.Placed(put(CATALOG, 4, "same"), snapshot)))
-        .isEqualTo(SUPERSEDED);
   }
 
   @Test
@@ -246,7 +238,7 @@ class PlacesTest {
     item.live(put(MODERATION, 1, "ok"));
     item.configuration = Configuration.parse("{owner: a, groups: {a: {fields: {f: text}}}}");
     Change withdrawal = new Change.Withdraw(A, MODERATION, null, null);
-    assertThat(item.decide(new Change.Placed(withdrawal, new Change.Place(0, 1)), false))
+    assertThat(item.decide(Item.event(withdrawal, new Change.Place(0, 1)), false))
         .isEqualTo(WriteRules.Decision.invalid("the group is no longer configured"));
   }
 

@@ -10,7 +10,6 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.simulation.World;
 import io.freshet.staging.rules.ChangeCodec;
-import io.freshet.staging.rules.LinesBeforeCreations;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.LogEntry;
 import java.util.ArrayList;
@@ -70,13 +69,8 @@ final class LoneShard {
   static Batch.Builder batchOf(List<Change> changes) {
     ByteWriter out = new ByteWriter(64);
     changes.forEach(change -> ChangeCodec.write(out, change));
-    ByteWriter named = new ByteWriter(0);
-    LinesBeforeCreations lines = LinesBeforeCreations.in(changes);
-    changes.forEach(change -> lines.note(named, change));
-    return Batch.newBuilder()
-        .setLinesBeforeCreations(named.toByteString())
-        .setCount(changes.size())
-        .setChanges(out.toByteString());
+
+    return Batch.newBuilder().setCount(changes.size()).setChanges(out.toByteString());
   }
 
   private static List<WriteResult> resultsOf(ByteString decisions) {

@@ -15,7 +15,6 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Transition;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Holds;
-import io.freshet.staging.rules.LinesBeforeCreations;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.wire.Batch;
@@ -115,17 +114,11 @@ final class RandomLog {
     return entry.addBatches(batch).build();
   }
 
-  /** The sender may have an earlier configuration, and a creation later in its request. */
+  /** The sender may have an earlier configuration. */
   private void noteSender(Batch.Builder batch, Change change, Configuration current) {
     Configuration previous = current.transition().previous();
     SenderFields.note(
         batch, previous != null && random.nextInt(4) == 0 ? previous : current, change.group());
-    if (!batch.getBulk() && random.nextInt(4) == 0) {
-      Change creation = new Change.Create(change.id(), 0, Version.of(1), Fields.EMPTY);
-      ByteWriter named = new ByteWriter(0);
-      LinesBeforeCreations.in(List.of(change, creation)).note(named, change);
-      batch.setLinesBeforeCreations(named.toByteString());
-    }
   }
 
   private Configuration after(Configuration current) {

@@ -1,13 +1,16 @@
 package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.sources.DeadLetter;
+import io.freshet.sources.Sources;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,6 +117,57 @@ class CompactedTopicTest extends KafkaFixture {
     gate.complete(null);
     Rig.eventually(() -> assertThat(rig.gaps()).allMatch(Gap::accepted));
     assertThat(rig.shown("gone", "catalog")).isEqualTo("withdrawn");
+  }
+
+  @Test
+  void newCompactedTopicOfTheOwnerNeedsALifeOrIdsThatAreNeverUsedAgain() {
+    Configuration plain = Configuration.parse(yaml("group: catalog"));
+    assertThatThrownBy(Sources.admit(null, plain)::join).hasMessageContaining("paths.life");
+
+    Sources.admit(plain, plain).join();
+    for (String settings :
+        List.of(
+            "group: catalog, paths: {life: born}",
+            "group: catalog, reuses_ids: false",
+            "group: tags")) {
+      Sources.admit(null, Configuration.parse(yaml(settings))).join();
+    }
+  }
+
+  @Test
+  void lifeEndsTheOldItemWhoseDeleteWasCompacted() throws InterruptedException {
+    replaceAnItemUnread("group: catalog, paths: {life: born}");
+
+    assertThat(rig.shown("a", "tags")).isEqualTo("absent");
+    assertThat(rig.gaps()).noneMatch(gap -> gap.reason().contains("paths.life"));
+  }
+
+  @Test
+  void sourceWithoutALifeIsNamedOnceCompactionHasTakenUnreadEvents() throws InterruptedException {
+    replaceAnItemUnread("group: catalog");
+
+    awaitCaughtUp();
+    assertThat(rig.gaps()).anyMatch(gap -> gap.accepted() && gap.reason().contains("paths.life"));
+    restart(yaml("group: catalog, reuses_ids: false"));
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+  }
+
+  private void replaceAnItemUnread(String settings) {
+    start(settings);
+    for (int version = 1; version <= 2; version++) {
+      send(
+          0,
+          "a",
+          "{'version':%d,'born':'2026-01-01T00:00:00Z','fields':{'title':'old'}}"
+              .formatted(version));
+      settle();
+    }
+    rig.write(new Change.Put(ItemId.of("a"), rig.group("tags"), Version.of(1), Fields.of("old")));
+    rig.stop();
+    send(0, "a", null);
+    send(0, "a", "{'version':4,'born':'2026-02-01T00:00:00Z','fields':{'title':'new'}}");
+    compactUntil("a", 1);
+    rig.start().expect("a", "catalog", "{'title':'new'}");
   }
 
   @Test

@@ -144,12 +144,11 @@ class DebeziumTest {
   }
 
   @Test
-  void deleteWithAMadeUpOldRowWithholdsTheValueThatItCouldNotRemove() throws IOException {
+  void deleteWithAMadeUpOldRowIsOrderedByTheLog() throws IOException {
     read("schemas", "title: text");
 
-    assertThat(rig.letters("events").toString()).contains("REPLICA IDENTITY FULL");
-    assertThat(rig.shown("3", "video")).isEqualTo("pending");
-    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().replayed()).isZero();
+    assertThat(rig.letters("events")).isEmpty();
+    assertThat(rig.shown("3", "video")).isEqualTo("{}");
   }
 
   @ParameterizedTest

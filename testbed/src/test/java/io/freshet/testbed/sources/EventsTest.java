@@ -238,7 +238,7 @@ class EventsTest extends KafkaFixture {
   }
 
   @Test
-  void incrementalSnapshotWithholdsOnlyTheRowsThatDiffer() {
+  void incrementalSnapshotMendsTheRowsThatDiffer() {
     start(BY_LSN);
     change(0, "c", 1, "same", "'title':'x'");
     change(0, "c", 2, "differs", "'title':'other'");
@@ -253,8 +253,7 @@ class EventsTest extends KafkaFixture {
 
     assertThat(rig.shown("same", "catalog")).isEqualTo("{'title':'x'}");
     assertThat(rig.shown("new", "catalog")).isEqualTo("{'title':'x'}");
-    assertThat(rig.shown("differs", "catalog")).isEqualTo("pending");
-    assertThat(rig.sources.replay("events", DeadLetter.Selection.ALL).join().replayed()).isOne();
+    assertThat(rig.letters("events")).isEmpty();
     assertThat(rig.shown("differs", "catalog")).isEqualTo("{'title':'x'}");
   }
 
@@ -499,7 +498,7 @@ class EventsTest extends KafkaFixture {
     change(0, "c", 1, "unfit", "'rev':1,'price':1.5");
     change(0, "c", 2, "refused", "'rev':5,'price':1");
     change(0, "d", 3, "refused", "'rev':0");
-    change(0, "c", 4, "refused", "'rev':1,'price':1");
+    undatedChange("c", "refused", "'rev':1,'price':1");
     send(0, null, "{'op':'t','source':{'lsn':5,'ts_ms':5}}");
     settle();
     Rig.eventually(() -> assertThat(rig.letters("events").toString()).doesNotContain("truncated"));

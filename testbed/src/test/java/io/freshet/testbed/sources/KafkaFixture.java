@@ -155,6 +155,11 @@ abstract class KafkaFixture {
     }
   }
 
+  /** Sends an event of a database whose log gives no order. */
+  void undatedChange(String op, String id, String columns) {
+    send(0, "{'id':'" + id + "'}", "{'op':'%s','after':{'id':'%s',%s}}".formatted(op, id, columns));
+  }
+
   void discard(DeadLetter letter) {
     rig.sources.discard("events", new DeadLetter.Selection(letter.position(), "", 1)).join();
   }

@@ -44,6 +44,25 @@ class PostgresItemsTest extends PostgresFixture {
   }
 
   @Test
+  void rowOfANewLifeKeepsItsOwnTablesAndDropsOtherWritersValues() {
+    String yaml =
+        yamlWithOffers()
+            .replace("sources:", "  note: {fields: {text: text}}\nsources:")
+            .replace("body: text", "body: text, views: long")
+            .replace("columns:", "life: views, columns:");
+    sql("insert into videos values ('a', 'old', null, 1); insert into offers values ('a', 5)");
+    startWithoutAudit(yaml);
+    Change note =
+        new Change.Put(ItemId.of("a"), rig.group("note"), Version.of(1), Fields.of("old"));
+    rig.write(note);
+    sql("delete from videos; insert into videos values ('a', 'new', null, 2)");
+
+    rig.expect("a", "catalog", "{'title':'new','views':2}");
+    assertThat(rig.shown("a", "offer")).isEqualTo("{'price':5}");
+    assertThat(rig.shown("a", "note")).isEqualTo("absent");
+  }
+
+  @Test
   void rowUnderADeletedIdFillsTheGroupsThatAreListedBeforeTheOwner() {
     rig.close();
     String yaml =

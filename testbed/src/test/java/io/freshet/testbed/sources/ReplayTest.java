@@ -111,7 +111,7 @@ class ReplayTest extends KafkaFixture {
     change(0, "u", 5, "a", "'rev':2,'title':'edited'," + SAME_BODY);
     settle();
 
-    assertThat(replay(true)).isEqualTo(new DeadLetter.Replay(2, 0, null));
+    assertThat(rig.letters("events")).isEmpty();
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'edited','body':'long'}");
 
     readAgain(DEBEZIUM);
@@ -123,8 +123,8 @@ class ReplayTest extends KafkaFixture {
     startWithWholePrices();
     change(0, "c", 1, "a", "'rev':7,'title':'old'");
     change(0, "d", 2, "a", "'rev':0");
-    change(0, "c", 3, "a", "'rev':1,'price':1.5");
-    change(0, "u", 4, "a", "'rev':2,'price':2.5");
+    undatedChange("c", "a", "'rev':1,'price':1.5");
+    undatedChange("u", "a", "'rev':2,'price':2.5");
     allowFractions();
 
     assertThat(replay(false).remaining()).isEqualTo(2);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Setting;
@@ -52,6 +53,19 @@ class SqlLookupTest extends PostgresFixture {
 
   private void announce(String id) {
     rig.write(new Change.Announce(ItemId.of(id), rig.group("verdict"), Version.of(1)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"timestamp", "timestamptz"})
+  void answerNamesItsLife(String type) {
+    start(
+        "create table verdicts as select 'a' id, 1 as version, 'ok' state, '1970-01-01 00:00:02Z'::%s born"
+            .formatted(type),
+        url() + ", life: born");
+    announce("a");
+
+    rig.expect("a", "verdict", "{'state':'ok'}");
+    assertThat(rig.cell("a", "verdict").life()).isEqualTo(new Life(Version.of(2_000_000)));
   }
 
   @ParameterizedTest

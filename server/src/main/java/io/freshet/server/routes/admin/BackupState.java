@@ -28,6 +28,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class BackupState {
   private static final String CHECKPOINT = "checkpoint";
+  private static final String EPOCH = "epoch";
   private static final String GAP = "gap";
   private static final String KEY = "key";
   private static final String LETTER = "letter";
@@ -98,6 +99,7 @@ final class BackupState {
         sources
             .checkpoint(source)
             .ifPresent(value -> entries.add(new Entry(CHECKPOINT, source, value)));
+        sources.epoch(source).ifPresent(value -> entries.add(new Entry(EPOCH, source, value)));
         sources
             .spelling(source)
             .ifPresent(value -> entries.add(new Entry(SPELLING, source, value)));
@@ -136,6 +138,7 @@ final class BackupState {
       for (Entry entry : entries) {
         switch (entry.kind()) {
           case CHECKPOINT -> sources.restoreCheckpoint(entry.name(), entry.value());
+          case EPOCH -> sources.restoreEpoch(entry.name(), entry.value());
           case GAP -> sources.restoreGap(entry.value());
           case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
           case LETTER ->
@@ -147,7 +150,7 @@ final class BackupState {
                   Names.unknown(
                       "kind",
                       entry.kind(),
-                      List.of(CHECKPOINT, GAP, KEY, LETTER, SPELLING, WRITER)));
+                      List.of(CHECKPOINT, EPOCH, GAP, KEY, LETTER, SPELLING, WRITER)));
         }
       }
       for (Map.Entry<String, List<JsonNode>> source : letters.entrySet()) {

@@ -21,6 +21,7 @@ import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Permission;
+import io.freshet.sources.Sources;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
@@ -73,11 +74,7 @@ public final class ConfigRoutes {
     return List.of(
         Route.get("/v1/config", _ -> completedFuture(schema(backend.configuration())))
             .allowAnyKey(),
-        Route.put(
-                "/v1/config",
-                call ->
-                    confirmed(call, yaml(call).thenCompose(backend.rebuilds()::plan))
-                        .thenCompose(this::install))
+        Route.put("/v1/config", call -> confirmed(call, admitted(call)).thenCompose(this::install))
             .taking("reveal"),
         Route.post(
                 "/v1/config/rollback",
@@ -119,6 +116,20 @@ public final class ConfigRoutes {
         .admin()
         .configuration()
         .thenCompose(present -> ModelSwitch.plan(backend, present, mayBePending));
+  }
+
+  /** A restore brings back sources that were in force, so those are not new. */
+  private CompletableFuture<Plan> admitted(Call call) {
+    return yaml(call)
+        .thenCompose(text ->
+            backend
+                .rebuilds()
+                .plan(text)
+                .thenCompose(plan ->
+                    backend.isClosed()
+                        ? completedFuture(plan)
+                        : Sources.admit(backend.map().configuration(), Configuration.parse(text))
+                            .thenApply(_ -> plan)));
   }
 
   private CompletableFuture<Reply> preview(Plan plan) {

@@ -283,7 +283,8 @@ final class ChangeBatch implements BulkTurns.Rows {
             call.eventLoop());
   }
 
-  private Change permitted(Change change) {
+  private Change permitted(Change line) {
+    Change change = line.unplaced();
     Grant grant = call.grant();
     if (!grant.isAdmin() && !grant.mayWrite(groupOf(change).name())) {
       forbidden = true;
@@ -313,7 +314,7 @@ final class ChangeBatch implements BulkTurns.Rows {
       throw new InvalidInputException(
           "a bulk row needs a \"version\", or the request an as_of fence");
     }
-    return change;
+    return line;
   }
 
   /**

@@ -99,7 +99,7 @@ public final class ChangeRoutes {
                                     ? completedFuture(done)
                                     : markSeen(call, origin, batch, asOf.merge(correct)),
                             call.eventLoop())
-                    : submit(call, configuration, origin.slicing(batch.changes()), batch),
+                    : submit(call, configuration, origin, batch),
             call.eventLoop())
         .thenCompose(_ -> batch.proveRefusals(proof))
         .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)));

@@ -43,16 +43,17 @@ final class Corrections implements UnaryOperator<Change> {
 
   @Override
   public Change apply(Change change) {
-    if (!(change instanceof Change.Put put)) {
+    if (!(change.lifeless() instanceof Change.Put put)) {
       return change;
     }
     boolean linked = requireNonNull(configuration.group(put.group())).link() != null;
     return new Change.Correct(
-        put.id(),
-        put.group(),
-        put.version(),
-        put.fields(),
-        fence.applyAsLong(linked ? Parents.address(put).id() : put.id()),
-        wrongVersion.apply(put.version()));
+            put.id(),
+            put.group(),
+            put.version(),
+            put.fields(),
+            fence.applyAsLong(linked ? Parents.address(put).id() : put.id()),
+            wrongVersion.apply(put.version()))
+        .in(change.life());
   }
 }

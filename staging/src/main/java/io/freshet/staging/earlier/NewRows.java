@@ -1,4 +1,4 @@
-package io.freshet.staging.rules;
+package io.freshet.staging.earlier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,9 +6,9 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Marks;
 import io.freshet.model.Version;
-import org.jspecify.annotations.Nullable;
+import io.freshet.model.json.VersionJson;
 
-/** Tells an old event from one of a row that its source has made anew, with its versions. */
+/** How release 0.4.0 told an old event from one of a row that its source had made anew. */
 public final class NewRows {
   private NewRows() {}
 
@@ -16,7 +16,7 @@ public final class NewRows {
   public static boolean startsAgain(
       Cell cell, Change.Place place, Version version, boolean isCreation) {
     Marks marks = cell.marks();
-    Version passed = Version.max(stated(cell), Version.max(marks.absentAt(), cell.owed()));
+    Version passed = Version.max(cell.statedVersion(), Version.max(marks.absentAt(), cell.owed()));
     if (version.isAfter(passed) || (!isCreation && version.equals(cell.owed()))) {
       return false;
     }
@@ -28,7 +28,7 @@ public final class NewRows {
     boolean isNewer =
         value != null
             && (place.wasMadeAfter(value)
-                || (isSnapshotAfter(place, value)
+                || (place.isSnapshotAfter(value)
                     && requireNonNull(passed).part(0) != value.sourcePosition()));
     if (!cell.hasRow()) {
       Change.Place delete = marks.lastDelete();
@@ -47,25 +47,13 @@ public final class NewRows {
             && !place.liesBefore(value));
   }
 
-  /** A snapshot's row has a time, and no position in the log. */
-  static boolean isSnapshotAfter(Change.Place row, Change.Place event) {
-    return row.sourcePosition() == 0
-        && event.hasSource()
-        && event.liesBefore(row)
-        && row.sourceMillis() > event.sourceMillis();
-  }
-
   /** Up to release 0.3.0, only Debezium's delete left a version just above its source's. */
-  static boolean wasRemovedWithoutAPlace(Cell cell) {
-    Version stated = stated(cell);
+  public static boolean wasRemovedWithoutAPlace(Cell cell) {
+    Version stated = cell.statedVersion();
     return stated != null
-        && Tombstones.isJustAbove(stated)
+        && stated.part(VersionJson.MAX_SOURCE_PARTS) != 0
         && cell.marks().valueAt() == null
         && cell.marks().lastDelete() == null;
-  }
-
-  private static @Nullable Version stated(Cell cell) {
-    return cell.marks().given() != null ? cell.marks().given() : cell.version();
   }
 
   /**

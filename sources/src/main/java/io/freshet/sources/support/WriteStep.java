@@ -1,4 +1,4 @@
-package io.freshet.sources.postgres;
+package io.freshet.sources.support;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -7,15 +7,13 @@ import io.freshet.model.Change;
 import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.sources.support.Activity;
-import io.freshet.sources.support.Context;
 import io.freshet.staging.Origin;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A step on the way of a session's changes to staging. It blocks, and any thread may call it. */
-interface WriteStep {
+/** A step on the way of a connector's changes to staging. It blocks, and any thread may call it. */
+public interface WriteStep {
   /** Answers each change, in order. */
   List<WriteResult> write(Origin origin, List<? extends Change> changes)
       throws InterruptedException;
@@ -34,15 +32,7 @@ interface WriteStep {
             return failedFuture(e);
           }
         };
-    return new Context(
-        context.configuration(),
-        context.clusterId(),
-        context.shardCount(),
-        context.staging(),
-        context.metadata(),
-        writer,
-        context.wakeUps(),
-        context.scratch());
+    return context.with(writer);
   }
 
   static CompletableFuture<List<WriteResult>> send(

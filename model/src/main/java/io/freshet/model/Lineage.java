@@ -1,0 +1,88 @@
+package io.freshet.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What orders a cell's writes where versions cannot. It outlasts the cell's value, and its item.
+ *
+ * @param logged how far the row has come in its database's log
+ * @param life in the owner's cell, that of the item; in any other, the one that its write quoted
+ * @param refused the highest version that a tombstone has answered with {@code deleted}
+ */
+public record Lineage(Logged logged, @Nullable Life life, @Nullable Version refused) {
+  /**
+   * Each part is 0 if it is not known.
+   *
+   * @param millis the latest time of the row's changes or, if it has had none, of its snapshots
+   * @param position the highest position of its changes since the log last started again
+   * @param commit the {@link LogEvent#commit} of its last change
+   * @param snapshot the position of the last snapshot that had the row
+   */
+  public record Logged(long millis, long position, long commit, long snapshot) {
+    public static final Logged NOTHING = new Logged(0, 0, 0, 0);
+
+    /** The form in which it is stored and saved. */
+    public Version asList() {
+      return Version.of(millis, position, commit, snapshot);
+    }
+
+    public static Logged of(@Nullable Version list) {
+      return list == null
+          ? NOTHING
+          : new Logged(list.part(0), list.part(1), list.part(2), list.part(3));
+    }
+  }
+
+  public static final Lineage NONE = new Lineage(Logged.NOTHING, null, null);
+
+  private static final int HAS_LOGGED = 1;
+  private static final int HAS_LIFE = 2;
+  private static final int HAS_REFUSED = 4;
+
+  public Lineage withLogged(Logged other) {
+    return new Lineage(other, life, refused);
+  }
+
+  public Lineage withLife(@Nullable Life other) {
+    return new Lineage(logged, other, refused);
+  }
+
+  public Lineage withRefused(@Nullable Version other) {
+    return new Lineage(logged, life, other);
+  }
+
+  public boolean isEmpty() {
+    return flags() == 0;
+  }
+
+  public boolean isLogged() {
+    return !logged.equals(Logged.NOTHING);
+  }
+
+  private int flags() {
+    return (isLogged() ? HAS_LOGGED : 0)
+        | (life != null ? HAS_LIFE : 0)
+        | (refused != null ? HAS_REFUSED : 0);
+  }
+
+  void writeTo(ByteWriter out) {
+    out.varint(flags());
+    if (isLogged()) {
+      logged.asList().writeTo(out);
+    }
+    if (life != null) {
+      life.start().writeTo(out);
+    }
+    if (refused != null) {
+      refused.writeTo(out);
+    }
+  }
+
+  static Lineage readFrom(ByteReader in) {
+    int flags = in.varint32();
+    return new Lineage(
+        Logged.of((flags & HAS_LOGGED) != 0 ? Version.readFrom(in) : null),
+        (flags & HAS_LIFE) != 0 ? new Life(Version.readFrom(in)) : null,
+        (flags & HAS_REFUSED) != 0 ? Version.readFrom(in) : null);
+  }
+}

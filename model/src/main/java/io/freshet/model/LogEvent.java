@@ -1,0 +1,67 @@
+package io.freshet.model;
+
+/**
+ * What an event says of its database's log, beside the time that its place has.
+ *
+ * @param position that of the change, or of the snapshot; 0 if the event names none
+ * @param commit where the commit before its transaction ends; 0 if it names none
+ * @param opensStream whether its transaction may be the first that was committed after a snapshot
+ * @param epochMillis the database's time when its log was last found to have started again; 0 if it
+ *     never was
+ */
+public record LogEvent(
+    Kind kind,
+    Numbering numbering,
+    long position,
+    long commit,
+    boolean opensStream,
+    long epochMillis) {
+  /** The order of the constants is stored. */
+  public enum Kind {
+    INSERT,
+    UPDATE,
+    DELETE,
+    /** A row of the snapshot with which a connector starts. Its content is that of its position. */
+    INITIAL_ROW,
+    /** A row that was read beside the stream. Its position is the stream's, which may be behind. */
+    LATER_ROW
+  }
+
+  /** Where the event's version comes from. The order of the constants is stored. */
+  public enum Numbering {
+    /** A column, which other writers of the group know too. */
+    COLUMN,
+    /** The position, which other writers of the group use too. */
+    SHARED_POSITION,
+    /** The position, which other writers' versions have nothing to do with. */
+    POSITION
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final Numbering[] NUMBERINGS = Numbering.values();
+
+  public boolean isOfSnapshot() {
+    return kind == Kind.INITIAL_ROW || kind == Kind.LATER_ROW;
+  }
+
+  public LogEvent inEpoch(long millis) {
+    return new LogEvent(kind, numbering, position, commit, opensStream, millis);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public void writeTo(ByteWriter out) {
+    out.varint(kind.ordinal() << 3 | numbering.ordinal() << 1 | (opensStream ? 1 : 0));
+    out.varint(position).varint(commit).varint(epochMillis);
+  }
+
+  public static LogEvent readFrom(ByteReader in) {
+    int flags = in.varint32();
+    return new LogEvent(
+        KINDS[flags >> 3],
+        NUMBERINGS[flags >> 1 & 3],
+        in.varint(),
+        in.varint(),
+        (flags & 1) != 0,
+        in.varint());
+  }
+}

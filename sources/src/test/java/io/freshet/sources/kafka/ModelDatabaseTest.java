@@ -1,0 +1,285 @@
+package io.freshet.sources.kafka;
+
+import static io.freshet.sources.kafka.ModelDatabase.IDS;
+import static io.freshet.sources.kafka.ModelDatabase.TABLES;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Life;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Setting;
+import io.freshet.sources.kafka.ModelDatabase.Brand;
+import io.freshet.sources.kafka.ModelDatabase.Message;
+import io.freshet.sources.kafka.ModelDatabase.Tuple;
+import io.freshet.sources.stream.Reading;
+import io.freshet.sources.stream.Target;
+import io.freshet.staging.rules.LogOrder;
+import io.freshet.staging.rules.WriteRules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Debezium's events go through the reader and the write rules, under seeded resends, snapshots,
+ * compaction, moves and crashes. No read may go back, and the end must equal the database.
+ */
+class ModelDatabaseTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 150);
+  private static final int NOTE = 2;
+
+  static Stream<Arguments> setups() {
+    return Stream.of(Brand.values())
+        .flatMap(brand ->
+            Stream.of("", "life: after.born", "version: after.n", "version: source.lsn")
+                .filter(paths -> brand == Brand.POSTGRES || !paths.contains("lsn"))
+                .map(paths -> Arguments.of(brand, paths)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("setups")
+  void stagingEndsEqualToTheDatabaseAndNeverGoesBack(Brand brand, String paths) {
+    Configuration configuration =
+        Configuration.parse(
+            """
+            owner: items
+            groups: {items: {fields: {n: long}}, stats: {fields: {n: long}}, note: {fields: {n: long}}}
+            sources:
+              items: {type: kafka, brokers: none, topic: items, group: items, format: debezium, paths: {%s}}
+              stats: {type: kafka, brokers: none, topic: stats, group: stats, format: debezium, paths: {%s}}
+            """
+                .formatted(paths, paths.contains("life") ? "" : paths));
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Run run = new Run(configuration, brand, paths, new Random(seed));
+      try {
+        run.play();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError(
+            "%s {%s}, seed %d:%n%s".formatted(brand, paths, seed, run.histories.get(run.suspect)),
+            e);
+      }
+    }
+  }
+
+  private static final class Run {
+    final Map<String, StringBuilder> histories = new HashMap<>();
+    String suspect;
+
+    private final Configuration configuration;
+    private final String paths;
+    private final Random random;
+    private final ModelDatabase database;
+    private final List<Reader> readers;
+    private final Map<String, Row> rows = new HashMap<>();
+    private final Map<String, Cell> served = new HashMap<>();
+
+    /** By id, the life for which another writer has last sent a note. */
+    private final Map<String, Long> notes = new HashMap<>();
+
+    private long sequence;
+
+    Run(Configuration configuration, Brand brand, String paths, Random random) {
+      this.configuration = configuration;
+      this.paths = paths;
+      this.random = random;
+      database = new ModelDatabase(brand, random);
+      readers = TABLES.stream().map(Reader::new).toList();
+    }
+
+    void play() {
+      boolean compacts = random.nextBoolean();
+      for (int step = 0; step < 150; step++) {
+        Reader reader = readers.get(random.nextInt(2));
+        switch (random.nextInt(40)) {
+          case 0 -> database.crash();
+          case 1 -> database.storeOffsets();
+          case 2 -> database.blockingSnapshot();
+          case 3 -> database.incrementalSnapshot();
+          case 4 -> runIf(random.nextInt(4) == 0, database::move);
+          case 5 -> runIf(compacts, reader::crashUntilCompacted);
+          case 6 -> reader.crash();
+          case 7 -> database.insertBehindADelete(database.anyId());
+          case 8, 9 -> runIf(paths.contains("life"), () -> annotate(database.anyId()));
+          case 10, 11, 12, 13 -> database.stream(random.nextInt(8));
+          case 14, 15, 16, 17, 18, 19 -> reader.read(random.nextInt(10));
+          case 20, 21, 22, 23, 24, 25, 26 -> database.commit(database.anyId());
+          default -> database.write(database.anyId());
+        }
+      }
+      database.finish();
+      readers.forEach(Reader::finish);
+      IDS.forEach(this::compare);
+    }
+
+    private static void runIf(boolean wanted, Runnable step) {
+      if (wanted) {
+        step.run();
+      }
+    }
+
+    private void annotate(String id) {
+      Tuple item = database.rows.get("items" + id);
+      if (item != null) {
+        notes.put(id, item.born());
+        Change note = new Change.Put(ItemId.of(id), NOTE, Version.of(1), Fields.of(item.born()));
+        assertThat(apply(note.in(new Life(Version.of(item.born())))).outcome().isFailure())
+            .isFalse();
+      }
+    }
+
+    private void compare(String id) {
+      suspect = id;
+      for (String table : TABLES) {
+        Tuple row = database.rows.get(table + id);
+        assertThat(valueOf(id, TABLES.indexOf(table)))
+            .as(table)
+            .isEqualTo(row == null ? null : row.n());
+      }
+      Tuple item = database.rows.get("items" + id);
+      boolean isNoted = item != null && notes.getOrDefault(id, 0L) == item.born();
+      assertThat(valueOf(id, NOTE)).as("note").isEqualTo(isNoted ? item.born() : null);
+    }
+
+    private Row row(String id) {
+      return rows.getOrDefault(id, Row.EMPTY);
+    }
+
+    private Long valueOf(String id, int group) {
+      Cell cell = row(id).cell(group);
+      return row(id).cell(0).hasRow() && cell.hasRow() && cell.owed() == null
+          ? (Long) cell.fields().get(0)
+          : null;
+    }
+
+    private WriteRules.Decision apply(Change change) {
+      String id = change.id().toString();
+      suspect = id;
+      WriteRules.Decision decision =
+          new WriteRules(configuration, row(id), _ -> Fields.EMPTY, false, ++sequence)
+              .decide(change);
+      histories
+          .computeIfAbsent(id, _ -> new StringBuilder())
+          .append("%s: %s%n".formatted(change, decision.outcome()));
+      if (decision.row() != null) {
+        rows.put(id, Row.wrap(decision.row().bytes()));
+      }
+      for (int group = 0; group <= NOTE; group++) {
+        Long value = valueOf(id, group);
+        Cell before = value == null ? null : served.put(group + id, row(id).cell(group));
+        if (before != null) {
+          assertThat(value)
+              .as("group %d", group)
+              .isGreaterThanOrEqualTo((Long) before.fields().get(0));
+          assertThat(row(id).cell(group).version()).isGreaterThanOrEqualTo(before.version());
+        }
+      }
+      return decision;
+    }
+
+    private final class Reader {
+      final String table;
+      private final EventReader events;
+      private BehindSnapshot behind = new BehindSnapshot();
+      private int next;
+      private long snapshot;
+      private int committed;
+      private long committedSnapshot;
+      private long epoch;
+      private int epochs;
+
+      Reader(String table) {
+        this.table = table;
+        Setting block = Setting.root(configuration.yaml()).get("sources").get(table);
+        events = new KafkaSource(table, block, configuration).reader;
+      }
+
+      void crashUntilCompacted() {
+        crash();
+        database.compact(table);
+      }
+
+      void crash() {
+        boolean startsOver = random.nextInt(4) == 0;
+        next = startsOver ? 0 : committed;
+        snapshot = startsOver ? 0 : committedSnapshot;
+        behind = new BehindSnapshot();
+      }
+
+      void read(int most) {
+        List<Message> topic = database.topics.get(table);
+        List<Reading> readings = new ArrayList<>();
+        for (int left = most; left > 0 && next < topic.size(); left--, next++) {
+          Message message = topic.get(next);
+          if (message != null && (message.value() != null || topic.get(next - 1) == null)) {
+            Reading reading = events.read(eventOf(message));
+            assertThat(reading.rejection()).isNull();
+            long blocked = ((ReadEvent) reading.event()).snapshot();
+            snapshot = blocked != 0 ? blocked : snapshot;
+            readings.add(reading);
+          }
+        }
+        Map<Target, Row> stored = new HashMap<>();
+        BehindSnapshot.toRead(readings).forEach(it -> stored.put(it, row(it.id().toString())));
+        behind.passed(readings, stored, 0).forEach(this::stage);
+        if (behind.isEmpty() && random.nextBoolean()) {
+          committed = next;
+          committedSnapshot = snapshot;
+        }
+      }
+
+      void finish() {
+        read(Integer.MAX_VALUE);
+        behind.passed(List.of(), Map.of(), 60_000).forEach(this::stage);
+        assertThat(behind.isEmpty()).isTrue();
+      }
+
+      private KafkaEvent eventOf(Message message) {
+        return KafkaEvent.of(
+            new ConsumerRecord<>(
+                table,
+                0,
+                next,
+                "{\"id\":\"%s\"}".formatted(message.id()).getBytes(UTF_8),
+                message.value() == null ? null : message.value().getBytes(UTF_8)),
+            new KafkaEvent.Past(
+                1 + TABLES.indexOf(table), snapshot, KafkaEvent.Past.NO_HOLE, false, false),
+            false);
+      }
+
+      private void stage(Reading read) {
+        Row row = row(read.change().id().toString());
+        Reading reading =
+            ((ReadEvent) read.event()).is(ReadEvent.Trait.VERSIONLESS)
+                ? StoredCheck.removal(read, row.cell(read.change().group()), () -> {})
+                : read;
+        if (reading.change() == null) {
+          return;
+        }
+        WriteRules.Decision decision =
+            apply(Epochs.dated(reading.event().placed(reading.change()), epoch));
+        if (LogOrder.NEW_EPOCH.equals(decision.reason())) {
+          assertThat(++epochs).as("epochs").isLessThanOrEqualTo(database.moves);
+          epoch = reading.event().inStream().sourceMillis();
+          stage(reading);
+        } else {
+          assertThat(decision.outcome())
+              .as(decision.reason())
+              .isNotIn(Outcome.CONFLICT, Outcome.INVALID);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package io.freshet.staging.rules;
+
+import static io.freshet.model.Outcome.APPLIED;
+import static io.freshet.model.Outcome.CONFLICT;
+import static io.freshet.model.Outcome.DELETED;
+import static io.freshet.model.Outcome.DUPLICATE;
+import static io.freshet.model.Outcome.INVALID;
+import static io.freshet.model.Outcome.SUPERSEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Life;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.json.ChangeReader;
+import io.freshet.model.json.SavedCells;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class LivesTest {
+  private static final Configuration CONFIGURATION =
+      Configuration.parse(
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {title: text}}
+            note: {fields: {text: text}}
+            verdict: {fields: {state: keyword}, hide_when: {state: [down]}}
+            likes: {versions: staging, fields: {count: long}}
+          """);
+  private static final ItemId A = ItemId.of("a");
+  private static final int OWNER = 0;
+  private static final int NOTE = 1;
+  private static final int VERDICT = 2;
+  private static final int LIKES = 3;
+
+  private Item item = newItem();
+
+  private static Item newItem() {
+    Item item = new Item();
+    item.configuration = CONFIGURATION;
+    return item;
+  }
+
+  private static Life life(long start) {
+    return new Life(Version.of(start));
+  }
+
+  private static Change.Put put(int group, long version, Object value) {
+    return new Change.Put(A, group, Version.of(version), Fields.of(value));
+  }
+
+  private static Change delete(long version) {
+    return new Change.Delete(A, OWNER, Version.of(version));
+  }
+
+  private static Change like(long life) {
+    return new Change.Add(A, LIKES, Fields.of(1L), new Change.WriterSeq("w", 0)).in(life(life));
+  }
+
+  private Object served(int group) {
+    Cell cell = item.cell(group);
+    return item.cell(OWNER).hasRow() && cell.hasRow() && cell.owed() == null
+        ? cell.fields().get(0)
+        : null;
+  }
+
+  private void restoreFromABackup() {
+    Item restored = newItem();
+    for (Cell cell : item.row.cells()) {
+      Change.RestoreCell saved = new Change.RestoreCell(A, cell, item.row.deletedAt());
+      byte[] line = SavedCells.write(CONFIGURATION, CONFIGURATION.group(cell.group()), saved);
+      restored.bulk(ChangeReader.forBackup(CONFIGURATION).read(line, 0, line.length));
+    }
+    item = restored;
+  }
+
+  @Test
+  void writesThatNameTheirLivesLeaveTheLastItemInAnyOrderAndNeverMixTwo() {
+    for (int seed = 0; seed < 2000; seed++) {
+      Random random = new Random(seed);
+      item = newItem();
+      List<Change> writes = new ArrayList<>();
+      boolean isNoted = false;
+      boolean isDeleted = false;
+      long likes = 0;
+      for (int life = 1; life <= 3; life++) {
+        isNoted = random.nextBoolean();
+        isDeleted = random.nextInt(3) == 0;
+        likes = random.nextInt(3);
+        for (int version : List.of(1, 2, 1 + random.nextInt(2))) {
+          writes.add(put(OWNER, version, life + "." + version).in(life(life)));
+          if (isNoted) {
+            writes.add(put(NOTE, version, life + "." + version).in(life(life)));
+          }
+        }
+        writes.addAll(Collections.nCopies((int) likes, like(life)));
+        writes.addAll(Collections.nCopies(isDeleted ? 2 : 0, delete(3).in(life(life))));
+      }
+      Collections.shuffle(writes, random);
+      for (Change write : writes) {
+        boolean isImported = write.stated() instanceof Change.Put && random.nextInt(4) == 0;
+        assertThat(item.decide(write, isImported).outcome())
+            .as("%s", writes)
+            .isNotIn(CONFLICT, INVALID);
+        if (served(NOTE) instanceof String note) {
+          assertThat((String) served(OWNER)).as("%s", writes).startsWith(note.substring(0, 1));
+        }
+        if (random.nextInt(10) == 0) {
+          restoreFromABackup();
+        }
+      }
+      assertThat(served(OWNER)).as("%s", writes).isEqualTo(isDeleted ? null : "3.2");
+      assertThat(served(NOTE)).as("%s", writes).isEqualTo(isDeleted || !isNoted ? null : "3.2");
+      assertThat(served(LIKES)).as("%s", writes).isEqualTo(isDeleted || likes == 0 ? null : likes);
+    }
+  }
+
+  @Test
+  void takedownBindsAcrossLivesAndAnOlderLifeCannotLiftIt() {
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    assertThat(item.live(put(VERDICT, 5, "down").in(life(1)))).isEqualTo(APPLIED);
+    assertThat(item.live(put(VERDICT, 6, "ok").in(life(1)))).isEqualTo(SUPERSEDED);
+    item.live(put(OWNER, 1, "newer").in(life(3)));
+    assertThat(item.live(put(VERDICT, 1, "ok").in(life(3)))).isEqualTo(SUPERSEDED);
+    assertThat(served(VERDICT)).isEqualTo("down");
+    assertThat(item.live(put(VERDICT, 6, "ok").in(life(3)))).isEqualTo(APPLIED);
+
+    item.live(put(OWNER, 1, "newest").in(life(4)));
+    assertThat(item.live(put(VERDICT, 1, "down").in(life(4)))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void versionThatWasAnsweredDeletedNeedsALifeOnTheNextItem() {
+    item.live(delete(2));
+    assertThat(item.live(put(NOTE, 2, "old"))).isEqualTo(DELETED);
+    assertThat(item.live(put(NOTE, 2, "old"))).isEqualTo(DELETED);
+    restoreFromABackup();
+    item.live(put(OWNER, 3, "new").asCreation(null));
+
+    assertThat(item.live(put(NOTE, 2, "old"))).isEqualTo(INVALID);
+    assertThat(item.bulk(put(NOTE, 1, "older"))).isEqualTo(INVALID);
+    assertThat(item.live(new Change.Announce(A, NOTE, Version.of(2)))).isEqualTo(INVALID);
+    assertThat(item.cell(NOTE).latest()).isNull();
+    assertThat(item.live(put(NOTE, 2, "meant").in(life(7)))).isEqualTo(APPLIED);
+    assertThat(served(NOTE)).isEqualTo("meant");
+  }
+
+  @Test
+  void itemLearnsItsLifeFromAResendAndKeepsItsGroups() {
+    item.live(put(OWNER, 1, "old"));
+    item.live(put(NOTE, 1, "kept"));
+    assertThat(item.live(put(OWNER, 1, "old").in(life(1)))).isEqualTo(DUPLICATE);
+    assertThat(served(NOTE)).isEqualTo("kept");
+
+    item.live(put(OWNER, 2, "new").in(life(2)));
+    assertThat(served(NOTE)).isNull();
+  }
+
+  @Test
+  void itemLearnsItsLifeFromAnImportAtItsVersion() {
+    item.live(put(OWNER, 2, "old"));
+    item.bulk(put(OWNER, 1, "older").in(life(1)));
+    assertThat(item.cell(OWNER).life()).isNull();
+    item.bulk(put(OWNER, 2, "old").in(life(2)));
+    assertThat(item.cell(OWNER).life()).isEqualTo(life(2));
+  }
+
+  @Test
+  void creationThatNamesNoLifeStillEndsTheDeletedOne() {
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(delete(2));
+    assertThat(item.live(put(OWNER, 3, "late").in(life(1)))).isEqualTo(DELETED);
+    item.live(put(OWNER, 4, "new").asCreation(null));
+    assertThat(item.live(put(NOTE, 9, "old").in(life(1)))).isEqualTo(SUPERSEDED);
+  }
+
+  @Test
+  void newLifeTakesNoUnchangedValueFromTheOld() {
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    Change amend = new Change.Amend(A, OWNER, Version.of(2), Fields.of(Fields.Marker.KEEP));
+    assertThat(item.live(amend.in(life(2)))).isEqualTo(CONFLICT);
+  }
+
+  @Test
+  void rowOfAnyLifeOutlastsALifeButNotADelete() {
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(put(NOTE, 1, "row").in(Life.ANY));
+    item.live(put(OWNER, 2, "new").in(life(2)));
+    assertThat(served(NOTE)).isEqualTo("row");
+
+    item.live(delete(3));
+    assertThat(item.cell(NOTE).version()).isNull();
+    item.live(put(NOTE, 4, "early").in(Life.NEXT));
+    item.live(put(OWNER, 5, "newer").asCreation(null));
+    assertThat(served(NOTE)).isEqualTo("early");
+  }
+}

@@ -1,0 +1,97 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.sources.Sources;
+import org.junit.jupiter.api.Test;
+
+/** What the connector adds to the order of a database's log: epochs, and waits behind snapshots. */
+class LogOrderTest extends KafkaFixture {
+  private static final String BY_LOG = "group: catalog, format: debezium";
+
+  private void event(String op, String id, String title, long lsn, long millis) {
+    send(
+        0,
+        "{'id':'" + id + "'}",
+        "{'op':'%s','after':{'id':'%s','title':'%s'},'source':{'lsn':%d,'ts_ms':%d,'sequence':'[\\'%4$d\\']'}}"
+            .formatted(op, id, title, lsn, millis));
+  }
+
+  @Test
+  void moveOpensOneGapThoughItsRowsComeAcrossARestart() throws InterruptedException {
+    start(BY_LOG);
+    event("c", "a", "old", 9000, 1);
+    event("c", "b", "old", 8000, 2);
+    settle();
+    assertThat(rig.gaps()).isEmpty();
+
+    event("u", "a", "moved", 100, 3);
+    rig.expect("a", "catalog", "{'title':'moved'}");
+    restart(yaml(BY_LOG));
+    event("u", "b", "moved", 200, 4);
+    rig.expect("b", "catalog", "{'title':'moved'}");
+
+    assertThat(rig.gaps()).singleElement().matches(gap -> !gap.accepted());
+    assertThat(rig.sources.backups().epoch("events").orElseThrow().longValue()).isEqualTo(3);
+  }
+
+  @Test
+  void changeBehindABlockingSnapshotWaitsAndIsNotLostInARestart() {
+    start(BY_LOG);
+    event("r", "a", "third", 100, 5001);
+    event("r", "b", "first", 100, 5001);
+    event("u", "a", "second", 200, 4001);
+    event("u", "b", "second", 300, 5002);
+    event("c", "other", "passes", 400, 5003);
+    rig.expect("other", "catalog", "{'title':'passes'}");
+    restart(yaml(BY_LOG));
+    event("u", "a", "third", 500, 4002);
+    settle();
+
+    assertThat(rig.appliedTo("a")).noneMatch(change -> change.toString().contains("second"));
+    assertThat(rig.shown("b", "catalog")).isEqualTo("{'title':'second'}");
+  }
+
+  @Test
+  void logBeatsAnotherWritersHigherVersionButItsCopiesDoNot() {
+    start(BY_LOG);
+    event("c", "a", "old", 100, 1);
+    settle();
+    rig.write(
+        new Change.Put(
+            ItemId.of("a"), rig.group("catalog"), Version.of(20270108), Fields.of("loaded")));
+    event("c", "a", "old", 100, 1);
+    settle();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'loaded'}");
+
+    event("u", "a", "new", 200, 2);
+    rig.expect("a", "catalog", "{'title':'new'}");
+  }
+
+  @Test
+  void timeIsAVersionAndTheLogBreaksItsTies() {
+    start(BY_LOG + ", paths: {version: after.at}");
+    change(0, "c", 1, "a", "'at':'1970-01-01T00:00:01.000002Z','title':'first'");
+    change(0, "u", 2, "a", "'at':'1970-01-01T00:00:01.000002Z','title':'second'");
+    change(0, "c", 1, "a", "'at':'1970-01-01T00:00:01.000002Z','title':'first'");
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'second'}");
+    assertThat(rig.cell("a", "catalog").sourceVersion()).isEqualTo(Version.of(1_000_002));
+  }
+
+  @Test
+  void pathThatCannotBeAVersionIsRefusedUnlessItIsInForce() {
+    Configuration byPos = Configuration.parse(yaml(BY_LOG + ", paths: {version: source.pos}"));
+
+    assertThatThrownBy(Sources.admit(null, byPos)::join)
+        .hasMessageContaining("leave the version out");
+    Sources.admit(byPos, byPos).join();
+  }
+}
