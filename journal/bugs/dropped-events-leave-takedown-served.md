@@ -1,6 +1,6 @@
 # dropped-events-leave-takedown-served
 
-Status: open
+Status: fixed
 Rank: 2
 
 When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again.
@@ -45,3 +45,9 @@ The advice fell short: an import removes no item, so a missed delete outlasted i
 ## The cost
 
 The cluster is unhealthy until an operator acts.
+
+## How it ended in 0.5.0
+
+The loss opens a gap, which closes searches and gets until a reload ends it or an operator accepts it ([source-state](../source-state.md)).
+The gap is in the cluster map and not in the configuration, so builds, rollbacks and backups go on. The false alarm for a dropped
+aborted transaction remains, and is the price. `StaleRepliesTest` replaces the case.

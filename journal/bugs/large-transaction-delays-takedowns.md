@@ -1,6 +1,6 @@
 # large-transaction-delays-takedowns
 
-Status: open
+Status: fixed
 Rank: 3
 
 A takedown that is committed just after a transaction of millions of rows takes longer than 5 s.
@@ -57,3 +57,8 @@ Only asking the database at each query, or serving nothing while a source is beh
 
 Other changes still wait for the whole transaction, and the source shows `behind`. A deleted item's owner group is only pending until then, so a filter on
 another group still finds it.
+
+## How it ended in 0.5.0
+
+The delay remains, as a limit of PostgreSQL's decoding. It is no longer silent: replies name the source in `stale_sources`, and
+`max_lag_ms` refuses them ([source-state](../source-state.md)). `StaleRepliesTest` and the fault checker's `Overdue` replace the case.

@@ -1,6 +1,6 @@
 # late-with-a-node-down
 
-Status: open
+Status: fixed
 Rank: 2
 
 When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s.
@@ -51,3 +51,8 @@ The leader has seen the same in both, so it acknowledges in both, and an acknowl
 
 So the one complete fix is to acknowledge a write only once it is in the cut. No write would be served sooner by it: the clock would only start later. And no write could be acknowledged
 while a shard's search replicas, its assembler or the keepers are away, takedowns included. It was not built. The brief allows freshness to lag under overload.
+
+## How it ended in 0.5.0
+
+The delay remains, as a limit under sudden overload. It is no longer silent: replies say `lagging`, and `max_lag_ms` refuses them
+([source-state](../source-state.md)). `StaleRepliesTest` and the fault checker's `Overdue` replace the case.

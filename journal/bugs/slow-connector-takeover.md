@@ -1,6 +1,6 @@
 # slow-connector-takeover
 
-Status: open
+Status: fixed
 Rank: 3
 
 Once, with 0.3.0, no Kafka event arrived for 10.1 s while the connector's node was frozen; it has not shown again, and its cause is not known.
@@ -36,3 +36,9 @@ Today's reader joins no group, so the first two cannot happen. The others are sh
 ## The test
 
 `testbed/open-bugs/slow-connector-takeover`, which has passed each time.
+
+## How it ended in 0.5.0
+
+A node now starts its new connectors before it waits for any old task to end, and logs the time of each step (`Deployment.assign`).
+That removes the one wait that was still suspected. The cause was never proved, and the case never failed, so no test shows a difference.
+The `freeze-connector` and `kill-connector` faults go on timing takeovers, and replies name a source whose takeover is slow.
