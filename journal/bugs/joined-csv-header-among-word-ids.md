@@ -1,6 +1,6 @@
 # joined-csv-header-among-word-ids
 
-Status: open
+Status: a limit
 Rank: 2
 
 In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread.
@@ -23,7 +23,7 @@ One reading must be wrong for one of the two users, and the first is the one tha
 
 ## The test
 
-`testbed/open-bugs/joined-csv-header-among-word-ids`
+`TypedRowsTest.countryOrLanguageIsNoHeader` holds the reading that CSV defines. The [limits of an import](../../docs/import.md#limits) state it, and `LaterHeaders` gets no more refusals.
 
 ## The cost
 

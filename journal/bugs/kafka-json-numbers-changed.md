@@ -17,7 +17,7 @@ An independent tester, a model that wrote none of the code. It showed on real pr
 ## The fix
 
 Events, and the replies of lookups and derivers, are read with exact decimals. An event that is read again does not conflict with the rounded value
-that an earlier release stored (`RoundedNumbers`). That value stays until the item's next version.
+that an earlier release stored (`Respellings`). That value stays until the item's next version.
 
 ## The test
 

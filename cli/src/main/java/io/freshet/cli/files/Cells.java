@@ -27,6 +27,7 @@ final class Cells {
       Set.of("", "null", "\\n", "na", "n/a", "#n/a", "none", "nan");
 
   private static final Pattern ISO_DAY = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Set<String> INFINITIES = Set.of("inf", "-inf", "infinity", "-infinity");
 
   private final boolean typed;
   private final FileOptions options;
@@ -92,7 +93,7 @@ final class Cells {
   }
 
   private static boolean isInfinity(String text) {
-    return text.equalsIgnoreCase("infinity") || text.equalsIgnoreCase("-infinity");
+    return INFINITIES.contains(text.toLowerCase(Locale.ROOT));
   }
 
   /**

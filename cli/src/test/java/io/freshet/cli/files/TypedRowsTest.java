@@ -50,6 +50,12 @@ class TypedRowsTest {
   }
 
   @Test
+  void infinityOfADataframeIsTheLowestValue() throws IOException {
+    assertThat(read(write("a.csv", "id,n\na,-inf"), "n:long"))
+        .containsExactly("[\"a\", " + Long.MIN_VALUE + "]");
+  }
+
+  @Test
   void readsGzipAndMarkedUtf16() throws IOException {
     Path file = folder.resolve("a.jsonl.gz");
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {

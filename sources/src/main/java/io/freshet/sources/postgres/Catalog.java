@@ -30,10 +30,6 @@ import java.util.stream.Stream;
 final class Catalog {
   private static final int OLDEST_SERVER = 14;
 
-  /** Up to 0.4.0 a json field held these, and arrays' items, as strings. A snapshot renews them. */
-  private static final Set<ColumnType> ONCE_STRINGS_IN_JSON =
-      Set.of(ColumnType.INTEGER, ColumnType.FRACTION, ColumnType.BOOLEAN, ColumnType.HSTORE);
-
   private static final String RELATION =
       """
       select c.oid, format('%I.%I', n.nspname, c.relname), c.relpersistence = 'p'
@@ -312,11 +308,20 @@ final class Catalog {
       Source.Problem.ofColumn(
               table.name() + "." + column.quoted(), shape.label(), shape::canFill, field)
           .ifPresent(misfits::add);
-      if (field.type() == FieldType.JSON
-          && (shape.array() || ONCE_STRINGS_IN_JSON.contains(shape.kind()))) {
+      if (wasSpelledOtherwise(shape, field.type())) {
         identities.add(List.of(field.id(), "typed"));
       }
     }
+  }
+
+  /** Whether 0.4.0 stored other text for such a column, so that a snapshot must renew it. */
+  private static boolean wasSpelledOtherwise(SqlText.Shape shape, FieldType field) {
+    if (shape.array()) {
+      return field == FieldType.TEXT || field == FieldType.JSON;
+    }
+    return field == FieldType.JSON
+        && Set.of(ColumnType.INTEGER, ColumnType.FRACTION, ColumnType.BOOLEAN, ColumnType.HSTORE)
+            .contains(shape.kind());
   }
 
   /** The log says nothing when a partition is attached, detached, dropped or truncated. */

@@ -3,8 +3,10 @@ package io.freshet.sources.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.TextLists;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
@@ -53,7 +55,8 @@ final class Respellings {
                 || (sent instanceof List<?> set && Joiner.on(',').join(set).equals(held))
                 || Objects.equals(sent, parsed(held, field));
         case TEXT ->
-            Objects.equals(sent, parsed(held, field))
+            TextLists.join(Splitter.on(',').splitToList(held)).equals(sent)
+                || Objects.equals(sent, parsed(held, field))
                 || (sent instanceof String text
                     && tree(held).isContainer()
                     && tree(held).equals(tree(text)));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.TextLists;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
@@ -14,7 +15,6 @@ import io.freshet.sources.values.ColumnValue.Many;
 import io.freshet.sources.values.ColumnValue.Scalar;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -129,9 +129,9 @@ public final class ConversionTable {
     boolean whole = field == FieldType.LONG;
     return switch (Ascii.toLowerCase(text)) {
       case "nan", "null" -> null;
-      case "infinity", "positive_infinity" ->
+      case "inf", "infinity", "positive_infinity" ->
           whole ? NODES.numberNode(Long.MAX_VALUE) : NODES.numberNode(Double.MAX_VALUE);
-      case "-infinity", "negative_infinity" ->
+      case "-inf", "-infinity", "negative_infinity" ->
           whole ? NODES.numberNode(Long.MIN_VALUE) : NODES.numberNode(-Double.MAX_VALUE);
       default -> throw Literals.expected("a number", text);
     };
@@ -157,10 +157,7 @@ public final class ConversionTable {
       case KEYWORD -> keywords(items);
       case TEXT ->
           NODES.stringNode(
-              keywords(items)
-                  .valueStream()
-                  .map(JsonNode::asString)
-                  .collect(Collectors.joining(", ")));
+              TextLists.join(keywords(items).valueStream().map(JsonNode::asString).toList()));
       case VECTOR -> vector(each(items, FieldType.DOUBLE));
       case JSON -> each(items, field);
       case LONG, DOUBLE, BOOLEAN, TIMESTAMP ->

@@ -53,12 +53,13 @@ public record Takedowns(Collection<?> listed) {
     if (value instanceof List<?> many) {
       return many.stream().map(this::spellLoosely).toList();
     }
-    boolean isFlag = value.equals("true") || value.equals("false");
-    return spell(
-        value,
-        isFlag ? ColumnType.BOOLEAN : ColumnType.PADDED,
-        CaseFolding.UNICODE,
-        CaseFolding.NONE);
+    if (!(value instanceof String text)) {
+      return value;
+    }
+    ColumnType type =
+        (text.equals("true") || text.equals("false")) ? ColumnType.BOOLEAN : ColumnType.PADDED;
+    Object spelled = spell(text.strip(), type, CaseFolding.UNICODE, CaseFolding.NONE);
+    return listed.contains(spelled) ? spelled : text;
   }
 
   /** Whether the text is a listed value, as {@link #spellLoosely} compares them. */

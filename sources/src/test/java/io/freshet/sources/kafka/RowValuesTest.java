@@ -43,7 +43,7 @@ class RowValuesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"7", "7.0", "true", "[1, null, 7]", "'Down '"})
+  @ValueSource(strings = {"7", "7.0", "true", "[1, null, 7]", "' Down '"})
   void takedownHidesInAnEventAndInALookupsReply(String state) {
     JsonNode row = json("{'state':" + state + "}");
     assertThat(group.hides(values.ofPlain(row, NO_SCHEMA, false))).isTrue();

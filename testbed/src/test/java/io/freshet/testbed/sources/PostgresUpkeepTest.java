@@ -81,7 +81,7 @@ class PostgresUpkeepTest extends PostgresFixture {
     sql("update videos set name = 'x,y'");
     sql("alter table videos alter name type text[] using string_to_array(name, ',')");
     rig.start();
-    expectTitle("a", "x, y");
+    expectTitle("a", "x, \u2029y");
     rig.expectState("db", "running", "");
     assertThat(rig.letters("db")).isEmpty();
   }
