@@ -1,5 +1,6 @@
 package io.freshet.server.routes.write;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.control.ClusterMap;
@@ -92,7 +93,8 @@ public final class ReloadRoutes {
           Fences.requireReached(head, reload.fence());
           return backend.sources().sweep(sweep, cursor, scope);
         })
-        .thenApply(ReloadRoutes::reply);
+        .thenCompose(page -> page.endedGaps() == 0 ? completedFuture(page) : backend.admin().catchUp().thenApply(_ -> page))
+.thenApply(ReloadRoutes::reply);
   }
 
   private GroupSpec group(Call call) {
