@@ -61,6 +61,8 @@ A hole in a compacted topic starts a reload after half the tombstones' retention
 whole retention, and for at least 10 s. A first read, a second read from the start, and a transaction's marker open none.
 PostgreSQL has a gap only if its slot was lost or moved, or the server was rewound. A changed mapping or a new partition takes a snapshot too, but that is ordinary use.
 
+A gap ends only once the cut has passed the reload. The first version ended it at the last acknowledgement, which reading showed to serve a lost takedown's item for a moment.
+
 ## Truncations
 
 A topic has one table unless `tables` lists several. `FormerNames` and `SparedTables` are gone. With a list, rows of an unlisted name need a yes.

@@ -159,6 +159,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
     boolean namesItsOwnIds =
         source.group.id() == context.configuration().owner() || source.group.link() != null;
     if (result != Result.NOTHING_DONE && namesItsOwnIds && !mended.isEmpty()) {
+      context.awaitSearchable(source.group.id());
       context
           .gaps()
           .replace(
@@ -216,9 +217,13 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
    * While other writers' values await a decision, viewers are served, and replies name the source.
    */
   private void end(List<Gap> mended, Result result) throws InterruptedException {
+    if (mended.isEmpty() || result == Result.NOTHING_DONE) {
+      return;
+    }
+    context.awaitSearchable(source.group.id());
     if (result == Result.DONE) {
       context.gaps().end(mended);
-    } else if (result == Result.OTHER_WRITERS_LEFT && !mended.isEmpty()) {
+    } else {
       context
           .gaps()
           .replace(

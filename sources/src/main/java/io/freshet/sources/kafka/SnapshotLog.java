@@ -18,7 +18,6 @@ import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Finds where Debezium's snapshots begin and end, and keeps that in the control group. The first
@@ -96,16 +95,10 @@ final class SnapshotLog {
       case "last", "last_in_data_collection" -> traits.add(Trait.LAST_OF_SNAPSHOT);
       default -> {}
     }
-    if (showsStream(envelope.payload.path("source"))) {
+    if (envelope.isOfBlockingSnapshot()) {
       traits.add(Trait.ON_DEMAND);
     }
     return traits;
-  }
-
-  /** The snapshot with which a connector starts names no earlier commit, and no MySQL server. */
-  private static boolean showsStream(JsonNode origin) {
-    return origin.path("sequence").asString("").startsWith("[\"")
-        || origin.path("server_id").asLong(0) != 0;
   }
 
   /**

@@ -53,6 +53,9 @@ final class Snapshot {
       Epoch epoch = session.update(same -> same);
       if (!gaps.isEmpty()
           && (epoch.phase() == Epoch.Phase.STREAM || epoch.phase() == Epoch.Phase.SWEEP_PAUSED)) {
+        for (Gap gap : gaps) {
+          session.context.awaitSearchable(gap.group());
+        }
         session.context.gaps().end(gaps);
         gaps = List.of();
       }

@@ -76,7 +76,10 @@ public record ImportSweep(
         context.gaps().ofGroup(group.id()).stream()
             .filter(gap -> gap.openedAtMillis() <= beganAtMillis)
             .toList();
-    context.gaps().end(mended);
+    if (!mended.isEmpty()) {
+      context.awaitSearchable(group.id());
+      context.gaps().end(mended);
+    }
     return mended.size();
   }
 }

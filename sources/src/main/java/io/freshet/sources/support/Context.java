@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.control.Metadata;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
@@ -17,12 +18,14 @@ import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import io.freshet.staging.rules.Parents;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -109,6 +112,23 @@ public record Context(
    */
   public boolean hasShard(int shard) throws InterruptedException {
     return shard < shards() || shard < Task.await(staging.fence()).sequences().size();
+  }
+
+  /** Returns once queries see all that is staged of a group. Only then may its gap end. */
+  public void awaitSearchable(int group) throws InterruptedException {
+    Fence token = Task.await(staging.fence());
+    if (isLinked(group)) {
+      for (Map.Entry<Integer, Long> head : token.sequences().entrySet()) {
+        token = token.merge(Fence.of(Parents.SPREAD_TOKEN + head.getKey(), head.getValue()));
+      }
+    }
+    Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
+    for (Map.Entry<Integer, Long> head :
+        Task.await(staging.settle(token, Duration.ofMinutes(10))).sequences().entrySet()) {
+      while (Task.await(staging.status(head.getKey())).released() < head.getValue()) {
+        backoff.sleep();
+      }
+    }
   }
 
   /** Visits the rows of all shards, parents' included. A row that a split moves may come twice. */

@@ -111,31 +111,35 @@ class StaleRepliesTest {
   }
 
   @Test
-void completeImportBringsTheLostTakedownsAndOpensTheCluster() throws Exception {
-try (KafkaBroker broker = new KafkaBroker()) {
-broker.createTopic("moderation", 1);
-try (LocalCluster cluster = start("only", yaml(broker, "", "moderation"))) {
-Caller node = new Caller(cluster.url(0));
-node.write(put("a", "catalog", 1, "{}"), put("bad", "catalog", 1, "{}"));
-eventually(() -> assertNames(node));
-String early = node.send("POST", "/v1/reloads", "").json().get("reload").asString();
-loseWhileDown(cluster, broker, "moderation");
-eventually(() -> assertClosed(node));
+  void completeImportBringsTheLostTakedownsAndOpensTheCluster() throws Exception {
+    try (KafkaBroker broker = new KafkaBroker()) {
+      broker.createTopic("moderation", 1);
+      try (LocalCluster cluster = start("only", yaml(broker, "", "moderation"))) {
+        Caller node = new Caller(cluster.url(0));
+        node.write(put("a", "catalog", 1, "{}"), put("bad", "catalog", 1, "{}"));
+        eventually(() -> assertNames(node));
+        String early = node.send("POST", "/v1/reloads", "").json().get("reload").asString();
+        loseWhileDown(cluster, broker, "moderation");
+        eventually(() -> assertClosed(node));
 
-// A reload that began before the gap cannot make up for it.
-assertThat(node.send("POST", "/v1/sweep?group=moderation&withdraw=all&reload=" + early, "").status()).isEqualTo(200);
-assertClosed(node);
+        // A reload that began before the gap cannot make up for it.
+        assertThat(
+                node.send("POST", "/v1/sweep?group=moderation&withdraw=all&reload=" + early, "")
+                    .status())
+            .isEqualTo(200);
+        assertClosed(node);
 
-Path file = Files.writeString(dir.resolve("all.csv"), "id,v,state\nbad,2,taken_down\n");
-Caller.Run run = node.command("import", file, "--group=moderation", "--version-column=v", "--complete");
-assertThat(run.err()).contains("gap has ended");
-assertThat(node.get("/v1/items/bad").status()).isEqualTo(404);
-eventually(() -> assertNames(node));
-}
-}
-}
+        Path file = Files.writeString(dir.resolve("all.csv"), "id,v,state\nbad,2,taken_down\n");
+        Caller.Run run =
+            node.command("import", file, "--group=moderation", "--version-column=v", "--complete");
+        assertThat(run.err()).contains("gap has ended");
+        assertThat(node.get("/v1/items/bad").status()).isEqualTo(404);
+        eventually(() -> assertNames(node));
+      }
+    }
+  }
 
-@Test
+  @Test
   void repliesAreMarkedWhileAShardsCutStandsStill() throws Exception {
     try (LocalCluster cluster =
         LocalCluster.builder(dir)

@@ -105,6 +105,46 @@ class RealDebeziumTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"postgres", "mysql"})
+  void secondSnapshotWithdrawsARowThatWentInSilence(String kind) throws Exception {
+    String name = kind + "_again";
+    try (CapturedDatabase database =
+        kind.equals("mysql") ? new CapturedMySql() : new CapturedPostgres()) {
+      String rows = "insert into items values ('a', 'x'), ('b', 'x'), ('c', 'x')";
+      database.execute(
+          "create table items (id varchar(20) primary key, title text); "
+              + rows
+              + ", ('gone', 'x')");
+      String topic = name + "." + database.qualified("items");
+      broker.createTopic(topic, 3);
+      Map<String, String> settings = Map.of("snapshot.mode", "always");
+      connect.capture(name, database, settings);
+      String yaml =
+          """
+          owner: catalog
+          groups: {catalog: {fields: {title: text}}}
+          sources:
+            items: {type: kafka, brokers: "%s", topic: %s, group: catalog, format: debezium}
+          """
+              .formatted(broker.address(), topic);
+      try (Rig rig = new Rig(yaml, folder).start()) {
+        rig.expect("gone", "catalog", "{'title':'x'}");
+        connect.remove(name);
+        database.execute("truncate table items; " + rows);
+        // MySQL dates a snapshot to the second.
+        Thread.sleep(1000);
+        connect.capture(name, database, settings);
+
+        rig.expect("gone", "catalog", "withdrawn");
+        rig.expectState("items", "running", "");
+        Stream.of("a", "b", "c").forEach(id -> rig.expect(id, "catalog", "{'title':'x'}"));
+      } finally {
+        connect.remove(name);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres", "mysql"})
   void changesArriveThroughACrashOfConnect(String name) throws IOException {
     try (CapturedDatabase database =
         name.equals("mysql") ? new CapturedMySql() : new CapturedPostgres()) {

@@ -1,7 +1,7 @@
 package io.freshet.server.routes.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.model.Fence;
@@ -93,8 +93,11 @@ public final class ReloadRoutes {
           Fences.requireReached(head, reload.fence());
           return backend.sources().sweep(sweep, cursor, scope);
         })
-        .thenCompose(page -> page.endedGaps() == 0 ? completedFuture(page) : backend.admin().catchUp().thenApply(_ -> page))
-.thenApply(ReloadRoutes::reply);
+        .thenCompose(page ->
+            page.endedGaps() == 0
+                ? completedFuture(page)
+                : backend.admin().catchUp().thenApply(_ -> page))
+        .thenApply(ReloadRoutes::reply);
   }
 
   private GroupSpec group(Call call) {
