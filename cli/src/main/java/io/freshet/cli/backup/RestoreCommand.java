@@ -308,8 +308,10 @@ public final class RestoreCommand extends RemoteCommand {
     configure(client, yamlOf(client));
   }
 
+  /** The backup's rules replace those that the empty cluster began with, which hid nothing. */
   private static void configure(FreshetClient client, String yaml) {
-    client.call(Request.of("PUT", "/v1/config").withBody(yaml.getBytes(UTF_8)));
+    client.call(
+        Request.of("PUT", "/v1/config").with("reveal", true).withBody(yaml.getBytes(UTF_8)));
     awaitSettled(client);
   }
 

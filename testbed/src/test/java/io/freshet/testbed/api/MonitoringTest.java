@@ -167,7 +167,7 @@ class MonitoringTest {
   void deadLetterIsShownAndItsReplayIsAnswered() {
     postgres.execute(PostgresServer.DATABASE, "INSERT INTO scores VALUES ('spoilt', 'high')");
     open("letters");
-    browser.await("'high' is not a double");
+    browser.await("expected a number, but found 'high'");
     assertThat(node.command("dead-letters", "list", "scores").out()).contains("spoilt");
     assertThat(node.get("/v1/sources/scores/dead-letters").status()).isEqualTo(200);
     browser.click("main td button");
