@@ -10,6 +10,7 @@
 
   <modules>
     <module>model</module>
+    <module>packing</module>
     <module>runtime</module>
     <module>simulation</module>
     <module>microraft</module>
@@ -80,6 +81,11 @@
       <dependency>
         <groupId>io.freshet</groupId>
         <artifactId>freshet-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.freshet</groupId>
+        <artifactId>freshet-packing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

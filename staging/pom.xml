@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>io.freshet</groupId>
+      <artifactId>freshet-packing</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.freshet</groupId>
       <artifactId>freshet-simulation</artifactId>
       <scope>test</scope>
     </dependency>

@@ -26,6 +26,9 @@ public final class Fields {
     KEEP
   }
 
+  /** No type ever has this tag, so no encoding starts with this byte. */
+  public static final byte UNUSED_TAG = 15;
+
   private static final int STRING = 0;
   private static final int STRINGS = 1;
   private static final int LONG = 2;

@@ -71,7 +71,8 @@ class SplitTest {
       Shard machine = cluster.machine(shard);
       cluster.world.await(machine.writeBack());
       List<byte[]> keys = new ArrayList<>();
-      machine.store().scan(new byte[] {1}, null, (key, _) -> keys.add(key));
+      byte[] vocabulary = {'y'};
+      machine.store().scan(new byte[] {1}, vocabulary, (key, _) -> keys.add(key));
       assertThat(keys.stream().filter(RowKeys::isRow).map(RowKeys::idOfRow)).isEqualTo(own);
       assertThat(keys)
           .as("a row and a large value for each item, and the state")

@@ -14,6 +14,7 @@ class ModuleDirectionTest {
   private static final List<String> MODULES =
       List.of(
           "model",
+          "packing",
           "runtime",
           "simulation",
           "consensus",

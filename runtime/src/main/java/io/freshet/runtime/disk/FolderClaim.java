@@ -14,10 +14,10 @@ import java.util.concurrent.ConcurrentHashMap;
 final class FolderClaim implements AutoCloseable {
   static final String FORMAT_FILE = "FORMAT";
 
-  private static final String FORMAT = "freshet data 2";
+  private static final String FORMAT = "freshet data 3";
 
-  /** Up to release 0.3.0. Those releases refuse any other, and then touch nothing. */
-  private static final String EARLIER_FORMAT = "freshet data 1";
+  /** Up to release 0.3.0, and of 0.4.0. Those releases refuse any other, and then touch nothing. */
+  private static final Set<String> EARLIER_FORMATS = Set.of("freshet data 1", "freshet data 2");
 
   /** Closing any channel to a file drops this process's lock on it, so none may be opened twice. */
   private static final Set<Path> CLAIMED = ConcurrentHashMap.newKeySet();
@@ -58,14 +58,14 @@ final class FolderClaim implements AutoCloseable {
   }
 
   private static void checkFormat(Path file) throws IOException {
-    if (!Files.exists(file) || Files.readString(file).strip().equals(EARLIER_FORMAT)) {
+    if (!Files.exists(file) || EARLIER_FORMATS.contains(Files.readString(file).strip())) {
       DurableFiles.replace(file, (FORMAT + "\n").getBytes(UTF_8));
     }
     String found = Files.readString(file).strip();
     if (!found.equals(FORMAT)) {
       throw new IOException(
-          "its format is '%s', and this version of Freshet reads only '%s' and '%s'"
-              .formatted(found, EARLIER_FORMAT, FORMAT));
+          "its format is '%s', and this version of Freshet reads only '%s' and earlier ones"
+              .formatted(found, FORMAT));
     }
   }
 

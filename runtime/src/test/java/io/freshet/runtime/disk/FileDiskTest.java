@@ -186,8 +186,8 @@ class FileDiskTest {
   @Test
   void anUnknownFormatIsRefusedByName() throws IOException {
     close();
-    Files.writeString(folder.resolve("FORMAT"), "freshet data 3\n");
-    assertThatThrownBy(this::open).hasMessageContaining("its format is 'freshet data 3'");
+    Files.writeString(folder.resolve("FORMAT"), "freshet data 4\n");
+    assertThatThrownBy(this::open).hasMessageContaining("its format is 'freshet data 4'");
   }
 
   @Test

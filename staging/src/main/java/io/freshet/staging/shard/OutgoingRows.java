@@ -1,5 +1,7 @@
 package io.freshet.staging.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.UnsignedInts;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
@@ -31,6 +33,7 @@ final class OutgoingRows {
   private final long after;
   private final RowCache cache;
   private final ChangeLog.Range changes;
+  private final StoredValues storedValues;
   private final int[] hashes;
   private boolean sorted;
   private int next;
@@ -39,13 +42,15 @@ final class OutgoingRows {
   private long copiedBelow;
 
   private ByteWriter page = new ByteWriter(0);
+  private StoredValues.@Nullable Lessons lessons;
 
   /**
    * @param hashes of the changed rows' ids, in any order
    */
-  OutgoingRows(RowCache cache, ChangeLog log, long after, int[] hashes) {
+  OutgoingRows(RowCache cache, ChangeLog log, StoredValues storedValues, long after, int[] hashes) {
     this.cache = cache;
     this.changes = log.after(after);
+    this.storedValues = storedValues;
     this.after = after;
     this.through = log.head();
     this.hashes = hashes;
@@ -68,7 +73,7 @@ final class OutgoingRows {
       };
     }
     if (copiedBelow == PAST_ALL_HASHES) {
-      return null;
+      return lessons == null ? this::lastPiece : null;
     }
     page.reserve(
         Math.clamp((long) (hashes.length - next) * RowCache.USUAL_SLOT_BYTES, 0, PAGE_BYTES));
@@ -79,6 +84,15 @@ final class OutgoingRows {
     ByteString copied = page.toByteString();
     page = new ByteWriter(0);
     return () -> writesOf(new ByteReader(copied));
+  }
+
+  private Stream<KeyValueStore.Write> lastPiece() {
+    lessons = storedValues.lessons();
+    return lessons.writes().stream();
+  }
+
+  void markStored() {
+    storedValues.markStored(requireNonNull(lessons));
   }
 
   /** Rows that share a hash are copied together, and only once. */
@@ -106,7 +120,7 @@ final class OutgoingRows {
         values.add(() ->
             new KeyValueStore.Write(
                 RowKeys.largeValue(id, cell.group()),
-                changes.entry(cell.changedAt()).largeValue(cell.group()).bytes()));
+                storedValues.pack(changes.entry(cell.changedAt()).largeValue(cell.group()))));
       }
     }
     return Stream.concat(rows.stream(), values.stream().map(Supplier::get));

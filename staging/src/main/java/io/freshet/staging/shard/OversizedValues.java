@@ -1,6 +1,7 @@
 package io.freshet.staging.shard;
 
 import static io.freshet.model.json.FieldsReader.MAX_GROUP_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Replica;
@@ -8,12 +9,11 @@ import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.RowKeys;
-import io.freshet.runtime.Futures;
+import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.Loop;
 import io.freshet.staging.wire.OversizedValue;
 import io.freshet.staging.wire.ShardState;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,24 +30,18 @@ public final class OversizedValues {
   public static final int MOST_MOVABLE_BYTES = Replica.MAX_ENTRY_BYTES - (1 << 20);
 
   private static final int MOST_NAMED = 10;
-  private static final int PAGE_BYTES = 4 << 20;
-  private static final int BYTES_AROUND_A_VALUE = 256;
   private static final Duration PAUSE = Duration.ofMillis(10);
-  private static final Duration RETRY = Duration.ofSeconds(1);
-
-  private record Page(List<Need> suspects, ByteString next) {}
 
   private final Map<Need, OversizedValue> found = new LinkedHashMap<>();
-  private ByteString unmeasuredFrom;
+  private final ValueWalk walk;
 
   OversizedValues(ShardState state) {
     for (OversizedValue value : state.getOversizedList()) {
       found.put(Need.value(ItemId.fromUtf8(value.getId().toByteArray()), value.getGroup()), value);
     }
-    unmeasuredFrom =
-        state.getFormat() < ShardFormat.FIRST_WITH_KNOWN_SIZES
-            ? ByteString.copyFrom(RowKeys.firstLargeValue())
-            : state.getUnmeasuredFrom();
+    walk =
+        new ValueWalk(
+            state.getFormat() < ShardFormat.FIRST_WITH_KNOWN_SIZES, state.getUnmeasuredFrom());
   }
 
   public List<OversizedValue> largest() {
@@ -58,7 +52,7 @@ public final class OversizedValues {
   }
 
   public boolean mayStopASplit() {
-    return !unmeasuredFrom.isEmpty()
+    return !walk.isOver()
         || found.values().stream().anyMatch(value -> value.getBytes() > MOST_MOVABLE_BYTES);
   }
 
@@ -79,63 +73,36 @@ public final class OversizedValues {
   }
 
   void saveTo(ShardState.Builder state) {
-    state.addAllOversized(found.values()).setUnmeasuredFrom(unmeasuredFrom);
+    state.addAllOversized(found.values()).setUnmeasuredFrom(walk.place());
   }
 
   /** Goes through what is left of the store, a page at a time. */
   void measure(Shard shard, Loop loop, Executor worker) {
-    measureAfter(PAUSE, shard, loop, worker);
-  }
-
-  private void measureAfter(Duration pause, Shard shard, Loop loop, Executor worker) {
-    if (!unmeasuredFrom.isEmpty()) {
-      loop.schedule(pause, () -> measurePage(shard, loop, worker));
-    }
-  }
-
-  private void measurePage(Shard shard, Loop loop, Executor worker) {
-    if (shard.isClosed()) {
-      return;
-    }
-    byte[] from = unmeasuredFrom.toByteArray();
-    Futures.guard(
+    walk.start(
+        shard,
         loop,
-        Futures.supply(loop, worker, () -> read(shard, from))
-            .thenCompose(page -> shard.readAhead(page.suspects()).thenRun(() -> take(shard, page)))
-            .handle((_, failure) -> {
-              measureAfter(failure == null ? PAUSE : RETRY, shard, loop, worker);
-              return failure == null;
-            }));
+        worker,
+        new ValueWalk.Work<>(
+            PAUSE,
+            OversizedValues::suspectsIn,
+            suspects -> shard.readAhead(suspects).thenRun(() -> take(shard, suspects))));
   }
 
-  private static Page read(Shard shard, byte[] from) {
-    List<Need> suspects = new ArrayList<>();
-    ByteString[] next = {ByteString.EMPTY};
-    long[] bytes = {0};
-    shard.store.scan(
-        from,
-        RowKeys.pastLastLargeValue(),
-        (key, value) -> {
-          if (bytes[0] > PAGE_BYTES) {
-            next[0] = ByteString.copyFrom(key);
-            return false;
-          }
-          bytes[0] += BYTES_AROUND_A_VALUE + value.length;
-          if (value.length > MAX_GROUP_BYTES) {
-            suspects.add(Need.value(RowKeys.idOfLargeValue(key), RowKeys.groupOfLargeValue(key)));
-          }
-          return true;
-        });
-    return new Page(suspects, next[0]);
+  /** Values of such a size are stored plain. */
+  private static List<Need> suspectsIn(List<KeyValueStore.Write> page) {
+    return page.stream()
+        .filter(stored -> requireNonNull(stored.value()).length > MAX_GROUP_BYTES)
+        .map(KeyValueStore.Write::key)
+        .map(key -> Need.value(RowKeys.idOfLargeValue(key), RowKeys.groupOfLargeValue(key)))
+        .toList();
   }
 
   /** The store may be behind the rows, so these have the last word. */
-  private void take(Shard shard, Page page) {
-    for (Need suspect : page.suspects()) {
+  private void take(Shard shard, List<Need> suspects) {
+    for (Need suspect : suspects) {
       Rows.Held held = shard.rows.get(suspect.id());
       Cell cell = held.row.cell(suspect.group());
       note(suspect.id(), cell.withFields(cell.valueOrEmpty(held)));
     }
-    unmeasuredFrom = page.next();
   }
 }

@@ -51,14 +51,21 @@ final class ReadAhead {
 
   private final Loop loop;
   private final KeyValueStore store;
+  private final StoredValues storedValues;
   private final Rows rows;
   private final LongSupplier budgetBytes;
   private final List<Executor> workers;
   private int turn;
 
-  ReadAhead(Environment env, KeyValueStore store, Rows rows, LongSupplier budgetBytes) {
+  ReadAhead(
+      Environment env,
+      KeyValueStore store,
+      StoredValues storedValues,
+      Rows rows,
+      LongSupplier budgetBytes) {
     this.loop = env.loop();
     this.store = store;
+    this.storedValues = storedValues;
     this.rows = rows;
     this.budgetBytes = budgetBytes;
     this.workers =
@@ -116,8 +123,9 @@ final class ReadAhead {
                   ? store.get(RowKeys.largeValue(lack.id, cell.group()))
                   : null;
           if (value != null) {
-            lack.values.put(cell, Fields.wrap(value));
-            room -= value.length;
+            Fields plain = storedValues.unpack(value);
+            lack.values.put(cell, plain);
+            room -= plain.bytes().length;
           }
         }
       }

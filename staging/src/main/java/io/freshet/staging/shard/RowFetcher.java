@@ -129,7 +129,7 @@ public final class RowFetcher {
   /** The same, of all rows and parents, with only one group's cell and without its large value. */
   public CompletableFuture<FetchReply> scanGroup(
       Shard shard, int group, ByteString from, int limit) {
-    Page page = new Page(0, Extent.WHOLE_ROWS_AND_PARENTS, new int[0], limit);
+    Page page = new Page(shard.values, 0, Extent.WHOLE_ROWS_AND_PARENTS, new int[0], limit);
     page.onlyGroups = id -> id == group;
     return shard
         .writeBack()
@@ -167,7 +167,11 @@ public final class RowFetcher {
       byte[] from,
       int limit,
       Extent extent) {
-    return read(shard, snapshot, from, new Page(after, extent, groupsSentWhole(shard), limit));
+    return read(
+        shard,
+        snapshot,
+        from,
+        new Page(shard.values, after, extent, groupsSentWhole(shard), limit));
   }
 
   private CompletableFuture<FetchReply> read(
@@ -212,6 +216,7 @@ public final class RowFetcher {
   private final class Page {
     private final FetchReply.Builder reply = FetchReply.newBuilder();
     private final ByteWriter out = new ByteWriter(1 << 12);
+    private final StoredValues values;
     private final long after;
     private final Extent extent;
     private final long valuesAfter;
@@ -220,7 +225,8 @@ public final class RowFetcher {
     private int room;
     private int seen;
 
-    Page(long after, Extent extent, int[] sentWhole, int limit) {
+    Page(StoredValues values, long after, Extent extent, int[] sentWhole, int limit) {
+      this.values = values;
       this.after = after;
       this.extent = extent;
       this.valuesAfter = extent == Extent.CHANGED_VALUES ? after : -1;
@@ -262,7 +268,7 @@ public final class RowFetcher {
             row,
             valuesAfter,
             sentWhole,
-            group -> Fields.wrap(requireNonNull(snapshot.get(RowKeys.largeValue(id, group)))));
+            group -> values.unpack(requireNonNull(snapshot.get(RowKeys.largeValue(id, group)))));
         room--;
       }
       return true;

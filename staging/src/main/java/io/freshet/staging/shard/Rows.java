@@ -51,7 +51,7 @@ public final class Rows {
       Fields value = valueAtHand(cell);
       return value != null
           ? value
-          : Fields.wrap(
+          : storedValues.unpack(
               requireNonNull(
                   readOnLoop(RowKeys.largeValue(id, group)),
                   "a row names a value that is not stored"));
@@ -76,6 +76,7 @@ public final class Rows {
   }
 
   private final KeyValueStore store;
+  private final StoredValues storedValues;
   private final ChangeLog log;
   private final RowCache cache;
   private final LargeValues values = new LargeValues();
@@ -92,9 +93,15 @@ public final class Rows {
   private @Nullable OutgoingRows outgoing;
   private long outgoingRowBytes;
 
-  Rows(KeyValueStore store, ChangeLog log, RowCache cache, Counter readsOnLoop) {
+  Rows(
+      KeyValueStore store,
+      StoredValues storedValues,
+      ChangeLog log,
+      RowCache cache,
+      Counter readsOnLoop) {
     this.readsOnLoop = readsOnLoop;
     this.store = store;
+    this.storedValues = storedValues;
     this.log = log;
     this.cache = cache;
     this.takenThrough = log.head();
@@ -240,7 +247,7 @@ public final class Rows {
 
   OutgoingRows takeChanged() {
     OutgoingRows taken =
-        new OutgoingRows(cache, log, takenThrough, changedHashes.build().toArray());
+        new OutgoingRows(cache, log, storedValues, takenThrough, changedHashes.build().toArray());
     outgoing = taken;
     takenThrough = log.head();
     logBytesWhenTaken = log.appendedBytes();
@@ -252,6 +259,7 @@ public final class Rows {
 
   void markStored() {
     storedThrough = takenThrough;
+    requireNonNull(outgoing).markStored();
     outgoing = null;
     outgoingRowBytes = 0;
   }

@@ -53,6 +53,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   final LinkIndex links;
   final ShardLetters letters;
   final KeyValueStore store;
+  final StoredValues values;
 
   final SideKeys sideKeys;
   final WriterWindows writers;
@@ -67,6 +68,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   private final LogHash logHash;
   private final OversizedValues oversized;
+  private final PlainValues plainValues;
   private final LongSupplier cacheBytes;
   private @Nullable Configuration configuration;
   private List<GroupSpec> linkedGroups = List.of();
@@ -104,9 +106,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.livingRows = state.hasLivingRows() ? state.getLivingRows() : estimateLivingRows(state);
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes(), env.disk(), this.cacheBytes);
     this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
-    this.rows = new Rows(store, changes, cache, env.meters().counter("freshet.staging.loop.reads"));
-    this.reader = new ReadAhead(env, store, rows, this.cacheBytes);
-    this.bulkReader = new ReadAhead(env, store, rows, this.cacheBytes);
+    this.values = new StoredValues(store, env.heapBytes(), env.loop().random());
+    this.rows =
+        new Rows(store, values, changes, cache, env.meters().counter("freshet.staging.loop.reads"));
+    this.reader = new ReadAhead(env, store, values, rows, this.cacheBytes);
+    this.bulkReader = new ReadAhead(env, store, values, rows, this.cacheBytes);
     this.sideKeys = new SideKeys(store);
     this.writers = new WriterWindows(sideKeys, () -> this.cacheBytes.getAsLong() / 8);
     this.links = new LinkIndex(sideKeys);
@@ -115,6 +119,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.writeBack = new WriteBack(env.loop(), worker, store, this::takeChanges);
     this.oversized = new OversizedValues(state);
     oversized.measure(this, env.loop(), worker);
+    this.plainValues = new PlainValues(state);
+    plainValues.pack(this, env, worker);
     if (state.getFormat() < ShardFormat.FIRST_WITH_SOUND_DEBTS && mayHaveLostAGroup()) {
       debts.mend(store);
     }
@@ -600,6 +606,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
             .setLogHash(logHash.state())
             .putAllDebts(debts.counts());
     oversized.saveTo(state);
+    plainValues.saveTo(state);
     if (configuration != null) {
       state.setConfiguration(configuration.encode());
     }

@@ -19,6 +19,9 @@ public final class ShardFormat {
   /** The store of an earlier one may hold values that are past a group's limit, and unlisted. */
   static final int FIRST_WITH_KNOWN_SIZES = 4;
 
+  /** The store of an earlier one holds all its large values plain. */
+  static final int FIRST_WITH_PACKED_VALUES = 7;
+
   static final byte[] STATE_KEY = {'s'};
 
   private ShardFormat() {}

@@ -8,6 +8,7 @@ import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.wire.Batch;
@@ -18,8 +19,9 @@ import java.util.List;
 /** One replica, which a test feeds with entries of any release's format. */
 final class LoneShard {
   final World world = new World(1);
-  private final Environment env = world.node("a").environment();
-  final KeyValueStore store = env.disk().openStore("shard");
+  final SimulatedNode node = world.node("a");
+  private Environment env = node.environment();
+  KeyValueStore store = env.disk().openStore("shard");
   private final long budget;
   Shard shard;
   private long index;
@@ -32,6 +34,13 @@ final class LoneShard {
   private Shard open() {
     return new Shard(
         env, store, ShardFormat.stateOf(null), env.workers().serial("w"), () -> budget);
+  }
+
+  void cutPower() {
+    node.crash();
+    env = node.restart();
+    store = env.disk().openStore("shard");
+    shard = open();
   }
 
   void reopen() {

@@ -9,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
+import io.freshet.model.RowKeys;
 import io.freshet.runtime.Environment;
 import io.freshet.simulation.World;
 import io.freshet.staging.wire.ShardState;
@@ -129,7 +130,10 @@ class ReleasedLogsTest {
               null,
               (key, value) -> {
                 if (KEY_PREFIXES.indexOf(key[0]) >= 0) {
-                  digest.putBytes(key).putBytes(value);
+                  boolean isValue = key[0] == RowKeys.firstLargeValue()[0];
+                  digest
+                      .putBytes(key)
+                      .putBytes(isValue ? shard.values.unpack(value).bytes() : value);
                 }
                 return true;
               });

@@ -3,7 +3,8 @@ package io.freshet.search.index.records;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Row;
-import io.freshet.search.index.records.ValuePacking.Packed;
+import io.freshet.packing.ValuePacking;
+import io.freshet.packing.ValuePacking.Packed;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package io.freshet.search.index.records;
 
+import io.freshet.packing.ValuePacking;
 import java.util.List;
 
 /**

@@ -10,13 +10,15 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.packing.Compressor;
+import io.freshet.packing.ValuePacking;
+import io.freshet.packing.ValuePacking.Packed;
+import io.freshet.packing.Vocabulary;
+import io.freshet.packing.WordCoder;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.records.LogCleaner.Policy;
-import io.freshet.search.index.records.ValuePacking.Packed;
 import io.freshet.search.index.upkeep.Workspace;
-import io.freshet.search.index.words.Vocabulary;
-import io.freshet.search.index.words.WordCoder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -408,7 +410,6 @@ public final class RecordStore implements Closeable {
 
   @Override
   public void close() throws IOException {
-    compressor.close();
     IOUtils.close(logs.all());
   }
 }

@@ -8,8 +8,8 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
+import io.freshet.packing.ValuePacking.Packed;
 import io.freshet.search.index.column.Snapshot;
-import io.freshet.search.index.records.ValuePacking.Packed;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 

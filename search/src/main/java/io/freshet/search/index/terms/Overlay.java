@@ -1,7 +1,7 @@
 package io.freshet.search.index.terms;
 
-import io.freshet.search.index.words.CodedText;
-import io.freshet.search.index.words.Vocabulary;
+import io.freshet.packing.CodedText;
+import io.freshet.packing.Vocabulary;
 import org.jspecify.annotations.Nullable;
 
 /** Postings on the heap, to which documents are only added. It holds either text or keywords. */

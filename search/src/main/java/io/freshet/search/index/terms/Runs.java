@@ -1,6 +1,6 @@
 package io.freshet.search.index.terms;
 
-import io.freshet.search.index.words.Vocabulary;
+import io.freshet.packing.Vocabulary;
 import java.nio.ByteBuffer;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;

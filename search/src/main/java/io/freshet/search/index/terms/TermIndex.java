@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
+import io.freshet.packing.CodedText;
+import io.freshet.packing.Vocabulary;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
-import io.freshet.search.index.words.CodedText;
-import io.freshet.search.index.words.Vocabulary;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.freshet.search.index.terms;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.search.index.words.CodedText;
-import io.freshet.search.index.words.Vocabulary;
+import io.freshet.packing.CodedText;
+import io.freshet.packing.Vocabulary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

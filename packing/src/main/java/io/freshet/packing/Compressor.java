@@ -1,4 +1,4 @@
-package io.freshet.search.index.records;
+package io.freshet.packing;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -7,12 +7,11 @@ import com.github.luben.zstd.ZstdDictCompress;
 import com.github.luben.zstd.ZstdDictDecompress;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
-import io.freshet.search.index.upkeep.Job;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A new dictionary is learned each time that eight times as much has been written, so they
  * follow the data and stay few. All are kept, since a value names its own.
  */
-final class Compressor {
+public final class Compressor {
   private static final int LEVEL = 1;
   private static final int MOST_DICTIONARY_BYTES = 128 << 10;
   private static final int SAMPLE_BYTES_PER_DICTIONARY_BYTE = 24;
@@ -40,26 +39,27 @@ final class Compressor {
   /** They hold native memory that nothing frees, so they outlive threads and are shared. */
   private static final Deque<ZstdDecompressCtx> IDLE_EXPANDERS = new ConcurrentLinkedDeque<>();
 
+  private static final Deque<ZstdCompressCtx> IDLE_COMPRESSORS = new ConcurrentLinkedDeque<>();
+
   private record Dictionary(byte[] bytes, ZstdDictDecompress expanding) {}
 
   private final Executor background;
   private final int dictionaryBytes;
   private final List<Dictionary> dictionaries = new CopyOnWriteArrayList<>();
-  private final ZstdCompressCtx context =
-      new ZstdCompressCtx().setMagicless(true).setContentSize(false).setDictID(false);
+  private @Nullable ZstdDictCompress newest;
 
   private List<byte[]> samples = new ArrayList<>();
   private int sampleBytes;
-  private @Nullable Job<byte[]> learning;
+  private @Nullable CompletableFuture<byte[]> learning;
   private long bytesSeen;
   private long bytesBeforeSampling;
 
   /**
-   * @param fileBytes the size of a log file, which the samples stay below
+   * @param mostBytes the heap that its samples stay below
    */
-  Compressor(Executor background, int fileBytes) {
+  public Compressor(Executor background, int mostBytes) {
     this.background = background;
-    dictionaryBytes = Math.clamp(fileBytes / 32, 1024, MOST_DICTIONARY_BYTES);
+    dictionaryBytes = Math.clamp(mostBytes / 32, 1024, MOST_DICTIONARY_BYTES);
   }
 
   /** Null if the value is short, or there is no dictionary yet. */
@@ -68,14 +68,25 @@ final class Compressor {
       return null;
     }
     sample(plain);
-    if (dictionaries.isEmpty()) {
+    if (newest == null) {
       return null;
     }
     byte[] compressed = new byte[1 + (int) Zstd.compressBound(plain.length)];
     compressed[0] = (byte) (dictionaries.size() - 1);
-    int length =
-        context.compressByteArray(compressed, 1, compressed.length - 1, plain, 0, plain.length);
-    return Arrays.copyOf(compressed, 1 + length);
+    ZstdCompressCtx idle = IDLE_COMPRESSORS.poll();
+    ZstdCompressCtx context =
+        idle != null
+            ? idle
+            : new ZstdCompressCtx().setMagicless(true).setContentSize(false).setDictID(false);
+    try {
+      int length =
+          context
+              .loadDict(newest)
+              .compressByteArray(compressed, 1, compressed.length - 1, plain, 0, plain.length);
+      return Arrays.copyOf(compressed, 1 + length);
+    } finally {
+      IDLE_COMPRESSORS.push(context);
+    }
   }
 
   /** What was compressed into [from, to). */
@@ -104,7 +115,7 @@ final class Compressor {
       byte[][] taken = samples.toArray(byte[][]::new);
       samples = new ArrayList<>();
       sampleBytes = 0;
-      learning = Job.start(background, () -> learn(taken));
+      learning = CompletableFuture.supplyAsync(() -> learn(taken), background);
     }
   }
 
@@ -116,9 +127,9 @@ final class Compressor {
   }
 
   /** Takes in a dictionary that has been learned. */
-  void upkeep() throws IOException {
+  public void upkeep() {
     if (learning != null && learning.isDone()) {
-      byte[] learned = learning.await();
+      byte[] learned = learning.join();
       learning = null;
       bytesBeforeSampling = GROWTH_BETWEEN_DICTIONARIES * bytesSeen;
       if (learned.length > 0) {
@@ -129,24 +140,23 @@ final class Compressor {
 
   private void add(byte[] dictionary) {
     dictionaries.add(new Dictionary(dictionary, new ZstdDictDecompress(dictionary)));
-    context.loadDict(new ZstdDictCompress(dictionary, LEVEL));
+    newest = new ZstdDictCompress(dictionary, LEVEL);
   }
 
-  void checkpoint(ByteWriter out) {
+  public int dictionaries() {
+    return dictionaries.size();
+  }
+
+  public void checkpoint(ByteWriter out) {
     out.varint(bytesSeen).varint(bytesBeforeSampling).varint(dictionaries.size());
     dictionaries.forEach(dictionary -> out.sized(dictionary.bytes()));
   }
 
-  void open(ByteReader saved) {
+  public void open(ByteReader saved) {
     bytesSeen = saved.varint();
     bytesBeforeSampling = saved.varint();
     for (int left = saved.varint32(); left > 0; left--) {
       add(saved.sized());
     }
-  }
-
-  /** The dictionaries stay, for views that are still being read, until they are collected. */
-  void close() {
-    context.close();
   }
 }

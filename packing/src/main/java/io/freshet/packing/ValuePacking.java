@@ -1,9 +1,8 @@
-package io.freshet.search.index.records;
+package io.freshet.packing;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
-import io.freshet.search.index.words.WordCoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A packed value is its scheme, the size of the plain one, and what the scheme makes of it.
  */
-record ValuePacking(WordCoder words, Compressor compressor) {
+public record ValuePacking(WordCoder words, Compressor compressor) {
   private static final int AS_IT_IS = 0;
   private static final int WORDS = 1;
   private static final int VECTOR = 2;
@@ -23,12 +22,12 @@ record ValuePacking(WordCoder words, Compressor compressor) {
   private static final double SHARE_WORTH_COMPRESSING = 0.6;
 
   /** Where a packed value lies. */
-  record Packed(byte[] bytes, int from, int to) {}
+  public record Packed(byte[] bytes, int from, int to) {}
 
   /**
    * @param coded the value as {@link WordCoder} codes it, if that is known
    */
-  void pack(Fields value, @Nullable Fields coded, ByteWriter out) {
+  public void pack(Fields value, @Nullable Fields coded, ByteWriter out) {
     byte[] plain = value.bytes();
     int start = value.startOfOnlyVector();
     if (start > 0) {
@@ -52,7 +51,7 @@ record ValuePacking(WordCoder words, Compressor compressor) {
     out.varint(scheme).varint(plain.length).raw(best, 0, best.length);
   }
 
-  Fields unpack(Packed packed) {
+  public Fields unpack(Packed packed) {
     ByteReader in = new ByteReader(packed.bytes, packed.from);
     int scheme = in.varint32();
     int size = in.varint32();
@@ -72,7 +71,7 @@ record ValuePacking(WordCoder words, Compressor compressor) {
   }
 
   /** As {@link WordCoder} codes it. Only the writer calls this. */
-  Fields unpackCoded(Packed packed) {
+  public Fields unpackCoded(Packed packed) {
     ByteReader in = new ByteReader(packed.bytes, packed.from);
     if (in.varint32() != WORDS) {
       return words.code(unpack(packed), /* isNew= */ false);

@@ -1,8 +1,8 @@
-package io.freshet.search.index.words;
+package io.freshet.packing;
 
-import static io.freshet.search.index.words.Vocabulary.KEY_BYTES;
-import static io.freshet.search.index.words.Vocabulary.KEY_LONGS;
-import static io.freshet.search.index.words.Vocabulary.LONGEST_WORD;
+import static io.freshet.packing.Vocabulary.KEY_BYTES;
+import static io.freshet.packing.Vocabulary.KEY_LONGS;
+import static io.freshet.packing.Vocabulary.LONGEST_WORD;
 
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
@@ -141,7 +141,7 @@ public final class WordCoder {
   private void lookUp(int first, int count, boolean areNew) {
     for (int i = 0; i < count; i++) {
       int length = Math.min(ends[first + i] - starts[first + i], LONGEST_WORD);
-      hashes[i] = Vocabulary.makeKey(plain, starts[first + i], length, keys, i * KEY_LONGS);
+      hashes[i] = vocabulary.makeKey(plain, starts[first + i], length, keys, i * KEY_LONGS);
     }
     vocabulary.find(keys, hashes, count, found, scratch);
     for (int i = 0; i < count; i++) {

@@ -1,4 +1,4 @@
-package io.freshet.search.index.records;
+package io.freshet.packing;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;

@@ -1,4 +1,4 @@
-package io.freshet.search.index.records;
+package io.freshet.packing;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,10 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
-import io.freshet.search.index.records.ValuePacking.Packed;
-import io.freshet.search.index.words.CodedText;
-import io.freshet.search.index.words.Vocabulary;
-import io.freshet.search.index.words.WordCoder;
+import io.freshet.packing.ValuePacking.Packed;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

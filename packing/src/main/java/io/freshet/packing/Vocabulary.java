@@ -1,9 +1,10 @@
-package io.freshet.search.index.words;
+package io.freshet.packing;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import org.apache.lucene.util.BitUtil;
 
 /**
@@ -27,18 +28,18 @@ public final class Vocabulary {
   /** By length, the bits of a key that a word fills. */
   private static final long[] MASKS = new long[KEY_BYTES * KEY_LONGS];
 
-  // Unknown to those who write the text, so that they cannot make words collide.
-  private static final long SEED_0 = ThreadLocalRandom.current().nextLong();
-  private static final long SEED_1 = ThreadLocalRandom.current().nextLong();
-  private static final long SEED_2 = ThreadLocalRandom.current().nextLong();
-  private static final long SEED_3 = ThreadLocalRandom.current().nextLong();
-
   static {
     for (int at = 0; at < MASKS.length; at++) {
       int bytes = Math.clamp(at / KEY_LONGS - (long) Long.BYTES * (at % KEY_LONGS), 0, Long.BYTES);
       MASKS[at] = bytes == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * bytes);
     }
   }
+
+  // Unknown to those who write the text, so that they cannot make words collide.
+  private final long seed0;
+  private final long seed1;
+  private final long seed2;
+  private final long seed3;
 
   private final int mostWords;
 
@@ -61,6 +62,15 @@ public final class Vocabulary {
    * @param mostBytes about how much heap it may take
    */
   public Vocabulary(int mostBytes) {
+    this(mostBytes, ThreadLocalRandom.current());
+  }
+
+  /** The same, for one whose numbers must follow from a seed. */
+  public Vocabulary(int mostBytes, RandomGenerator random) {
+    seed0 = random.nextLong();
+    seed1 = random.nextLong();
+    seed2 = random.nextLong();
+    seed3 = random.nextLong();
     mostWords = Math.min(mostBytes / KEY_BYTES, CodedText.MOST_WORDS);
     metOnce = new short[Integer.highestOneBit(mostWords / 4 + 1)];
   }
@@ -81,7 +91,7 @@ public final class Vocabulary {
    *
    * @param text has {@link #KEY_BYTES} from the word's start on
    */
-  static int makeKey(byte[] text, int from, int length, long[] into, int at) {
+  int makeKey(byte[] text, int from, int length, long[] into, int at) {
     int masks = length * KEY_LONGS;
     long first = (long) BitUtil.VH_LE_LONG.get(text, from) & MASKS[masks];
     long second = (long) BitUtil.VH_LE_LONG.get(text, from + Long.BYTES) & MASKS[masks + 1];
@@ -95,8 +105,8 @@ public final class Vocabulary {
     return hash(first, second, third, last);
   }
 
-  private static int hash(long first, long second, long third, long last) {
-    return (int) (fold(first ^ SEED_0, second ^ SEED_1) + fold(third ^ SEED_2, last ^ SEED_3));
+  private int hash(long first, long second, long third, long last) {
+    return (int) (fold(first ^ seed0, second ^ seed1) + fold(third ^ seed2, last ^ seed3));
   }
 
   private static long fold(long left, long right) {
@@ -222,11 +232,15 @@ public final class Vocabulary {
   }
 
   public void open(ByteReader saved) {
-    long[] key = new long[KEY_LONGS];
     for (int count = saved.varint32(); size < count; ) {
-      byte[] word = saved.sized();
-      makeKey(Arrays.copyOf(word, KEY_BYTES), 0, word.length, key, 0);
-      add(key, 0);
+      add(saved.sized());
     }
+  }
+
+  /** Gives a saved word the next number, and returns that. */
+  public int add(byte[] word) {
+    long[] key = new long[KEY_LONGS];
+    makeKey(Arrays.copyOf(word, KEY_BYTES), 0, word.length, key, 0);
+    return add(key, 0);
   }
 }

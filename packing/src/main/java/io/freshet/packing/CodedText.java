@@ -1,4 +1,4 @@
-package io.freshet.search.index.words;
+package io.freshet.packing;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
