@@ -1,22 +1,17 @@
 package io.freshet.search.index;
 
 import io.freshet.model.ByteReader;
-import io.freshet.search.index.column.ColumnFormat;
-import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.IndexFormatTooOldException;
-import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
-import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,18 +19,21 @@ import org.slf4j.LoggerFactory;
 /**
  * The one file that says what an index holds. It is replaced atomically, after every file that it
  * names is durable. Its version covers the formats of those files too.
- *
- * @param description the progress, and what each part wrote about its files
  */
-record CheckpointFile(ByteReader description, Columns columns) {
+final class CheckpointFile {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFile.class);
   static final String NAME = "checkpoint";
   private static final String UNFINISHED = "checkpoint.new";
   private static final String FORMAT = "FreshetIndex";
   private static final int VERSION = 15;
 
-  /** Null if the folder has no checkpoint, or one in the format of an earlier release. */
-  static @Nullable CheckpointFile read(Path folder) throws IOException {
+  private CheckpointFile() {}
+
+  /**
+   * The progress, and what each part wrote about its files. Null if the folder has no checkpoint,
+   * or one in the format of an earlier release.
+   */
+  static @Nullable ByteReader read(Path folder) throws IOException {
     if (!Files.exists(folder.resolve(NAME))) {
       return null;
     }
@@ -46,25 +44,24 @@ record CheckpointFile(ByteReader description, Columns columns) {
       in.seek(CodecUtil.headerLength(FORMAT));
       byte[] description = new byte[in.readVInt()];
       in.readBytes(description, 0, description.length);
-      return new CheckpointFile(new ByteReader(description), ColumnFormat.read(in));
+      return new ByteReader(description);
     } catch (IndexFormatTooOldException e) {
       LOG.info("The index in {} is from an earlier release, and is built anew", folder);
       return null;
     }
   }
 
-  static void write(Path folder, byte[] description, IOConsumer<DataOutput> columns)
-      throws IOException {
+  static void write(Path folder, byte[] description) throws IOException {
     Files.deleteIfExists(folder.resolve(UNFINISHED));
     try (Directory directory = new MMapDirectory(folder)) {
       try (IndexOutput out = NewFile.create(folder.resolve(UNFINISHED))) {
         CodecUtil.writeHeader(out, FORMAT, VERSION);
         out.writeVInt(description.length);
         out.writeBytes(description, description.length);
-        columns.accept(out);
+
         CodecUtil.writeFooter(out);
       }
-      directory.sync(List.of(UNFINISHED));
+
       directory.syncMetaData();
       directory.rename(UNFINISHED, NAME);
       directory.syncMetaData();

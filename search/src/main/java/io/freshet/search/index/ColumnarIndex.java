@@ -11,7 +11,6 @@ import io.freshet.search.IndexFiles;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
-import io.freshet.search.index.column.ColumnFormat;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.records.RecordStore;
@@ -26,8 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +32,12 @@ import org.jspecify.annotations.Nullable;
 /** A shard's index, in which a change costs only what it changed. */
 final class ColumnarIndex implements ShardIndex {
   /**
-   * A checkpoint writes every column. So it waits until a good share of the items may have changed,
-   * or a long time; that bounds its cost for each change, and what a crash leaves to replay.
+   * A checkpoint of only the changes is due after so many, which bounds what a crash leaves to
+   * replay.
    */
+  private static final int CHANGES_THAT_ARE_DUE = 10_000;
+
+  /** One that writes most pages waits until a good share of the items may have changed. */
   private static final int ITEMS_PER_CHANGE_THAT_IS_DUE = 8;
 
   /** Files that were given up stay on the disk until a checkpoint no longer names them. */
@@ -60,7 +60,8 @@ final class ColumnarIndex implements ShardIndex {
 
   private final NodeResources node;
   private final Path folder;
-  private final Columns columns;
+  private final Columns columns = new Columns();
+  private final ColumnFiles columnFiles;
   private final Retired retired;
   private final RecordStore records;
   private final VectorIndex vectors;
@@ -88,14 +89,15 @@ final class ColumnarIndex implements ShardIndex {
   ColumnarIndex(NodeResources node, Path folder, Configuration configuration) throws IOException {
     this.node = node;
     this.folder = folder;
-    CheckpointFile saved = CheckpointFile.read(folder);
-    ByteReader description = saved == null ? null : saved.description();
-    if (saved == null) {
+    ByteReader description = CheckpointFile.read(folder);
+    if (description == null) {
       IOUtils.rm(folder);
     }
-    columns = saved == null ? new Columns() : saved.columns();
     retired = new Retired(columns, node.lanes.files());
-    Workspace space = new Workspace(folder, columns, node.lanes, retired, node.logBuffers);
+    Workspace space =
+        new Workspace(folder, columns, node.lanes, retired, node.logBuffers, node::cachedLogBytes);
+    columnFiles = new ColumnFiles(space);
+    columnFiles.open(description);
     records = new RecordStore(space);
     vectors = new VectorIndex(space);
     node.openIndexes.incrementAndGet();
@@ -221,6 +223,10 @@ final class ColumnarIndex implements ShardIndex {
       return false;
     }
     long freed = retired.waitingAfter(durableSnapshot);
+    if (columnFiles.savesOnlyChanges()
+        && (changesSinceCheckpoint > CHANGES_THAT_ARE_DUE || freed > 0)) {
+      return true;
+    }
     return changesSinceCheckpoint > columns.items() / ITEMS_PER_CHANGE_THAT_IS_DUE
         || freed > LEAST_FILES_WORTH_A_CHECKPOINT + columns.items() / ITEMS_PER_FILE_THAT_IS_DUE
         || (changesSinceCheckpoint + freed > 0 && waited >= MOST_CHECKPOINT_GAP.toNanos());
@@ -230,23 +236,20 @@ final class ColumnarIndex implements ShardIndex {
     checkpointedAt = node.nanoTime.getAsLong();
     changesSinceCheckpoint = 0;
     undoBytesAtCheckpoint = columns.undoBytes();
-    Snapshot snapshot = columns.snapshot();
-    ByteWriter parts = new ByteWriter(1024).varint(progress.oldest()).varint(progress.newest());
+    ByteWriter parts = new ByteWriter(1024);
+    ColumnFiles.Saving saving = columnFiles.checkpoint(parts);
+    parts.sized(vectors.checkpoint()).varint(progress.oldest()).varint(progress.newest());
     IORunnable saveRecords = records.checkpoint(parts);
     fields.checkpoint(parts);
     parts.fixed64(progress.logHash());
-    IOConsumer<DataOutput> saveColumns = ColumnFormat.saver(columns, snapshot);
-    byte[] vectorRuns = vectors.checkpoint();
     return Job.start(
         node.lanes.checkpoints(),
         () -> {
+          saving.write().run();
+          saving.snapshot().release();
           saveRecords.run();
-          ByteWriter description = new ByteWriter(parts.size()).sized(vectorRuns);
-          description.raw(parts.toByteArray(), 0, parts.size());
-          CheckpointFile.write(folder, description.toByteArray(), saveColumns);
-          snapshot.release();
-
-          return snapshot;
+          CheckpointFile.write(folder, parts.toByteArray());
+          return saving.snapshot();
         });
   }
 
@@ -273,7 +276,8 @@ final class ColumnarIndex implements ShardIndex {
   public IndexFiles.Source offerFiles() {
     change(() -> checkpoint = checkpoint == null ? startCheckpoint() : checkpoint);
     offers.incrementAndGet();
-    return new OfferedFiles(folder, checkpoint, () -> !closed, offers::decrementAndGet);
+    return new OfferedFiles(
+        folder, node.cachedLogBytes(), checkpoint, () -> !closed, offers::decrementAndGet);
   }
 
   @Override

@@ -49,6 +49,11 @@ final class NodeResources {
     return Math.clamp(heapBytes / buffers, MIN_LOG_FILE_BYTES, MAX_LOG_FILE_BYTES);
   }
 
+  /** With more records than this, a machine's files no longer fit in what the heap leaves of it. */
+  long cachedLogBytes() {
+    return heapBytes / 2 / Math.max(1, openIndexes.get());
+  }
+
   /** How much the open overlays of one index may hold. They give way as its columns grow. */
   long overlayBudget(long columnBytes) {
     double heap = (double) heapBytes / Math.max(1, openIndexes.get());

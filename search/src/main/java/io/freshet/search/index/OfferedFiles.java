@@ -4,6 +4,7 @@ import static java.nio.file.FileVisitResult.CONTINUE;
 
 import io.freshet.search.IndexFiles;
 import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.PageCache;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -36,13 +37,20 @@ final class OfferedFiles implements IndexFiles.Source {
   private @Nullable InputStream file;
   private Path path;
   private long offset;
+  private long cachedBytesLeft;
 
   /**
+   * @param cachedBytes if the files are larger, it leaves only what is in use in the page cache
    * @param checkpoint the one that is being written, if any
    */
   OfferedFiles(
-      Path folder, @Nullable Job<?> checkpoint, BooleanSupplier indexIsOpen, Runnable whenClosed) {
+      Path folder,
+      long cachedBytes,
+      @Nullable Job<?> checkpoint,
+      BooleanSupplier indexIsOpen,
+      Runnable whenClosed) {
     this.folder = folder;
+    this.cachedBytesLeft = cachedBytes;
     this.checkpoint = checkpoint;
     this.indexIsOpen = indexIsOpen;
     this.whenClosed = whenClosed;
@@ -86,6 +94,9 @@ final class OfferedFiles implements IndexFiles.Source {
     if (piece.bytes().length < PIECE_BYTES) {
       file.close();
       file = null;
+      if (cachedBytesLeft < 0) {
+        PageCache.release(path, offset);
+      }
     }
     return piece;
   }
@@ -107,6 +118,7 @@ final class OfferedFiles implements IndexFiles.Source {
           public FileVisitResult visitFile(Path found, BasicFileAttributes attributes) {
             if (!folder.equals(found.getParent())) {
               files.add(found);
+              cachedBytesLeft -= attributes.size();
             }
             return CONTINUE;
           }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.IndexFiles;
+import io.freshet.search.index.upkeep.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,6 +17,9 @@ import org.apache.lucene.util.IOUtils;
 
 /** Gathers another node's files in a folder beside the index's own, and then swaps the two. */
 final class ReceivedFiles implements IndexFiles.Target {
+  /** An index loads these when it opens, if they fit in the page cache. */
+  private static final String RECORDS = "records";
+
   private final Path folder;
   private final Path incoming;
 
@@ -40,6 +44,9 @@ final class ReceivedFiles implements IndexFiles.Target {
       Files.write(file, piece.bytes(), CREATE, APPEND);
       // Else the kernel would save it all at once, and hold up the fsyncs that writers wait for.
       IOUtils.fsync(file, /* isDir= */ false);
+      if (file.startsWith(incoming.resolve(RECORDS))) {
+        PageCache.release(file, Files.size(file));
+      }
     });
   }
 

@@ -2,79 +2,107 @@ package io.freshet.search.vector;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
+import io.freshet.search.index.column.Column;
 import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.store.NIOFSDirectory;
+import org.apache.lucene.util.IOUtils;
 
 /**
- * Writes a store's current vectors as one {@link Run}, on a background thread. The clusters are
- * kept until as many vectors have been added as they were found in, so most slots are only copied.
+ * Writes the current vectors of neighbouring runs, and perhaps of the log, as one {@link Run}, on a
+ * background thread. The clusters are kept until as many vectors have been added as they were found
+ * in, so most slots are only copied.
+ *
+ * @param runs some of the source's
+ * @param end the position that follows what is merged. The log is, if that lies past its start
+ * @param locations is read while it changes: a vector that has been replaced never counts again
  */
-final class Merge {
-  private final VectorStore.View source;
-  private final int width;
-
-  /** The kept slots, as {@link VectorStore.View#address} numbers them, in rising order. */
-  private final int[] kept;
-
-  private final int fromLog;
-
-  /** So many of the kept slots are in the run's clusters already. */
-  private final int placed;
-
-  /**
-   * @param inRun by ordinal, the items whose vectors are in the source's run
-   * @param inLog the addresses of the other current vectors
-   */
-  Merge(VectorStore.View source, BitSet inRun, BitSet inLog) {
-    this.source = source;
-    width = source.width();
-    fromLog = inLog.cardinality();
-    inRun.stream().forEach(ordinal -> inLog.set(requireNonNull(source.run()).slotOf(ordinal)));
-    kept = inLog.stream().toArray();
-    placed = inLog.get(0, source.firstUnsorted()).cardinality();
+record Merge(VectorStore.View source, List<Run> runs, long end, Column locations) {
+  boolean takesLog() {
+    return end > source.logStart();
   }
 
-  /**
-   * @param end the position in the log that follows the source
-   */
-  Run write(Path path, long end) throws IOException {
-    Run old = source.run();
-    if (old != null) {
-      old.check();
+  /** Empty if no vector is left. */
+  Optional<Run> write(Path path) throws IOException {
+    for (Run run : runs) {
+      run.check();
     }
-    boolean keepsClusters = old != null && old.untilTraining > fromLog;
-    Clusters clusters =
-        old != null && keepsClusters
-            ? old.clusters()
-            : Training.train(i -> source.code(kept[i], new byte[width]), kept.length, width);
-    Sorting slots = new Sorting(source, kept, keepsClusters ? placed : 0, clusters);
-    String name = path.getFileName().toString();
-    try (Directory folder = new NIOFSDirectory(requireNonNull(path.getParent()))) {
-      try (IndexOutput out = NewFile.create(path)) {
-        CodecUtil.writeHeader(out, Run.CODEC, Run.FORMAT);
-        out.writeVInt(width);
-        out.writeVLong(end);
-        out.writeVInt(old != null && keepsClusters ? old.untilTraining - fromLog : kept.length);
-        clusters.writeTo(out);
-        slots.extents().writeTo(out);
-        int[] ordinals = writeSketches(out, slots);
-        writeCodes(out, slots);
-        writeSlots(out, ordinals);
-        CodecUtil.writeFooter(out);
-      }
-      folder.sync(List.of(name));
-      folder.syncMetaData();
+    int[] kept = currentAddresses();
+    if (kept.length == 0) {
+      return Optional.empty();
     }
-    return Run.open(path);
+    Run newest = source.runs().isEmpty() ? null : source.runs().getLast();
+    Clusters clusters;
+    long trainedAt = end;
+    long trainAt;
+    if (newest != null && (!takesLog() || end < newest.trainAt)) {
+      clusters = newest.clusters();
+      trainedAt = newest.trainedAt;
+      trainAt = newest.trainAt;
+    } else {
+      int before = firstAddress();
+      int count = before + kept.length;
+      clusters =
+          Training.train(
+              i -> source.code(i < before ? i : kept[i - before], new byte[source.width()]),
+              count,
+              source.width());
+      trainAt = end + count;
+    }
+    Sorting slots = sort(kept, clusters);
+    try (IndexOutput out = NewFile.create(path)) {
+      CodecUtil.writeHeader(out, Run.CODEC, Run.FORMAT);
+      out.writeVInt(source.width());
+      out.writeVLong(runs.isEmpty() ? source.logStart() : runs.getFirst().start);
+      out.writeVLong(end);
+      out.writeVLong(trainedAt);
+      out.writeVLong(trainAt);
+      clusters.writeTo(out);
+      slots.extents().writeTo(out);
+      int[] ordinals = writeSketches(out, slots);
+      writeCodes(out, slots);
+      SlotTable.write(ordinals, out);
+      CodecUtil.writeFooter(out);
+    }
+    IOUtils.fsync(requireNonNull(path.getParent()), /* isDir= */ true);
+    return Optional.of(Run.open(path, source.runs()));
+  }
+
+  private int firstAddress() {
+    return runs.isEmpty() ? source.inRuns() : source.firstAddressOf(runs.getFirst());
+  }
+
+  private int[] currentAddresses() {
+    int from = firstAddress();
+    int to = takesLog() ? (int) source.size() : from + runs.stream().mapToInt(Run::size).sum();
+    return IntStream.range(from, to).filter(this::isCurrent).toArray();
+  }
+
+  private boolean isCurrent(int address) {
+    Slots part = source.parts().get(source.partOf(address));
+    int slot = source.slotOf(address);
+    long location = locations.get(Sketch.ordinal(part.label(slot)));
+    return Location.width(location) == source.width()
+        && part.isCurrent(slot, Location.position(location));
+  }
+
+  /** Slots that are in these very clusters already keep their sketches. */
+  @SuppressWarnings("ReferenceEquality")
+  private Sorting sort(int[] kept, Clusters clusters) {
+    IntPredicate isPlaced =
+        address -> source.parts().get(source.partOf(address)).clusters() == clusters;
+    int[] placed = Arrays.stream(kept).filter(isPlaced).toArray();
+    int[] others = Arrays.stream(kept).filter(isPlaced.negate()).toArray();
+    return new Sorting(source, Ints.concat(placed, others), placed.length, clusters);
   }
 
   /** Returns each slot's item. */
@@ -94,17 +122,7 @@ final class Merge {
     for (int slot = 0; slot < slots.size(); slot++) {
       Code code = slots.code(slot);
       out.writeInt(Float.floatToIntBits(code.scale()));
-      out.writeBytes(code.components(), width);
-    }
-  }
-
-  private static void writeSlots(DataOutput out, int[] ordinals) throws IOException {
-    int[] slots = new int[Arrays.stream(ordinals).max().orElseThrow() + 1];
-    for (int slot = 0; slot < ordinals.length; slot++) {
-      slots[ordinals[slot]] = slot;
-    }
-    for (int slot : slots) {
-      out.writeInt(slot);
+      out.writeBytes(code.components(), source.width());
     }
   }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -18,26 +19,33 @@ import org.apache.lucene.store.MemorySegmentAccessInput;
 import org.apache.lucene.util.IOUtils;
 
 /**
- * The vectors that were current at one position of the log, sorted by cluster, in a mapped file.
- * Only the centres are on the heap.
+ * The vectors of one stretch of the log that were still current when it was merged, sorted by
+ * cluster, in a mapped file. Only the centres are on the heap.
  *
  * <p>The file holds a head, where each cluster starts, every slot's sketch, every slot's scale and
- * components, and each item's slot.
+ * components, and a {@link SlotTable}.
  */
 final class Run implements Slots, Retired.Stored {
   static final String CODEC = "FreshetVectorRun";
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
-  private static final ValueLayout.OfInt INT =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+  static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
-  /** It holds nothing that was written at this position or later. */
+  /** It covers the positions in [start, end). */
+  final long start;
+
   final long end;
 
-  /** How many more vectors may be added before the clusters are found anew. */
-  final int untilTraining;
+  /** The position at which its clusters were found. Runs that agree on it share them. */
+  final long trainedAt;
+
+  /** The position at which they are found anew. */
+  final long trainAt;
+
+  /** How many of its vectors have not been replaced. It is the writer's. */
+  int current;
 
   private final Path path;
   private final Clusters clusters;
@@ -48,18 +56,24 @@ final class Run implements Slots, Retired.Stored {
   private final IndexInput file;
   private final MemorySegment sketches;
   private final MemorySegment codes;
-  private final MemorySegment slots;
+  private final SlotTable slots;
 
-  private Run(Path path, IndexInput in) throws IOException {
+  private Run(Path path, IndexInput in, List<Run> others) throws IOException {
     this.path = path;
     file = in;
     CodecUtil.checkHeader(in, CODEC, FORMAT, FORMAT);
     int width = in.readVInt();
     words = Sketch.words(width);
     codeBytes = Float.BYTES + width;
+    start = in.readVLong();
     end = in.readVLong();
-    untilTraining = in.readVInt();
-    clusters = Clusters.readFrom(in, width);
+    trainedAt = in.readVLong();
+    trainAt = in.readVLong();
+    Clusters shared = Clusters.readFrom(in, width);
+    for (Run other : others) {
+      shared = other.trainedAt == trainedAt ? other.clusters : shared;
+    }
+    clusters = shared;
     extents = Extents.readFrom(in, clusters.count());
     size = extents.starts()[clusters.count()];
     long head = in.getFilePointer();
@@ -68,17 +82,23 @@ final class Run implements Slots, Retired.Stored {
     verify(body != null, "%s is too large to map in one piece", path);
     sketches = body.asSlice(0, (long) size * words * Long.BYTES);
     codes = body.asSlice(sketches.byteSize(), (long) size * codeBytes);
-    slots = body.asSlice(sketches.byteSize() + codes.byteSize());
+    slots = SlotTable.at(body.asSlice(sketches.byteSize() + codes.byteSize()));
+    // Its pages are in memory now. Mapping them here spares searches a fault for each.
+    body.load();
   }
 
-  /** Opens the file, and checks every byte of it. */
-  static Run open(Path path) throws IOException {
-    MappedFiles.load(path);
+  /**
+   * Opens the file, and checks every byte of it.
+   *
+   * @param others of the same store
+   */
+  static Run open(Path path, List<Run> others) throws IOException {
+    MappedFiles.check(path);
     IndexInput in = null;
     try (Directory folder = MappedFiles.in(requireNonNull(path.getParent()))) {
       in = folder.openInput(path.getFileName().toString(), IOContext.DEFAULT);
-      CodecUtil.checksumEntireFile(in);
-      return new Run(path, in);
+
+      return new Run(path, in, others);
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(in);
       throw e;
@@ -87,22 +107,12 @@ final class Run implements Slots, Retired.Stored {
 
   /** A merge calls this first, so that it never gives damage a new checksum. */
   void check() throws IOException {
-    MappedFiles.load(path);
-    CodecUtil.checksumEntireFile(file);
+    MappedFiles.check(path);
   }
 
   /** The slot of an item whose vector is here. */
   int slotOf(int ordinal) {
-    return slots.getAtIndex(INT, ordinal);
-  }
-
-  /** Starts to bring sketches into the cache, and returns a number that means nothing. */
-  long touchSketches(int[] addresses, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += label(Math.min(addresses[i], size - 1));
-    }
-    return sum;
+    return slots.slotOf(ordinal, this);
   }
 
   @Override
@@ -155,7 +165,7 @@ final class Run implements Slots, Retired.Stored {
 
   @Override
   public boolean isCurrent(int slot, long position) {
-    return position < end;
+    return position >= start && position < end;
   }
 
   @Override

@@ -101,8 +101,7 @@ final class ShardScan {
         addresses[count++] = store.address(ordinals[i], Location.position(found[i]));
       }
     }
-    Run run = store.run();
-    touched += run == null ? 0 : run.touchSketches(addresses, count);
+    touched += store.touchSketches(addresses, count);
     int words = Sketch.words(store.width());
     for (int i = 0; i < count; i++) {
       store.sketch(addresses[i], sketches, i * words);

@@ -1,13 +1,11 @@
 package io.freshet.search.vector;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The log's older blocks, sorted by the run's clusters, so that a search skips most of them too. It
- * is on the heap, and the codes stay in their blocks. The next merge keeps its sketches.
+ * The log's older blocks, sorted by the last run's clusters, so that a search skips most of them
+ * too. It is on the heap, and the codes stay in their blocks. The next merge keeps its sketches.
  */
 final class SortedLog implements Slots {
   private final Clusters clusters;
@@ -28,24 +26,23 @@ final class SortedLog implements Slots {
    * @param first the first blocks of its log, all full, and at least those that are sorted already
    */
   SortedLog(VectorStore.View source, List<Block> first) {
-    Run run = requireNonNull(source.run());
+    int inRuns = source.inRuns();
     SortedLog older = source.sorted();
-    clusters = run.clusters();
+    clusters = source.runs().getLast().clusters();
     blocks = first.toArray(Block[]::new);
     words = Sketch.words(source.width());
     blockBits = Integer.numberOfTrailingZeros(Block.capacity(source.width()));
     int size = blocks.length << blockBits;
     int placed = older == null ? 0 : older.size();
     Sorting sorting =
-        new Sorting(
-            source, IntStream.range(run.size(), run.size() + size).toArray(), placed, clusters);
+        new Sorting(source, IntStream.range(inRuns, inRuns + size).toArray(), placed, clusters);
     extents = sorting.extents();
     sketches = new long[size * words];
     offsets = new int[size];
     slots = new int[size];
     for (int slot = 0; slot < size; slot++) {
       System.arraycopy(sorting.sketch(slot), 0, sketches, slot * words, words);
-      int from = sorting.address(slot) - run.size();
+      int from = sorting.address(slot) - inRuns;
       offsets[slot] = older != null && from < placed ? older.offsets[from] : from;
       slots[offsets[slot]] = slot;
     }

@@ -20,7 +20,7 @@ final class Sorting {
   private float[] lastCentre = {};
 
   /**
-   * @param addresses rising, as {@link VectorStore.View#address} numbers slots
+   * @param addresses as {@link VectorStore.View#address} numbers slots
    * @param placed so many of the first are in these clusters already, and keep their sketches
    */
   Sorting(VectorStore.View source, int[] addresses, int placed, Clusters clusters) {

@@ -8,13 +8,13 @@ import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
-import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.IOUtils;
@@ -27,13 +27,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A checkpoint names the runs. The logs are not saved: the records hold the same vectors.
  */
 public final class VectorIndex implements Closeable {
-  private static final String CODEC = "FreshetVectors";
-
-  /** Release 0.1.0 kept files that are no longer read, so all its vectors are given again. */
-  private static final int FORMAT_WITHOUT_RUNS = 1;
-
-  private static final int FORMAT = 2;
-
   /** Vectors of one kind can be compared, if their lengths are equal. */
   record Kind(FieldRef field, int width) {}
 
@@ -63,7 +56,7 @@ public final class VectorIndex implements Closeable {
   private final Path folder;
   private final Map<FieldRef, Column> locations = new HashMap<>();
   private final Map<Kind, VectorStore> stores = new LinkedHashMap<>();
-  private boolean lostAll;
+
   private long nextFile;
 
   public VectorIndex(Workspace space) {
@@ -75,27 +68,31 @@ public final class VectorIndex implements Closeable {
   public void open(byte @Nullable [] saved) throws IOException {
     if (saved != null) {
       ByteArrayDataInput in = new ByteArrayDataInput(saved);
-      lostAll = CodecUtil.checkHeader(in, CODEC, FORMAT_WITHOUT_RUNS, FORMAT) < FORMAT;
-      nextFile = lostAll ? 0 : in.readVLong();
-      while (!lostAll && !in.eof()) {
-        FieldRef field = new FieldRef(in.readVInt(), in.readVInt());
-        Run run = Run.open(folder.resolve(in.readString()));
-        store(field, run.clusters().width()).restore(run);
+      nextFile = in.readVLong();
+      while (!in.eof()) {
+        VectorStore store = store(new FieldRef(in.readVInt(), in.readVInt()), in.readVInt());
+        List<Path> files = new ArrayList<>();
+        for (int left = in.readVInt(); left > 0; left--) {
+          files.add(folder.resolve(in.readString()));
+        }
+        store.restore(files);
       }
     }
     Retired.sweep(
-        folder, stores.values().stream().flatMap(store -> Stream.ofNullable(store.run())).toList());
+        folder, stores.values().stream().flatMap(store -> store.runs().stream()).toList());
   }
 
-  /** After opening, the items whose vectors of a field must be given again, if they have any. */
+  /**
+   * After opening, forgets the vectors of a field that were in the log, and says whose they were.
+   */
   public BitSet lost(FieldRef field) {
     BitSet lost = new BitSet();
     Column column = locations(field);
     for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
       long location = column.get(ordinal);
-      if (lostAll
-          || (location != Location.NONE
-              && !store(field, Location.width(location)).isDurable(Location.position(location)))) {
+      if (location != Location.NONE
+          && !store(field, Location.width(location)).isDurable(Location.position(location))) {
+        column.set(ordinal, Location.NONE);
         lost.set(ordinal);
       }
     }
@@ -112,8 +109,8 @@ public final class VectorIndex implements Closeable {
       location =
           Location.of(store(field, code.components().length).append(ordinal, code), vector.length);
     }
-    if (old != Location.NONE && Location.width(old) != Location.width(location)) {
-      store(field, Location.width(old)).noteRemoval();
+    if (old != Location.NONE) {
+      store(field, Location.width(old)).noteGone(Location.position(old));
     }
     column.set(ordinal, location);
   }
@@ -142,14 +139,18 @@ public final class VectorIndex implements Closeable {
   /** Describes the runs, which are durable already. */
   public byte[] checkpoint() throws IOException {
     ByteBuffersDataOutput out = new ByteBuffersDataOutput();
-    CodecUtil.writeHeader(out, CODEC, FORMAT);
+
     out.writeVLong(nextFile);
     for (Map.Entry<Kind, VectorStore> store : stores.entrySet()) {
-      Run run = store.getValue().run();
-      if (run != null) {
+      List<Run> runs = store.getValue().runs();
+      if (!runs.isEmpty()) {
         out.writeVInt(store.getKey().field().group());
         out.writeVInt(store.getKey().field().field());
-        out.writeString(run.path().getFileName().toString());
+        out.writeVInt(store.getKey().width());
+        out.writeVInt(runs.size());
+        for (Run run : runs) {
+          out.writeString(run.path().getFileName().toString());
+        }
       }
     }
     return out.toArrayCopy();

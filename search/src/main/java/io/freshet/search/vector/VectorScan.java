@@ -2,11 +2,13 @@ package io.freshet.search.vector;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.freshet.model.config.FieldRef;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.hnsw.FloatHeap;
@@ -174,8 +176,10 @@ public final class VectorScan {
   private void offerNearest() {
     FloatHeap nearest = new FloatHeap(NEAREST_CENTRES);
     float least = Float.NEGATIVE_INFINITY;
+    // Runs that share their clusters share this array.
+    Set<float[]> seen = Sets.newIdentityHashSet();
     for (Part part : parts) {
-      if (part.slots instanceof Run) {
+      if (part.slots instanceof Run && seen.add(part.highestCosines())) {
         for (float cosine : part.highestCosines()) {
           if (cosine > least) {
             nearest.offer(cosine);

@@ -1,8 +1,7 @@
 package io.freshet.search.vector;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.upkeep.Job;
 import io.freshet.search.index.upkeep.PoliteThread;
@@ -12,62 +11,96 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** A field's vectors of one width: a run, and the log since. Only the writer calls it. */
+/** A field's vectors of one width: some runs, and the log since. Only the writer calls it. */
 final class VectorStore implements Closeable {
-  /** A merge is due at once when the log is as large as the run divided by this. */
+  /** The log is merged at once when it is as large as the runs divided by this. */
   private static final int RUN_PER_HURRIED_LOG = 3;
 
-  /** After {@link #CALM_GAP}, changes to one vector in so many are enough. */
+  /** Or at so many least logs, which bounds its heap. */
+  private static final int LEAST_LOGS_PER_HURRIED_LOG = 8;
+
+  /**
+   * After {@link #CALM_GAP}, changes to one vector in so many are enough, or one least log. That
+   * bounds the records that a start reads.
+   */
   private static final int RUN_PER_CALM_CHANGE = 16;
 
   private static final Duration CALM_GAP = Duration.ofSeconds(30);
 
-  /** The writer waits for a merge once the log outgrows both the run and this many least logs. */
-  private static final int MOST_LEAST_LOGS = 16;
+  /** The writer waits for the log's merge once so many least logs have come since it began. */
+  private static final int MOST_LEAST_LOGS = 24;
 
   /** The log is sorted once so many blocks are not, or one in so many if that is more. */
   private static final int LEAST_UNSORTED_BLOCKS = 4;
 
   private static final int BLOCKS_PER_UNSORTED = 12;
+
+  /** With more new runs than this behind it, a merge of runs stops resting. */
+  private static final int MOST_RUNS_THAT_WAIT = 4;
+
   private static final int CODES_BETWEEN_PAUSES = 16;
 
   /**
-   * The store at one moment. An <em>address</em> numbers its slots: the run's, the sorted log's,
+   * The store at one moment. An <em>address</em> numbers its slots: the runs', the sorted log's,
    * and then the other blocks' by position.
    *
-   * @param parts those three, in that order
+   * @param runStarts the first address of each run, and then that of the log
+   * @param parts those three kinds, in that order
    * @param logStart the position of the first block, sorted or not
    */
   record View(
-      int width, @Nullable Run run, @Nullable SortedLog sorted, List<Slots> parts, long logStart) {
+      int width,
+      List<Run> runs,
+      ImmutableIntArray runStarts,
+      @Nullable SortedLog sorted,
+      List<Slots> parts,
+      long logStart) {
     int address(int ordinal, long position) {
       if (position < logStart) {
-        return requireNonNull(run).slotOf(ordinal);
+        int run = runAt(runs, position);
+        return runStarts.get(run) + runs.get(run).slotOf(ordinal);
       }
       int offset = (int) (position - logStart);
-      return runSize()
-          + (sorted != null && offset < sorted.size() ? sorted.slotAt(offset) : offset);
+      return inRuns() + (sorted != null && offset < sorted.size() ? sorted.slotAt(offset) : offset);
     }
 
     int partOf(int address) {
-      if (address < firstUnsorted()) {
-        return address < runSize() ? 0 : 1;
+      if (address >= firstUnsorted()) {
+        int sortedParts = runs.size() + (sorted == null ? 0 : 1);
+        return sortedParts + (address - firstUnsorted()) / Block.capacity(width);
       }
-      int sortedParts = sorted != null ? 2 : run != null ? 1 : 0;
-      return sortedParts + (address - firstUnsorted()) / Block.capacity(width);
+      int part = 0;
+      for (int i = 1; i < runStarts.length(); i++) {
+        part += address >= runStarts.get(i) ? 1 : 0;
+      }
+      return part;
     }
 
     int slotOf(int address) {
-      if (address < firstUnsorted()) {
-        return address < runSize() ? address : address - runSize();
+      return address < firstUnsorted()
+          ? address - runStarts.get(partOf(address))
+          : (address - firstUnsorted()) % Block.capacity(width);
+    }
+
+    /** Starts to bring sketches into the cache, and returns a number that means nothing. */
+    long touchSketches(int[] addresses, int count) {
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        if (addresses[i] < inRuns()) {
+          int run = partOf(addresses[i]);
+          sum += runs.get(run).label(addresses[i] - runStarts.get(run));
+        }
       }
-      return (address - firstUnsorted()) % Block.capacity(width);
+      return sum;
     }
 
     void sketch(int address, long[] into, int at) {
@@ -82,17 +115,35 @@ final class VectorStore implements Closeable {
       return parts.get(partOf(address)).code(slotOf(address), into);
     }
 
-    /** The address that follows the slots that are in the run's clusters. */
+    /** The address that follows the slots that are in clusters. */
     int firstUnsorted() {
-      return runSize() + (sorted == null ? 0 : sorted.size());
+      return inRuns() + (sorted == null ? 0 : sorted.size());
     }
 
     long size() {
       return parts.stream().mapToLong(Slots::size).sum();
     }
 
-    private int runSize() {
-      return run == null ? 0 : run.size();
+    int inRuns() {
+      return runStarts.get(runs.size());
+    }
+
+    int firstAddressOf(Run run) {
+      return runStarts.get(runs.indexOf(run));
+    }
+  }
+
+  /** A merge that is under way. */
+  private static final class Merging {
+    final Merge merge;
+    final Job<Optional<Run>> job;
+
+    /** How many of the vectors that it takes from the log have not been replaced. */
+    int fromLog;
+
+    Merging(Merge merge, Executor lane, Path path) {
+      this.merge = merge;
+      job = Job.start(lane, () -> merge.write(path));
     }
   }
 
@@ -105,7 +156,11 @@ final class VectorStore implements Closeable {
   private final int leastLog;
 
   private final List<Block> blocks = new ArrayList<>();
-  private @Nullable Run run;
+  private final RunChoice choice;
+
+  /** By position. The last has the newest clusters. */
+  private final List<Run> runs = new ArrayList<>();
+
   private @Nullable SortedLog sorted;
   private Clusters ofNewBlocks;
   private long logStart;
@@ -113,10 +168,16 @@ final class VectorStore implements Closeable {
   private @Nullable View view;
 
   /** At most one of the two is under way. */
-  private @Nullable Job<Run> merge;
+  private @Nullable Merging ofLog;
 
   private @Nullable Job<SortedLog> sorting;
+  private @Nullable Merging ofRuns;
   private int changes;
+
+  /** How many vectors that no merge has taken up are current. */
+  private int currentInLog;
+
+  private @Nullable Long hurriedAt;
 
   /** When the first change that no merge has taken up was noticed. */
   private @Nullable Long changedAt;
@@ -129,17 +190,35 @@ final class VectorStore implements Closeable {
     this.width = width;
     this.newFile = newFile;
     leastLog = Math.max(1, space.logBuffers().bytes() / (width + Sketch.words(width) * Long.BYTES));
+    choice = new RunChoice(leastLog);
     ofNewBlocks = Clusters.only(Centre.of(new float[width], 1));
   }
 
-  /** Starts from a run of an earlier life, with an empty log. */
-  void restore(Run saved) {
-    install(saved, saved.end);
-    next = saved.end;
+  /** Starts from the runs of an earlier life, with an empty log. */
+  void restore(List<Path> files) throws IOException {
+    for (Path file : files) {
+      runs.add(Run.open(file, runs));
+    }
+    next = runs.getLast().end;
+    startLogAt(next);
+    for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
+      long location = locations.get(ordinal);
+      if (Location.width(location) == width && isDurable(Location.position(location))) {
+        runs.get(runAt(runs, Location.position(location))).current++;
+      }
+    }
   }
 
-  @Nullable Run run() {
+  private static int runAt(List<Run> runs, long position) {
+    int run = 0;
+    while (position >= runs.get(run).end) {
+      run++;
+    }
     return run;
+  }
+
+  List<Run> runs() {
+    return List.copyOf(runs);
   }
 
   /** Whether the vector written at a position would outlast a restart. */
@@ -154,26 +233,36 @@ final class VectorStore implements Closeable {
     }
     blocks.add(blocks.removeLast().append(ordinal, code));
     changes++;
+    currentInLog++;
     view = null;
     return next++;
   }
 
-  /** An item's vector has gone, with none in its place. */
-  void noteRemoval() {
-    changes++;
+  /** The vector that was written at a position has been replaced or removed. */
+  void noteGone(long position) {
+    if (isDurable(position)) {
+      runs.get(runAt(runs, position)).current--;
+    } else if (ofLog != null && position < ofLog.merge.end()) {
+      ofLog.fromLog--;
+    } else {
+      currentInLog--;
+    }
   }
 
   View view() {
     if (view == null) {
-      ImmutableList.Builder<Slots> parts = ImmutableList.builder();
-      if (run != null) {
-        parts.add(run);
-      }
+      ImmutableList.Builder<Slots> parts = ImmutableList.<Slots>builder().addAll(runs);
       if (sorted != null) {
         parts.add(sorted);
       }
       parts.addAll(blocks.subList(sortedBlocks(), blocks.size()));
-      view = new View(width, run, sorted, parts.build(), logStart);
+      int[] starts = new int[runs.size() + 1];
+      for (int run = 0; run < runs.size(); run++) {
+        starts[run + 1] = starts[run] + runs.get(run).size();
+      }
+      view =
+          new View(
+              width, runs(), ImmutableIntArray.copyOf(starts), sorted, parts.build(), logStart);
     }
     return view;
   }
@@ -183,40 +272,62 @@ final class VectorStore implements Closeable {
     return merges;
   }
 
-  /** Takes in a merge or a sorting that has ended, and starts one that is due. */
+  /** Takes in the merges and the sorting that have ended, and starts those that are due. */
   void upkeep(long nowNanos) throws IOException {
-    int inRun = run == null ? 0 : run.size();
-    int mostChanges = Math.max(inRun, MOST_LEAST_LOGS * leastLog);
-    boolean isBehind = changes > mostChanges;
-    if (merge != null && changes > mostChanges / RUN_PER_HURRIED_LOG) {
-      merge.hurry();
+    installEnded();
+    if (ofLog == null && sorting == null && changes > 0) {
+      changedAt = changedAt == null ? nowNanos : changedAt;
+      tendLog(nowNanos, nowNanos - changedAt);
     }
-    if (merge != null && (merge.isDone() || isBehind)) {
-      Run written = merge.await();
-      merge = null;
-      install(written, written.end);
+    if (ofRuns == null && ofLog == null) {
+      List<Run> chosen =
+          choice.among(runs, hurriedAt == null || nowNanos - hurriedAt >= CALM_GAP.toNanos());
+      if (!chosen.isEmpty()) {
+        Merge merge = new Merge(view(), chosen, chosen.getLast().end, locations);
+        ofRuns = new Merging(merge, space.lanes().merges(), newFile.get());
+      }
+    }
+  }
+
+  private void installEnded() throws IOException {
+    boolean isBehind = changes > MOST_LEAST_LOGS * leastLog;
+    if (ofLog != null && changes > LEAST_LOGS_PER_HURRIED_LOG * leastLog / 2) {
+      ofLog.job.hurry();
+    }
+    if (ofLog != null && (ofLog.job.isDone() || isBehind)) {
+      install(ofLog);
+      ofLog = null;
     } else if (sorting != null && (sorting.isDone() || isBehind)) {
       sorted = sorting.await();
       sorting = null;
       view = null;
     }
-    if (merge == null && sorting == null && changes > 0) {
-      changedAt = changedAt == null ? nowNanos : changedAt;
-      if (changes >= Math.max(leastLog, inRun / RUN_PER_HURRIED_LOG)
-          || (changes > Math.max(leastLog, inRun) / RUN_PER_CALM_CHANGE
-              && nowNanos - changedAt >= CALM_GAP.toNanos())) {
-        startMerge();
-      } else if (run != null && !willSoonRetrain(run, nowNanos - changedAt)) {
-        sortIfDue();
+    // A merge of the log may be finding clusters in all the runs, so none is retired meanwhile.
+    if (ofRuns != null && ofLog == null && ofRuns.job.isDone()) {
+      install(ofRuns);
+      ofRuns = null;
+    }
+  }
+
+  private void tendLog(long nowNanos, long nanosOfChanges) {
+    int inRuns = runs.stream().mapToInt(Run::size).sum();
+    int hurried =
+        Math.clamp(inRuns / RUN_PER_HURRIED_LOG, leastLog, LEAST_LOGS_PER_HURRIED_LOG * leastLog);
+    int calm = Math.min(leastLog, Math.max(leastLog, inRuns) / RUN_PER_CALM_CHANGE);
+    if (changes >= hurried || (changes > calm && nanosOfChanges >= CALM_GAP.toNanos())) {
+      if (changes >= hurried / 2) {
+        hurriedAt = nowNanos;
       }
+      mergeLog();
+    } else if (!runs.isEmpty() && !willSoonRetrain(hurried, nanosOfChanges)) {
+      sortIfDue();
     }
   }
 
   /** Whether the log, at its pace so far, will hurry a merge that finds new clusters. */
-  private boolean willSoonRetrain(Run current, long nanosOfChanges) {
-    int hurriedAt = current.size() / RUN_PER_HURRIED_LOG;
-    return current.untilTraining <= hurriedAt
-        && (double) changes * CALM_GAP.toNanos() >= (double) hurriedAt * nanosOfChanges;
+  private boolean willSoonRetrain(int hurried, long nanosOfChanges) {
+    return runs.getLast().trainAt <= logStart + hurried
+        && (double) changes * CALM_GAP.toNanos() >= (double) hurried * nanosOfChanges;
   }
 
   private int sortedBlocks() {
@@ -233,46 +344,49 @@ final class VectorStore implements Closeable {
     }
   }
 
-  private void startMerge() {
-    View source = view();
-    BitSet inRun = new BitSet();
-    BitSet inLog = new BitSet();
-    for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
-      long location = locations.get(ordinal);
-      if (Location.width(location) == width) {
-        if (isDurable(Location.position(location))) {
-          inRun.set(ordinal);
-        } else {
-          inLog.set(source.address(ordinal, Location.position(location)));
-        }
-      }
-    }
+  private void mergeLog() {
     changes = 0;
     changedAt = null;
-    long end = Math.ceilDiv(next, Block.capacity(width)) * Block.capacity(width);
-    next = end;
-    if (inRun.isEmpty() && inLog.isEmpty()) {
-      install(null, end);
-    } else {
-      Path path = newFile.get();
-      merge =
-          Job.start(space.lanes().merges(), () -> new Merge(source, inRun, inLog).write(path, end));
+
+    next = Math.ceilDiv(next, Block.capacity(width)) * Block.capacity(width);
+    int free = ofRuns == null ? 0 : runs.indexOf(ofRuns.merge.runs().getLast()) + 1;
+    List<Run> last = choice.withLog(runs.subList(free, runs.size()), currentInLog);
+    ofLog =
+        new Merging(
+            new Merge(view(), last, next, locations), space.lanes().drains(), newFile.get());
+    ofLog.fromLog = currentInLog;
+    currentInLog = 0;
+    if (ofRuns != null && runs.size() - free > MOST_RUNS_THAT_WAIT) {
+      ofRuns.job.hurry();
     }
   }
 
-  private void install(@Nullable Run written, long end) {
-    if (run != null) {
-      space.retired().add(run);
-    }
-    run = written;
-    sorted = null;
-    logStart = end;
-    blocks.removeIf(block -> block.first() < end);
-    if (written != null) {
-      ofNewBlocks = Clusters.only(written.clusters().origin());
+  private void install(Merging ended) throws IOException {
+    List<Run> sources = ended.merge.runs();
+    ended
+        .job
+        .await()
+        .ifPresent(written -> {
+          written.current = ended.fromLog + sources.stream().mapToInt(run -> run.current).sum();
+          runs.add(written);
+        });
+    runs.removeAll(sources);
+    runs.sort(Comparator.comparingLong(run -> run.end));
+    sources.forEach(space.retired()::add);
+    if (ended.merge.takesLog()) {
+      startLogAt(ended.merge.end());
     }
     view = null;
     merges++;
+  }
+
+  private void startLogAt(long position) {
+    sorted = null;
+    logStart = position;
+    blocks.removeIf(block -> block.first() < position);
+    if (!runs.isEmpty()) {
+      ofNewBlocks = Clusters.only(runs.getLast().clusters().origin());
+    }
   }
 
   @Override
@@ -280,6 +394,9 @@ final class VectorStore implements Closeable {
     if (sorting != null) {
       sorting.abandon();
     }
-    IOUtils.close(merge == null ? null : merge.abandon(), run);
+    Stream.concat(Stream.ofNullable(ofLog), Stream.ofNullable(ofRuns))
+        .flatMap(merging -> Stream.ofNullable(merging.job.abandon()))
+        .forEach(written -> written.ifPresent(runs::add));
+    IOUtils.close(runs);
   }
 }

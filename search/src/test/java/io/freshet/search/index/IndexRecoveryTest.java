@@ -241,6 +241,7 @@ class IndexRecoveryTest {
   @ValueSource(
       strings = {
         "checkpoint",
+        "columns",
         "text",
         "keywords-2.0",
         "records",

@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,6 +76,7 @@ class VectorIndexTest {
   }
 
   private Path folder;
+  private int leastLogBytes = 200_000;
 
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
@@ -82,7 +84,9 @@ class VectorIndexTest {
     Lanes lanes =
         new Lanes(Runnable::run, Runnable::run, Runnable::run, Runnable::run, Runnable::run);
     index =
-        new VectorIndex(new Workspace(folder, columns, lanes, retired, new Buffers(() -> 200_000)));
+        new VectorIndex(
+            new Workspace(
+                folder, columns, lanes, retired, new Buffers(() -> leastLogBytes), () -> 0));
     index.open(null);
     IntStream.range(0, ITEMS).forEach(_ -> columns.addItem());
   }
@@ -174,6 +178,29 @@ class VectorIndexTest {
     }
     for (Map.Entry<VectorIndex.View, Map<Integer, float[]>> view : views.entrySet()) {
       assertHolds(view.getKey(), view.getValue());
+    }
+  }
+
+  @Test
+  void manyVectorsAreMergedInPartsOfABoundedSize() throws IOException {
+    leastLogBytes = 4000;
+    Map<VectorIndex.View, Map<Integer, float[]>> views = new LinkedHashMap<>();
+    for (int round = 0; round < 6; round++) {
+      churn(Shape.CLUSTERED, ITEMS, 7100);
+      views.put(index.view(columns.snapshot()), new HashMap<>(model));
+    }
+    for (Map.Entry<VectorIndex.View, Map<Integer, float[]>> view : views.entrySet()) {
+      assertHolds(view.getKey(), view.getValue());
+    }
+    for (int minute = 0; minute < 60; minute++) {
+      index.upkeep(Duration.ofMinutes(minute).toNanos());
+    }
+    List<Run> runs = index.view(columns.snapshot()).kinds.values().iterator().next().store().runs();
+    assertThat(runs).hasSizeBetween(7, 14).allMatch(run -> run.size() < 2500);
+    assertThat(runs.stream().map(Run::clusters).distinct()).hasSize(1);
+    assertThat(runs.stream().mapToInt(run -> run.current).sum()).isEqualTo(model.size());
+    for (int oneIn : new int[] {1, 20, 300}) {
+      assertThat(recall(Shape.CLUSTERED, item -> item % oneIn == 0)).isGreaterThanOrEqualTo(0.95);
     }
   }
 

@@ -16,16 +16,16 @@ class HeapRoomTest {
       items += new HeapRoom(HEAP, 0, items).allowance(false).getGrowthBytes();
       assertThat(++seconds).isLessThan(30);
     }
-    assertThat(items).isBetween(HEAP * 39 / 100, HEAP * 41 / 100);
+    assertThat(items).isBetween(HEAP * 43 / 100, HEAP * 45 / 100);
   }
 
   @Test
   void copiesOfParentsLeaveHalfOfTheReserve() {
-    long items = HEAP * 40 / 100;
+    long items = HEAP * 44 / 100;
     for (int second = 0; second < 100; second++) {
       items += new HeapRoom(HEAP, 0, items).allowance(true).getCopyBytes();
     }
-    assertThat(items).isBetween(HEAP * 43 / 100, HEAP * 44 / 100);
+    assertThat(items).isBetween(HEAP * 47 / 100, HEAP * 48 / 100);
     assertThat(new HeapRoom(HEAP, 0, items).allowance(true).getReserveIsSpent()).isFalse();
   }
 

@@ -39,8 +39,8 @@ public final class Splits {
   /** A copy of a larger shard takes too long to move, or to make anew. */
   private static final long MOST_ITEMS = 10_000_000;
 
-  /** A shard must leave a machine room to spare: 2 million items with 8 GiB of memory. */
-  private static final long HEAP_BYTES_AN_ITEM = 1700;
+  /** One shard may fill a machine: over 9 million items with 8 GiB of memory. */
+  private static final long HEAP_BYTES_AN_ITEM = 300;
 
   private static final long ITEMS_ON_ANY_MACHINE = 1_000_000;
 

@@ -76,6 +76,7 @@ public final class Column {
       return;
     }
     owner.remember(id, ordinal, old);
+    owner.changed.add(id, ordinal, value);
     if (watch != null) {
       watch.changing(ordinal, old, value);
     }

@@ -2,16 +2,21 @@ package io.freshet.search.index.column;
 
 import static io.freshet.search.index.column.Column.PAGE_BITS;
 import static io.freshet.search.index.column.Column.PAGE_SIZE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -20,11 +25,12 @@ import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Columns in a checkpoint: the count of items, the names, and then page by page every column. A
- * page starts with a number. {@link #NARROW} is followed by its length and its longs. {@link
- * #DENSE} is followed by its first value, a width, and that many bytes of each value's difference
- * from the first. {@link #SPARSE} is followed by nothing. Then come a count of items, and the index
- * and value of each, which replaces any before it.
+ * Columns in a file: the {@link ChangedCells}, the count of columns, and then some pages, each with
+ * its number and every column's part. A column's page starts with a number. {@link #NARROW} is
+ * followed by its length and its longs. {@link #DENSE} is followed by its first value, a width, and
+ * that many bytes of each value's difference from the first. {@link #SPARSE} is followed by
+ * nothing. Then come a count of items, and the index and value of each, which replaces any before
+ * it.
  *
  * <p>Going by pages lets an item's undo entries be walked once for all columns. A viral item has
  * thousands by the time that its page is written.
@@ -36,20 +42,40 @@ public final class ColumnFormat {
 
   private ColumnFormat() {}
 
-  /** Gives a task, for any thread, that writes the columns as they are at the snapshot. */
-  public static IOConsumer<DataOutput> saver(Columns columns, Snapshot snapshot) {
-    Map<String, Column> saved = columns.byName();
+  /** Writes the count of items, and the names in the order of their ids. */
+  public static void writeShape(Columns columns, ByteWriter out) {
+    Set<String> names = columns.byName().keySet();
+    out.varint(columns.items()).varint(names.size());
+    names.forEach(name -> out.sized(name.getBytes(UTF_8)));
+  }
+
+  /** Gives new columns the shape that was written. */
+  public static void readShape(ByteReader in, Columns columns) {
+    for (int left = in.varint32(); left > 0; left--) {
+      columns.addItem();
+    }
+    for (int left = in.varint32(); left > 0; left--) {
+      columns.column(new String(in.sized(), UTF_8));
+    }
+  }
+
+  /**
+   * Gives a task, for any thread, that writes the cells that have changed since the last such task
+   * was made, and some pages as they are at a snapshot that has just been taken.
+   */
+  public static IOConsumer<DataOutput> saver(
+      Columns columns, Snapshot snapshot, List<Integer> pages) {
+    List<Column> byId = List.copyOf(columns.byName().values());
+    ChangedCells changed = columns.changed;
+    columns.startNotingChanges();
     return out -> {
-      out.writeVInt(snapshot.items());
-      out.writeVInt(saved.size());
-      for (String name : saved.keySet()) {
-        out.writeString(name);
-      }
-      List<Column> byId = List.copyOf(saved.values());
+      changed.writeTo(out);
+      out.writeVInt(byId.size());
       byte[] encoded = new byte[Long.BYTES * PAGE_SIZE];
-      for (int from = 0; from < snapshot.items(); from += PAGE_SIZE) {
-        int number = from >>> PAGE_BITS;
-        int count = Math.min(PAGE_SIZE, snapshot.items() - from);
+      for (int number : pages) {
+        int count = Math.min(PAGE_SIZE, snapshot.items() - (number << PAGE_BITS));
+        out.writeVInt(number);
+        out.writeVInt(count);
         List<long[]> latest = byId.stream().map(column -> column.copyOfPage(number)).toList();
         Map<Integer, LongStream.Builder> replaced = replaced(columns, number, count, snapshot);
         for (int id = 0; id < latest.size(); id++) {
@@ -128,21 +154,28 @@ public final class ColumnFormat {
     out.writeBytes(encoded, count * width);
   }
 
-  /** Reads what a {@link #saver} wrote. */
-  public static Columns read(DataInput in) throws IOException {
-    Columns columns = withItems(in.readVInt());
-    List<Column> byId = new ArrayList<>();
-    for (int left = in.readVInt(); left > 0; left--) {
-      byId.add(columns.column(in.readString()));
-    }
+  /**
+   * Reads what a {@link #saver} wrote, but only its first so many pages, and returns their numbers.
+   *
+   * @param filled the pages that earlier files gave, to which these are added
+   */
+  public static List<Integer> read(DataInput in, Columns columns, int pages, BitSet filled)
+      throws IOException {
+    List<Column> byId = List.copyOf(columns.byName().values());
+    ChangedCells.replay(in, byId, filled);
+    List<Column> written = byId.subList(0, in.readVInt());
     byte[] encoded = new byte[Long.BYTES * PAGE_SIZE];
-    for (int from = 0; from < columns.items(); from += PAGE_SIZE) {
-      int count = Math.min(PAGE_SIZE, columns.items() - from);
-      for (Column column : byId) {
-        readPage(in, column, from, count, encoded);
+    List<Integer> numbers = new ArrayList<>();
+    while (numbers.size() < pages) {
+      int number = in.readVInt();
+      int count = in.readVInt();
+      for (Column column : written) {
+        readPage(in, column, number << PAGE_BITS, count, encoded);
       }
+      numbers.add(number);
+      filled.set(number);
     }
-    return columns;
+    return numbers;
   }
 
   private static void readPage(DataInput in, Column column, int from, int count, byte[] encoded)
@@ -190,13 +223,5 @@ public final class ColumnFormat {
       page[i] = first ^ ((long) BitUtil.VH_LE_LONG.get(encoded, i * width) & mask);
     }
     return page;
-  }
-
-  private static Columns withItems(int items) {
-    Columns columns = new Columns();
-    for (int left = items; left > 0; left--) {
-      columns.addItem();
-    }
-    return columns;
   }
 }

@@ -13,7 +13,16 @@ import java.util.Map;
 
 /** A shard's columns, by name. Only the writer calls it. */
 public final class Columns {
+  /** So the changed cells that a start reads are at most a third of the pages. */
+  private static final int BYTES_SAVED_AGAIN_PER_CHANGED = 3;
+
+  /** Every page is saved again within so many checkpoints, which bounds their files. */
+  private static final int MOST_CHECKPOINTS_A_ROUND = 256;
+
+  private static final long MOST_CHANGED_BYTES = 64 << 20;
+
   final UndoLog undo = new UndoLog();
+  ChangedCells changed = new ChangedCells(0, 0);
   private final Map<String, Column> byName = new LinkedHashMap<>();
   private final ArrayDeque<Snapshot> snapshots = new ArrayDeque<>();
 
@@ -43,6 +52,26 @@ public final class Columns {
 
   public int items() {
     return items;
+  }
+
+  public int pages() {
+    return stamps.length;
+  }
+
+  /** The columns have been saved as they are. */
+  public void startNotingChanges() {
+    changed =
+        new ChangedCells(
+            pages(), Math.min(MOST_CHANGED_BYTES, pageBytes / (2 * BYTES_SAVED_AGAIN_PER_CHANGED)));
+  }
+
+  /** How many old pages go with the changed cells. It is all, if those were too many to note. */
+  public int pagesWorthSavingAgain() {
+    if (changed.pages() == 0) {
+      return pages();
+    }
+    double share = (double) BYTES_SAVED_AGAIN_PER_CHANGED * changed.bytes() / pageBytes;
+    return (int) Math.ceil(pages() * Math.clamp(share, 1.0 / MOST_CHECKPOINTS_A_ROUND, 1));
   }
 
   /** Gives out the next ordinal. */

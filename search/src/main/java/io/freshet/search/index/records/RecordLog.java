@@ -8,6 +8,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.PageCache;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
@@ -193,7 +194,17 @@ final class RecordLog implements Closeable {
       if (last != null) {
         LogFile full = last;
         int size = full.size;
-        sealing.add(Job.start(space.lanes().files(), () -> full.seal(size, spares)));
+        boolean staysCached = fitsInCache();
+        sealing.add(
+            Job.start(
+                space.lanes().files(),
+                () -> {
+                  MemorySegment buffer = full.seal(size, spares);
+                  if (!staysCached) {
+                    PageCache.release(full.path(), Long.MAX_VALUE);
+                  }
+                  return buffer;
+                }));
         collectSealed();
       }
       last = LogFile.create(folder, takeId(), space.logBuffers().take(length));
@@ -290,9 +301,13 @@ final class RecordLog implements Closeable {
     }
     Retired.sweep(folder, files);
     // After a reboot each entry would be a read of the disk. A failure here costs only that.
-    for (LogFile file : files.reversed()) {
-      Job.start(space.lanes().merges(), file::load);
+    if (fitsInCache()) {
+      files.reversed().forEach(file -> Job.start(space.lanes().merges(), file::load));
     }
+  }
+
+  private boolean fitsInCache() {
+    return (long) files.size() * space.logBuffers().bytes() <= space.cachedLogBytes().getAsLong();
   }
 
   private void add(LogFile file) {

@@ -84,7 +84,7 @@ final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored 
     try (Directory folder = MappedFiles.in(requireNonNull(path.getParent()))) {
       in = folder.openInput(path.getFileName().toString(), IOContext.DEFAULT);
       if (check) {
-        check(path, in);
+        MappedFiles.check(path);
       }
       DiskSegment segment = new DiskSegment(path, in);
       // Its pages are in memory now. Mapping them here spares queries a fault for each.
@@ -96,14 +96,13 @@ final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored 
     }
   }
 
-  private static void check(Path path, IndexInput in) throws IOException {
-    MappedFiles.load(path);
-    CodecUtil.checksumEntireFile(in);
-  }
-
   /** A merge calls this first, so that it never gives damage a new checksum. */
   void check() throws IOException {
-    check(path, in);
+    MappedFiles.check(path);
+  }
+
+  long bytes() {
+    return file.byteSize();
   }
 
   private NumberLists lists(long end, int count, int skipBits) {

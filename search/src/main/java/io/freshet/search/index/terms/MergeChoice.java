@@ -8,10 +8,24 @@ import java.util.List;
 
 /**
  * Picks the segments to merge. A query pays for each segment and for each replaced doc, so both are
- * bounded; within those bounds as little as possible is rewritten.
+ * bounded; within those bounds as little as possible is rewritten. A merge needs disk and page
+ * cache for a second copy of what it writes, so a segment that is half of the largest is
+ * <em>full</em>, and is rewritten only for its replaced docs.
  */
 final class MergeChoice {
+  private static final long MOST_BYTES = 1_000_000_000;
+
+  /** The writer moves each doc to a merged segment, and changes wait meanwhile. */
+  private static final int MOST_DOCS = 3_000_000;
+
+  /** An index of more than so many largest segments has larger ones. */
+  private static final int MOST_LARGEST_SEGMENTS = 8;
+
   private static final int MAX_SEGMENTS = 6;
+
+  /** So many that are not full may always stay, however many are. */
+  private static final int LEAST_OPEN_SEGMENTS = 5;
+
   private static final int LEAST_MERGED = 3;
   private static final int MAX_IDLE_SEGMENTS = 2;
   private static final double LEAST_SHARE_WORTH_REWRITING_ALL = 0.2;
@@ -31,10 +45,33 @@ final class MergeChoice {
 
   private static final int MOST_DOCS_LEFT_IN_A_SPENT_SEGMENT = 20_000;
 
-  private MergeChoice() {}
+  private final long mostBytes;
+  private final int full;
+
+  /**
+   * @param all the index's segments, also those that are being merged
+   */
+  MergeChoice(List<Segment> all) {
+    mostBytes = Math.max(MOST_BYTES, bytesOf(all) / MOST_LARGEST_SEGMENTS);
+    full = all.size() - notFull(all).size();
+  }
+
+  int fullSegments() {
+    return full;
+  }
+
+  private List<Segment> notFull(List<Segment> segments) {
+    return segments.stream()
+        .filter(s -> s.currentBytes() <= mostBytes / 2 && s.currentCount() <= MOST_DOCS / 2)
+        .toList();
+  }
+
+  private static long bytesOf(List<Segment> segments) {
+    return segments.stream().mapToLong(Segment::currentBytes).sum();
+  }
 
   /** Empty if no merge is due. */
-  static List<Segment> among(List<Segment> segments, long nowNanos) {
+  List<Segment> among(List<Segment> segments, long nowNanos) {
     long docs = 0;
     long current = 0;
     for (Segment segment : segments) {
@@ -51,13 +88,17 @@ final class MergeChoice {
         return old;
       }
     }
-    return segments.size() > MAX_SEGMENTS ? smallest(segments) : List.of();
+    List<Segment> open = notFull(segments);
+    return open.size() > Math.max(LEAST_OPEN_SEGMENTS, MAX_SEGMENTS - full)
+        ? smallest(open)
+        : List.of();
   }
 
-  /** With CPU to spare: everything, unless the largest segment is nearly everything already. */
-  static List<Segment> whileIdle(List<Segment> largestFirst, long nowNanos) {
+  /** With CPU to spare: all that are not full, unless the largest is nearly all of them already. */
+  List<Segment> whileIdle(List<Segment> bySize, long nowNanos) {
+    List<Segment> largestFirst = notFull(bySize);
     if (largestFirst.size() <= MAX_IDLE_SEGMENTS) {
-      return among(largestFirst, nowNanos);
+      return among(bySize, nowNanos);
     }
     List<Segment> rest = largestFirst.subList(1, largestFirst.size());
     long docs = rest.stream().mapToLong(Segment::currentCount).sum();
@@ -67,9 +108,10 @@ final class MergeChoice {
   }
 
   /** Leaves out the largest until one segment can hold the rest. */
-  static List<Segment> fitting(List<Segment> chosen) {
+  List<Segment> fitting(List<Segment> chosen) {
     List<Segment> rest = new ArrayList<>(chosen);
-    while (rest.stream().mapToLong(Segment::currentCount).sum() > Postings.MAX_DOCS) {
+    while (rest.stream().mapToLong(Segment::currentCount).sum() > MOST_DOCS
+        || (rest.size() > 1 && bytesOf(rest) > mostBytes)) {
       rest.remove(Collections.max(rest, Comparator.comparingInt(Segment::currentCount)));
     }
     boolean gainsNothing =

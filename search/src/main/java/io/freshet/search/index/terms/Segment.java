@@ -58,6 +58,13 @@ final class Segment {
     return currentCount;
   }
 
+  /** About what its current docs take on the disk; 0 for an overlay. */
+  long currentBytes() {
+    return contents instanceof DiskSegment stored
+        ? stored.bytes() * currentCount / Math.max(1, maxDoc)
+        : 0;
+  }
+
   /** Makes room for one more doc in an overlay, and returns its id. */
   int addDoc() {
     ordinals = ArrayUtil.grow(ordinals, maxDoc + 1);

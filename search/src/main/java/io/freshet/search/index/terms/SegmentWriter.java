@@ -99,7 +99,7 @@ final class SegmentWriter {
       try (IndexOutput out = NewFile.create(path)) {
         new SegmentWriter(order, isText, yardstick, out).write(folder, name + ".terms");
       }
-      folder.sync(List.of(name));
+
       folder.syncMetaData();
     }
     return DiskSegment.open(path, /* check= */ false);

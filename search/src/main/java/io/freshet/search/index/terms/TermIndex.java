@@ -321,15 +321,17 @@ public final class TermIndex implements Closeable {
       }
     }
     installEnded(merges);
-    if (segments.size() > MAX_SEGMENTS && !merges.isEmpty()) {
+    MergeChoice choice = new MergeChoice(segments);
+    int open = segments.size() - choice.fullSegments();
+    if (open > MAX_SEGMENTS && !merges.isEmpty()) {
       install(merges.removeLast());
     }
-    boolean urgent = segments.size() > SEGMENTS_THAT_CANNOT_WAIT;
+    boolean urgent = open > SEGMENTS_THAT_CANNOT_WAIT;
     if (urgent) {
       merges.forEach(waiting -> waiting.result().hurry());
     }
     if (merges.size() < (urgent ? 2 : 1)) {
-      startMerge(urgent ? space.lanes().urgent() : space.lanes().merges(), nowNanos);
+      startMerge(choice, urgent ? space.lanes().urgent() : space.lanes().merges(), nowNanos);
     }
   }
 
@@ -359,16 +361,16 @@ public final class TermIndex implements Closeable {
     return free;
   }
 
-  private void startMerge(Executor lane, long nowNanos) {
+  private void startMerge(MergeChoice choice, Executor lane, long nowNanos) {
     List<Segment> free = notBeingMerged();
     List<Segment> empty = free.stream().filter(segment -> segment.currentCount() == 0).toList();
     empty.forEach(this::retire);
     free.removeAll(empty);
     List<Segment> chosen =
         timing.isIdle() && drains.isEmpty()
-            ? MergeChoice.whileIdle(free, nowNanos)
-            : MergeChoice.among(free, nowNanos);
-    List<Segment> fitting = MergeChoice.fitting(chosen);
+            ? choice.whileIdle(free, nowNanos)
+            : choice.among(free, nowNanos);
+    List<Segment> fitting = choice.fitting(chosen);
     if (!fitting.isEmpty()) {
       merges.add(rewrite(lane, fitting));
     }

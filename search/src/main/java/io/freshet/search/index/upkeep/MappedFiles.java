@@ -5,16 +5,22 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.google.common.base.Throwables;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.store.ReadAdvice;
@@ -26,6 +32,7 @@ public final class MappedFiles {
   private static final long MAX_PIECE_BYTES = 1L << 40;
 
   private static final int MADV_WILLNEED = 3;
+  private static final int READ_BYTES = 256 << 10;
 
   /** Where pages are larger, the advice is refused unless it happens to start one. */
   private static final int PAGE_BYTES = 4096;
@@ -78,5 +85,32 @@ public final class MappedFiles {
         Files.copy(file, OutputStream.nullOutputStream());
       }
     }
+  }
+
+  /** Checks a file against the checksum that ends it, which brings it into the page cache too. */
+  public static void check(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path);
+        Arena arena = Arena.ofConfined()) {
+      ByteBuffer buffer = arena.allocate(READ_BYTES).asByteBuffer();
+      CRC32 actual = new CRC32();
+      for (long left = file.size() - Long.BYTES; left > 0; left -= READ_BYTES) {
+        actual.update(read(file, buffer, (int) Math.min(left, READ_BYTES)));
+        PoliteThread.giveWay();
+      }
+      if (read(file, buffer, Long.BYTES).getLong() != actual.getValue()) {
+        throw new CorruptIndexException("checksum failed", path.toString());
+      }
+    }
+  }
+
+  private static ByteBuffer read(FileChannel file, ByteBuffer buffer, int bytes)
+      throws IOException {
+    buffer.clear().limit(bytes);
+    while (buffer.hasRemaining()) {
+      if (file.read(buffer) < 0) {
+        throw new EOFException("a file of the index is cut short");
+      }
+    }
+    return buffer.flip();
   }
 }

@@ -3,8 +3,11 @@ package io.freshet.search.index.upkeep;
 import io.freshet.search.index.column.Columns;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,13 +23,23 @@ import org.apache.lucene.util.IOUtils;
  * Files that the index has stopped using, kept while an older view or checkpoint refers to them.
  */
 public final class Retired implements Closeable {
-  /** A file or a folder that is open for reading. Closing it leaves it on the disk. */
+  /** Every fsync on the disk waits while a file system frees and discards a file's blocks. */
+  private static final long FREED_AT_ONCE = 32 << 20;
+
+  /** A file that is open for reading. Closing it leaves it on the disk. */
   public interface Stored extends Closeable {
     Path path();
 
     /** Called in the background, after it was closed. */
     default void remove() throws IOException {
-      IOUtils.rm(path());
+      try (FileChannel file = FileChannel.open(path(), StandardOpenOption.WRITE)) {
+        for (long size = file.size() - FREED_AT_ONCE; size > 0; size -= FREED_AT_ONCE) {
+          file.truncate(size).force(/* metaData= */ true);
+        }
+      } catch (NoSuchFileException _) {
+        return;
+      }
+      Files.deleteIfExists(path());
     }
   }
 
@@ -46,9 +59,7 @@ public final class Retired implements Closeable {
     waiting.add(new Entry(columns.nextSnapshot(), stored));
   }
 
-  /**
-   * How many files and folders a checkpoint taken now would free, beyond the one of this number.
-   */
+  /** How many files a checkpoint taken now would free, beyond the one of this number. */
   public long waitingAfter(long snapshot) {
     return waiting.stream().filter(entry -> entry.firstSnapshotWithout() > snapshot).count();
   }

@@ -2,11 +2,18 @@ package io.freshet.search.index.upkeep;
 
 import io.freshet.search.index.column.Columns;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 
 /**
  * What the parts of one shard's index share.
  *
  * @param logBuffers their size is that at which a record log starts its next file
+ * @param cachedLogBytes a record log that is larger leaves the page cache to what ranking reads
  */
 public record Workspace(
-    Path folder, Columns columns, Lanes lanes, Retired retired, Buffers logBuffers) {}
+    Path folder,
+    Columns columns,
+    Lanes lanes,
+    Retired retired,
+    Buffers logBuffers,
+    LongSupplier cachedLogBytes) {}

@@ -2,8 +2,11 @@ package io.freshet.search.index.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
@@ -14,6 +17,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,15 +55,14 @@ class ColumnsTest {
       saved.get(0).set(item, expected[0][item]);
       saved.get(1).set(item, expected[1][item]);
     }
-    IOConsumer<DataOutput> saver = ColumnFormat.saver(columns, columns.snapshot());
+    IOSupplier<Columns> copy = throughCheckpoint(columns.snapshot());
     Column later = columns.column("later");
     for (int change = 0; change < 50_000; change++) {
       int item = random.nextBoolean() ? 0 : random.nextInt(columns.addItem());
       (change % 4 == 0 ? later : saved.get(change % 3)).set(item, change);
     }
-    ByteBuffersDataOutput out = new ByteBuffersDataOutput();
-    saver.accept(out);
-    Columns read = ColumnFormat.read(out.toDataInput());
+
+    Columns read = copy.get();
     assertThat(read.items()).isEqualTo(items);
     assertThat(Stream.of("a", "b", "blank").map(name -> values(read, name)))
         .containsExactly(expected);
@@ -143,7 +146,7 @@ class ColumnsTest {
     for (double share : new double[] {0.001, 0.01, 0.01, 0, 0.05, 0.002, 0.2, 0.6, 0}) {
       long[] before = model.clone();
       Snapshot snapshot = columns.snapshot();
-      IOConsumer<DataOutput> saver = ColumnFormat.saver(columns, snapshot);
+      IOSupplier<Columns> copy = throughCheckpoint(snapshot);
       for (int change = 0; change < 3 * items; change++) {
         int item = random.nextInt(items);
         long usual = change % 9 == 0 ? 0 : 1000 + random.nextInt(spread);
@@ -153,9 +156,8 @@ class ColumnsTest {
       assertThat(values(columns, "a")).isEqualTo(model);
       assertThat(IntStream.range(0, items).mapToLong(column.at(snapshot)::get).toArray())
           .isEqualTo(before);
-      ByteBuffersDataOutput out = new ByteBuffersDataOutput();
-      saver.accept(out);
-      assertThat(values(ColumnFormat.read(out.toDataInput()), "a")).isEqualTo(before);
+
+      assertThat(values(copy.get(), "a")).isEqualTo(before);
       snapshot.release();
       columns.forgetReleased();
     }
@@ -197,7 +199,7 @@ class ColumnsTest {
     for (double share : new double[] {0.001, 0.05, 0.2, 1, 0.3, 0.06, 0.002, 0, 0.1}) {
       long[] before = model.clone();
       Snapshot snapshot = columns.snapshot();
-      IOConsumer<DataOutput> saver = ColumnFormat.saver(columns, snapshot);
+      IOSupplier<Columns> copy = throughCheckpoint(snapshot);
       for (int change = 0; change < 12 * items; change++) {
         int item = random.nextInt(items);
         model[item] = random.nextDouble() < share ? random.nextLong() >> random.nextInt(64) : 0;
@@ -206,12 +208,26 @@ class ColumnsTest {
       assertThat(values(columns, "a")).isEqualTo(model);
       assertThat(IntStream.range(0, items).mapToLong(column.at(snapshot)::get).toArray())
           .isEqualTo(before);
-      ByteBuffersDataOutput out = new ByteBuffersDataOutput();
-      saver.accept(out);
-      assertThat(values(ColumnFormat.read(out.toDataInput()), "a")).isEqualTo(before);
+
+      assertThat(values(copy.get(), "a")).isEqualTo(before);
       snapshot.release();
       columns.forgetReleased();
     }
+  }
+
+  private IOSupplier<Columns> throughCheckpoint(Snapshot snapshot) {
+    ByteWriter shape = new ByteWriter(0);
+    ColumnFormat.writeShape(columns, shape);
+    List<Integer> pages = IntStream.range(0, columns.pages()).boxed().toList();
+    IOConsumer<DataOutput> saver = ColumnFormat.saver(columns, snapshot, pages);
+    return () -> {
+      ByteBuffersDataOutput out = new ByteBuffersDataOutput();
+      saver.accept(out);
+      Columns read = new Columns();
+      ColumnFormat.readShape(new ByteReader(shape.toByteArray()), read);
+      ColumnFormat.read(out.toDataInput(), read, pages.size(), new BitSet());
+      return read;
+    };
   }
 
   private static long[] values(Columns from, String name) {
