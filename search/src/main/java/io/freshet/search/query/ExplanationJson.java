@@ -27,6 +27,14 @@ record ExplanationJson(JsonGenerator out, Configuration configuration) {
       out.writeNumberProperty("boost", explanation.getBoost());
     }
     write("boosts", explanation.getBoostsList());
+    if (explanation.getFilterBoostsCount() > 0) {
+      out.writeArrayPropertyStart("boost_when");
+      explanation.getFilterBoostsList().forEach(factor -> out.writeNumber(factor.floatValue()));
+      out.writeEndArray();
+    }
+    if (explanation.getPinned()) {
+      out.writeBooleanProperty("pinned", true);
+    }
     if (explanation.getEveryWord() > 0) {
       out.writeNumberProperty("every_word", explanation.getEveryWord());
     }

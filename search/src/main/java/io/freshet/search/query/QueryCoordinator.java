@@ -148,7 +148,7 @@ public final class QueryCoordinator {
     try {
       // A refusal should cost next to nothing, so it comes before the parsing.
       Ticket early = body.path("filter").has("id") ? null : admission.admit(body);
-      SearchRequest request = RequestParser.parse(body, configuration);
+      SearchRequest request = RequestParser.parse(body, configuration, loop.wallMillis());
       Ticket ticket =
           early == null && ShardsInPlay.namedItems(request.search()).isEmpty()
               ? admission.admit(body)
@@ -285,10 +285,11 @@ public final class QueryCoordinator {
   }
 
   /** A search that is open while the cluster switches to a new index is read anew for that one. */
-  private static SearchRequest forIndexOf(Attempt attempt, SearchRequest request, JsonNode body) {
+  private SearchRequest forIndexOf(Attempt attempt, SearchRequest request, JsonNode body) {
     return attempt.index() == request.configuration().index()
         ? request
-        : RequestParser.parse(body, requireNonNull(attempt.map().configuration()));
+        : RequestParser.parse(
+            body, requireNonNull(attempt.map().configuration()), loop.wallMillis());
   }
 
   /** The served record: none if the item is absent, hidden or deleted. */

@@ -1,12 +1,16 @@
 package io.freshet.search.query;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Ordering;
 import com.google.protobuf.ByteString;
 import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,21 +33,30 @@ final class Rankings {
 
   private Rankings() {}
 
-  static List<RankedItem> page(SearchRequest request, List<QueryReply> replies) {
+  /** The best hits of all the replies, down to the search's depth. */
+  static List<RankedItem> merged(SearchRequest request, List<QueryReply> replies) {
     int depth = request.search().getDepth();
     List<RankedItem> byWords = merge(replies, QueryReply::getHitsList, depth);
     List<RankedItem> byVector = merge(replies, QueryReply::getNeighboursList, depth);
-    List<RankedItem> all =
-        request.isHybrid()
-            ? fuse(List.of(byWords, byVector))
-            : request.search().hasVector() ? byVector : byWords;
-    int end = Math.min(all.size(), request.offset() + request.limit());
-    return all.subList(Math.min(request.offset(), end), end);
+    return request.isHybrid()
+        ? fuse(List.of(byWords, byVector))
+        : request.search().hasVector() ? byVector : byWords;
+  }
+
+  /** How many of the merged hits come before the page. */
+  static int before(SearchRequest request, List<RankedItem> merged) {
+    PageCursor after = request.search().getCollapse().getAfter();
+    RankedItem last = RankedItem.newBuilder().setKey(after.getKey()).setId(after.getId()).build();
+    int passed = 0;
+    while (passed < merged.size() && BY_KEY.compare(merged.get(passed), last) <= 0) {
+      passed++;
+    }
+    return Math.min(merged.size(), passed + request.offset());
   }
 
   /** The same replies, without the hits that are not among the best of them all. */
   static List<QueryReply> withOnlyTheBest(List<QueryReply> replies, int depth) {
-    Set<RankedItem> hits = new HashSet<>(merge(replies, QueryReply::getHitsList, depth));
+    List<RankedItem> best = merge(replies, QueryReply::getHitsList, depth);
     Set<RankedItem> neighbours =
         new HashSet<>(merge(replies, QueryReply::getNeighboursList, depth));
     return replies.stream()
@@ -51,7 +64,8 @@ final class Rankings {
             reply.toBuilder()
                 .clearHits()
                 .clearNeighbours()
-                .addAllHits(Iterables.filter(reply.getHitsList(), hits::contains))
+                .addAllHits(
+                    Iterables.filter(reply.getHitsList(), hit -> isWithin(hit, best, depth)))
                 .addAllNeighbours(Iterables.filter(reply.getNeighboursList(), neighbours::contains))
                 .build())
         .toList();
@@ -78,23 +92,37 @@ final class Rankings {
     return reply ->
         (reply.hasLeastCosine() && reply.getLeastCosine() > lastCosine)
             || (hits < depth
-                && (hasAmong(reply.getHitsList(), hits, byWords)
-                    || hasAmong(reply.getNeighboursList(), hits, byVector)));
+                && (hasAmong(reply.getHitsList(), hits, byWords, depth)
+                    || hasAmong(reply.getNeighboursList(), hits, byVector, depth)));
   }
 
-  private static boolean hasAmong(List<RankedItem> own, int count, List<RankedItem> best) {
-    int among = 0;
-    for (int i = 0; i < own.size() && own.size() - i >= count - among; i++) {
-      among += BY_KEY.compare(own.get(i), best.getLast()) <= 0 ? 1 : 0;
-    }
-    return among >= count;
+  private static boolean hasAmong(
+      List<RankedItem> own, int count, List<RankedItem> best, int depth) {
+    return own.size() >= count && isWithin(own.get(count - 1), best, depth);
+  }
+
+  /** So may be a hit that was collapsed. It still shows how far its node has ranked. */
+  private static boolean isWithin(RankedItem hit, List<RankedItem> best, int depth) {
+    return best.size() < depth || (depth > 0 && BY_KEY.compare(hit, best.getLast()) <= 0);
   }
 
   /** Most items are turned away by one comparison with the worst of those kept. */
   private static List<RankedItem> merge(
       List<QueryReply> replies, Function<QueryReply, List<RankedItem>> ranking, int depth) {
-    return Ordering.from(BY_KEY)
-        .leastOf(Iterables.concat(Lists.transform(replies, ranking::apply)), depth);
+    Iterable<RankedItem> all = Iterables.concat(Lists.transform(replies, ranking::apply));
+    int limit = replies.stream().mapToInt(QueryReply::getCollapseLimit).max().orElse(0);
+    if (limit == 0) {
+      return Ordering.from(BY_KEY).leastOf(all, depth);
+    }
+    Multiset<ByteString> seen = HashMultiset.create();
+    List<RankedItem> kept = new ArrayList<>();
+    for (RankedItem hit : Ordering.from(BY_KEY).sortedCopy(all)) {
+      if (kept.size() < depth
+          && (!hit.hasCollapseValue() || seen.add(hit.getCollapseValue(), 1) < limit)) {
+        kept.add(hit);
+      }
+    }
+    return kept;
   }
 
   /**

@@ -42,7 +42,6 @@ final class SearchRun {
   /** What all searches of a gateway use. */
   record Means(ReplicaChooser replicas, ViewLeases leases, StepTimes times) {}
 
-  private final SearchRequest request;
   private final StepTimes times;
   private final ReplicaChooser replicas;
   private final @Nullable SearchBatches batches;
@@ -51,6 +50,10 @@ final class SearchRun {
   private final PageFetch fetched;
   private final ViewLeases.Lease lease;
   private final Reservation memory;
+
+  /** Only its depth may change. */
+  private SearchRequest request;
+
   private long arrivedBytes;
 
   /**
@@ -136,10 +139,13 @@ final class SearchRun {
         QueryRequest.newBuilder().setMergedDepth(request.search().getDepth()).setLot(lot(attempt));
     RankQuestion.Builder question = RankQuestion.newBuilder().setSearch(search);
     Fetch fetch = request.fetch();
-    if (fetch != null && some.equals(shards) && !request.isHybrid()) {
+    if (fetch != null
+        && some.equals(shards)
+        && !request.isHybrid()
+        && !search.getCollapse().hasAfter()) {
       question.setFetch(fetch).setFirstHit(request.offset());
     }
-    if (fetch != null || !search.equals(request.search())) {
+    if (fetch != null || search.getCollapse().hasAfter() || !search.equals(request.search())) {
       // Another round may follow, however this one is asked.
       call.setHoldMillis(lease.millisForCall());
     }
@@ -155,21 +161,29 @@ final class SearchRun {
     // A missing view is usually a matter of milliseconds, so a partial answer is not the first try.
     boolean mayLackShards = request.partial() && attempt.earlierFailures() > 0;
     Gathered ranked = mayLackShards ? answers : answers.whole();
-    List<RankedItem> page = Rankings.page(request, ranked.replies());
+    List<RankedItem> all = Rankings.merged(request, ranked.replies());
+    int before = Rankings.before(request, all);
+    int end = Math.min(all.size(), before + request.limit());
+    if (end - before < request.limit() && all.size() == request.search().getDepth()) {
+      // Since the page before, further collapsed hits have come in above its end.
+      request = request.deeper();
+      return scatter(request.search()).askThroughRelays(shards).thenCompose(this::fetchPage);
+    }
+    List<RankedItem> page = all.subList(before, end);
     fetched.take(ranked);
     Fetch fetch = request.fetch();
     return fetch == null
-        ? completedFuture(result(ranked, page))
+        ? completedFuture(result(ranked, page, end))
         : fetched
             .fetch(fetch, Lists.transform(page, PageFetch::itemOf))
-            .thenApply(_ -> result(ranked, page));
+            .thenApply(_ -> result(ranked, page, end));
   }
 
-  private Page result(Gathered ranked, List<RankedItem> hits) {
+  private Page result(Gathered ranked, List<RankedItem> hits, int passed) {
     Page.Builder page =
         Page.newBuilder()
             .addAllCut(attempt.cut().sequences().values())
-            .setNext(Strings.nullToEmpty(next(hits)))
+            .setNext(Strings.nullToEmpty(next(hits, passed)))
             .addAllLaggingShards(replicas.laggingShards(attempt.map()))
             .setSuggestion(Suggestions.of(request.search().getProofread(), ranked.replies()))
             .setProvisionalScores(request.search().getStatistics().getProvisional());
@@ -201,10 +215,10 @@ final class SearchRun {
     return page.build();
   }
 
-  private @Nullable String next(List<RankedItem> page) {
+  private @Nullable String next(List<RankedItem> page, int passed) {
     if (page.isEmpty() || page.size() < request.limit() || request.search().hasVector()) {
       return null;
     }
-    return Cursors.write(request.search(), page.getLast());
+    return Cursors.write(request.search(), page.getLast(), passed);
   }
 }

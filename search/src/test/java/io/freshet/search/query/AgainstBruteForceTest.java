@@ -198,6 +198,9 @@ class AgainstBruteForceTest {
     double boost =
         1 + explanation.path("boosts").valueStream().mapToDouble(JsonNode::asDouble).sum();
     assertThat(explanation.get("boost").asDouble()).isCloseTo(boost, within(1e-5));
+    for (JsonNode factor : explanation.path("boost_when")) {
+      boost *= factor.asDouble();
+    }
     return (explanation.has("words") ? words : 1)
             * explanation.path("share_of_words").asDouble(1)
             * boost

@@ -75,6 +75,10 @@ class BadRequestTest {
           {'q':'a','match':'all','min_match':0.5} | min_match: with 'match: all' every word must match
           {'q':'a','min_match':75} | min_match: expected a share of the words
           {'explain':true,'limit':101} | explain: offset plus limit may then be at most 100
+          {'filter':{'catalog.at':{'gte':'now-7y'}}} | expected a time such as now, now-7d
+          {'boost':{'catalog.at':{'half_life':'0d'}}} | half_life: expected a span of time
+          {'boost_when':[{'filter':{},'factor':-1}]} | boost_when[0].factor: expected a factor from 0 to 1000
+          {'collapse':{'field':'catalog.category','limit':101}} | collapse.limit: expected a number from 1 to 100
           {'facets':['counts.views']} | numbers are counted in ranges
           {'after':'?'} | after: expected the 'next' of an earlier reply
           {'wait_for':'soon'} | wait_for: 'soon' is not a token

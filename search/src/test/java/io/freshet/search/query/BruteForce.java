@@ -49,6 +49,9 @@ final class BruteForce {
                 .valueStream()
                 .mapToDouble(at -> at.get("weight").asDouble())
                 .sum();
+    for (JsonNode boost : request.path("boost_when")) {
+      highestBoost *= Math.max(1, boost.get("factor").asDouble());
+    }
     return words.score(item) * boost(item)
         + (words.comesFirst(item) ? words.unreachableScore() * highestBoost : 0);
   }
@@ -59,6 +62,15 @@ final class BruteForce {
       JsonNode settings = boost.getValue();
       double min = settings.path("min").asDouble(0);
       for (Object value : values(item, boost.getKey())) {
+        if (value instanceof Instant time) {
+          long seconds =
+              time.getEpochSecond()
+                  - Instant.parse(settings.get("origin").asString()).getEpochSecond();
+          double halfLife =
+              Double.parseDouble(settings.get("half_life").asString().replace("s", ""));
+          factor += settings.get("weight").asDouble() * Math.pow(0.5, Math.abs(seconds) / halfLife);
+          continue;
+        }
         double above = Math.max(0, ((Number) value).doubleValue() - min);
         double share =
             settings.has("half")
@@ -66,6 +78,9 @@ final class BruteForce {
                 : Math.min(1, above / (settings.get("max").asDouble() - min));
         factor += settings.get("weight").asDouble() * share;
       }
+    }
+    for (JsonNode boost : request.path("boost_when")) {
+      factor *= passes(item, boost.get("filter")) ? boost.get("factor").asDouble() : 1;
     }
     return factor;
   }
@@ -132,7 +147,7 @@ final class BruteForce {
   }
 
   @SuppressWarnings("unchecked")
-  private static int compare(Object one, Object other) {
+  static int compare(Object one, Object other) {
     return one instanceof String text
         ? Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) other).getBytes(UTF_8))
         : ((Comparable<Object>) one).compareTo(other);

@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Random items and requests over a vocabulary so small that matches, ties and typos are common. */
 final class RandomSearches {
-  private static final List<String> FIELDS =
+  static final List<String> FIELDS =
       List.of(
           "catalog.category",
           "catalog.at",
@@ -109,6 +109,21 @@ final class RandomSearches {
         boost.putObject("counts.views").put("weight", 0.3).put("half", 20);
       }
     }
+    if (oneIn(5)) {
+      request
+          .withObjectProperty("boost")
+          .putObject("catalog.at")
+          .put("weight", 2)
+          .put("half_life", "5s")
+          .set("origin", literal("catalog.at"));
+    }
+    while (oneIn(4)) {
+      request
+          .withArrayProperty("boost_when")
+          .addObject()
+          .put("factor", pick(List.of(0.25, 1.5, 8.0)))
+          .set("filter", filter(1));
+    }
     if (oneIn(3)) {
       ArrayNode sort = request.putArray("sort");
       for (int keys = random.nextInt(1, 4); keys > 0; keys--) {
@@ -183,7 +198,7 @@ final class RandomSearches {
     };
   }
 
-  private String id() {
+  String id() {
     return "item" + random.nextInt(items);
   }
 

@@ -1075,6 +1075,9 @@ components:
         typos: {type: boolean}
         filter: {type: object}
         boost: {type: object}
+        boost_when: {type: array, items: {type: object, required: [filter, factor]}}
+        pin: {type: array, items: {type: string}}
+        collapse: {type: object, required: [field]}
         vector: {type: object}
         sort: {$ref: "#/components/schemas/Names"}
         limit: {type: integer}

@@ -17,6 +17,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The kinds of query that are timed, by name. Words are drawn as viewers draw them. */
 final class QueryKinds {
+  private static final String COLLAPSE = "{'collapse':{'field':'catalog.creator_id','limit':2}}";
+  private static final String BOOST_WHEN =
+      "{'boost_when':[{'filter':{'quality.score':{'gte':0.9}},'factor':1.5}]}";
+  private static final String DECAY =
+      "{'boost':{'catalog.published_at':{'weight':0.5,'half_life':'52w'}}}";
+
   private final Dice dice;
   private final @Nullable PackageList text;
   private final QueryStream withVectors;
@@ -81,9 +87,24 @@ final class QueryKinds {
         () -> with("{'search_in':'catalog.title','count':true}").put("q", words(1)));
     kinds.put("facet", () -> with("{'facets':['catalog.category']}").put("q", words(1)));
     kinds.put("facet-of-tags", () -> with("{'facets':['tags.tags']}").put("q", words(1)));
+    kinds.put("collapse", () -> boosted(words(1)).setAll(with(COLLAPSE)));
+    kinds.put("boost-when", () -> boosted(words(1)).setAll(with(BOOST_WHEN)));
+    kinds.put("decay", () -> boosted(words(1)).setAll(with(DECAY)));
+    Supplier<ObjectNode> plainPage =
+        () ->
+            boosted(words(1 + dice.nextInt(3)))
+                .setAll(with("{'count':true,'facets':['catalog.category','tags.tags']}"));
+    kinds.put("plain-page", plainPage);
+    kinds.put("results-page", () -> shaped(plainPage.get(), items));
     kinds.put("vector", vector);
     kinds.put("vector-unfiltered", () -> vector.get().without("filter"));
     kinds.put("hybrid", () -> vector.get().put("q", words(2)));
+  }
+
+  private ObjectNode shaped(ObjectNode page, int items) {
+    page.put("match", "best").put("pin", Items.id(dice.nextInt(items)));
+    page.set("facets", with("{'catalog.category':{'ignore_own_filter':true},'tags.tags':{}}"));
+    return page.setAll(with(COLLAPSE)).setAll(with(BOOST_WHEN)).setAll(with(DECAY));
   }
 
   Map<String, Supplier<ObjectNode>> byName() {

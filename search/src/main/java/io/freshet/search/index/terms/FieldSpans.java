@@ -46,6 +46,16 @@ public final class FieldSpans {
 
   /** The docs that have the term in these fields, with the codes that these alone give it. */
   public WeightedDocs narrow(Postings term, Runnable checkTime) {
+    IntsRefBuilder kept = entries(term, checkTime);
+    return BestOfTerms.ofEntries(Arrays.copyOf(kept.ints(), kept.length()), maxDoc);
+  }
+
+  /** The same as a plain list, which is quicker to make and slower to search. */
+  public Postings list(Postings term) {
+    return Postings.listOf(entries(term, () -> {}));
+  }
+
+  private IntsRefBuilder entries(Postings term, Runnable checkTime) {
     StoredLists lists = (StoredLists) term.gaps;
     IntsRefBuilder gaps = new IntsRefBuilder();
     IntsRefBuilder kept = new IntsRefBuilder();
@@ -64,7 +74,7 @@ public final class FieldSpans {
       }
       first += read;
     }
-    return BestOfTerms.ofEntries(Arrays.copyOf(kept.ints(), kept.length()), maxDoc);
+    return kept;
   }
 
   private double weight(int doc, IntsRefBuilder gaps) {

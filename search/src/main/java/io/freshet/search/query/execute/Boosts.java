@@ -2,26 +2,68 @@ package io.freshet.search.query.execute;
 
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.SearchView;
+import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.query.wire.Boost;
 import io.freshet.search.query.wire.Explanation;
+import io.freshet.search.query.wire.FilterBoost;
+import io.freshet.search.query.wire.Search;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 
 /**
- * The factor by which an item's own numbers raise its score. It has a ceiling, so a hit whose words
+ * The factor by which an item's own values change its score. It has a ceiling, so a hit whose words
  * score less than the threshold over that ceiling can be skipped unseen.
  */
 final class Boosts {
+  private static final double LOG_OF_TWO = StrictMath.log(2);
+
   /** No double is stored as this, and as a long it lies below any {@code min} that is accepted. */
   private static final long ABSENT = Long.MIN_VALUE;
 
+  /**
+   * @param passing the docs to which it applies, for each leaf of each view
+   */
+  private record Factor(float value, IdentityHashMap<SearchView, List<DocSet>> passing) {
+    void apply(SearchView view, long[] places, float[] products) {
+      List<DocSet> leaves = passing.getOrDefault(view, List.of());
+      for (int i = 0; i < places.length; i++) {
+        if (places[i] >= 0
+            && leaves.get(SearchView.leafAt(places[i])).contains(SearchView.docAt(places[i]))) {
+          products[i] *= value;
+        }
+      }
+    }
+  }
+
+  private final List<Factor> factors = new ArrayList<>();
+  private final float sumOfWeights;
   private final List<Boost> boosts;
   private final long[] values = Batch.ofThisThread().boostValues();
   private final float ceiling;
 
-  Boosts(List<Boost> boosts) {
-    this.boosts = boosts;
-    this.ceiling = (float) (1 + boosts.stream().mapToDouble(Boost::getWeight).sum());
+  Boosts(Search search, ShardSet shards, FilterConditions filters) {
+    boosts = search.getBoostsList();
+    sumOfWeights = (float) (1 + boosts.stream().mapToDouble(Boost::getWeight).sum());
+    for (FilterBoost boost : search.getFilterBoostsList()) {
+      Condition passes = filters.of(boost.getFilter());
+      IdentityHashMap<SearchView, List<DocSet>> byLeaf = new IdentityHashMap<>();
+      for (Segment segment : shards.segments()) {
+        byLeaf.computeIfAbsent(segment.view(), _ -> new ArrayList<>()).add(passes.in(segment));
+      }
+      factors.add(new Factor(boost.getFactor(), byLeaf));
+    }
+    ceiling = timesHighestFactors(sumOfWeights);
+  }
+
+  /** It multiplies as {@link #read} does, so that no rounding lifts an item above it. */
+  private float timesHighestFactors(float sum) {
+    float product = sum;
+    for (Factor factor : factors) {
+      product *= Math.max(1, factor.value);
+    }
+    return product;
   }
 
   float ceiling() {
@@ -30,22 +72,32 @@ final class Boosts {
 
   /** The ceiling for the items whose value for one of the boosts is at most this. */
   float ceilingWith(Boost boost, long value) {
-    return (float)
-        (ceiling - boost.getWeight() * (1 - (value == ABSENT ? 0 : share(boost, value))));
+    long best = boost.getDecays() ? Math.min(value, (long) boost.getMin()) : value;
+    return timesHighestFactors(
+        (float)
+            (sumOfWeights - boost.getWeight() * (1 - (value == ABSENT ? 0 : share(boost, best)))));
   }
 
-  void read(SearchView view, int[] ordinals, int count, float[] factors) {
-    Arrays.fill(factors, 0, count, 1);
+  void read(SearchView view, int[] ordinals, int count, float[] products) {
+    readSums(view, ordinals, count, products);
+    if (!factors.isEmpty() && count > 0) {
+      long[] places = view.places(Arrays.copyOf(ordinals, count));
+      factors.forEach(factor -> factor.apply(view, places, products));
+    }
+  }
+
+  private void readSums(SearchView view, int[] ordinals, int count, float[] sums) {
+    Arrays.fill(sums, 0, count, 1);
     for (int i = 0; i < boosts.size() && count > 0; i++) {
       view.numbers(Segment.ref(boosts.get(i).getField())).get(ordinals, count, values);
-      add(boosts.get(i), count, factors);
+      add(boosts.get(i), count, sums);
     }
   }
 
   void explain(SearchView view, int ordinal, Explanation.Builder into) {
     int[] ordinals = {ordinal};
     float[] factor = new float[1];
-    read(view, ordinals, 1, factor);
+    readSums(view, ordinals, 1, factor);
     into.setBoost(factor[0]);
     for (Boost boost : boosts) {
       factor[0] = 0;
@@ -53,18 +105,26 @@ final class Boosts {
       add(boost, 1, factor);
       into.addBoostsBuilder().setField(boost.getField()).setScore(factor[0]);
     }
+    for (Factor one : factors) {
+      factor[0] = 1;
+      one.apply(view, view.places(ordinals), factor);
+      into.addFilterBoosts(factor[0]);
+    }
   }
 
-  private void add(Boost boost, int count, float[] factors) {
+  private void add(Boost boost, int count, float[] sums) {
     for (int i = 0; i < count; i++) {
       if (values[i] != ABSENT) {
-        factors[i] += (float) (boost.getWeight() * share(boost, values[i]));
+        sums[i] += (float) (boost.getWeight() * share(boost, values[i]));
       }
     }
   }
 
   private static double share(Boost boost, long stored) {
     double value = boost.getIsDouble() ? IndexFields.toDouble(stored) : (double) stored;
+    if (boost.getDecays()) {
+      return StrictMath.exp(-LOG_OF_TWO * Math.abs(value - boost.getMin()) / boost.getSpan());
+    }
     double spans = Math.max(0, value - boost.getMin()) / boost.getSpan();
     return boost.getSaturates() ? 1 - 1 / (1 + spans) : Math.min(1, spans);
   }

@@ -1,7 +1,6 @@
 package io.freshet.search.query.execute;
 
 import com.google.common.primitives.ImmutableIntArray;
-import io.freshet.search.index.terms.FieldNarrower;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.TermCursor;
 import io.freshet.search.query.request.Forms;
@@ -9,6 +8,7 @@ import io.freshet.search.query.wire.Clause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.index.AutomatonTermsEnum;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
@@ -93,8 +93,7 @@ final class LooseWord {
   private Spellings find(Occurrences.Reader reader) {
     WordQuery query = reader.query;
     Segment segment = reader.segment;
-    FieldNarrower fields =
-        new FieldNarrower(segment.contents().dictionary(), query.fields::isSearched);
+    UnaryOperator<Postings> narrower = reader.narrower();
     Spellings.Builder found = new Spellings.Builder(segment.maxDoc(), query.memory);
     forEach(
         segment,
@@ -102,7 +101,7 @@ final class LooseWord {
         cursor -> {
           Postings term = cursor.postings();
           reader.spend((int) term.size());
-          found.add(term, reader.searchesEveryField ? term : fields.narrow(term));
+          found.add(term, narrower.apply(term));
         });
     return found.build();
   }

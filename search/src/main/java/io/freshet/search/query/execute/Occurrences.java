@@ -7,6 +7,7 @@ import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.BestOfTerms;
 import io.freshet.search.index.terms.Dictionary;
+import io.freshet.search.index.terms.FieldNarrower;
 import io.freshet.search.index.terms.FieldSpans;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.Postings;
@@ -16,6 +17,7 @@ import io.freshet.search.query.wire.Clause;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +65,7 @@ abstract class Occurrences {
       if (searchesEveryField) {
         return term;
       }
-      if (term.size() < LEAST_DOCS_NARROWED
-          || !query.spansFit
-          || segment.contents().dictionary().identity() == null) {
+      if (term.size() < LEAST_DOCS_NARROWED || !mayUseSpans()) {
         return null;
       }
       ImmutableIntArray fields = query.fields.searched();
@@ -74,6 +74,20 @@ abstract class Occurrences {
           new InFields(text, fields),
           () -> spans(fields).narrow(term, query.deadline::check),
           BestOfTerms::bytes);
+    }
+
+    /** For many terms, whose docs in the searched fields are needed only for a moment. */
+    UnaryOperator<Postings> narrower() {
+      if (searchesEveryField) {
+        return term -> term;
+      }
+      return mayUseSpans()
+          ? spans(query.fields.searched())::list
+          : new FieldNarrower(segment.contents().dictionary(), query.fields::isSearched)::narrow;
+    }
+
+    private boolean mayUseSpans() {
+      return query.spansFit && segment.contents().dictionary().identity() != null;
     }
 
     private FieldSpans spans(ImmutableIntArray fields) {

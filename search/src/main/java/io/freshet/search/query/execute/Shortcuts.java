@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ final class Shortcuts {
   private final Matcher matcher;
   private final SegmentCache cache;
   private final Boosts boosts;
+  private final Supplier<TopHits> rankings;
   private final BiFunction<Segment, TopHits, MatchCollector> collectors;
 
   Shortcuts(
@@ -57,12 +59,14 @@ final class Shortcuts {
       Matcher matcher,
       SegmentCache cache,
       Boosts boosts,
+      Supplier<TopHits> rankings,
       BiFunction<Segment, TopHits, MatchCollector> collectors) {
     this.search = search;
     this.shards = shards;
     this.matcher = matcher;
     this.cache = cache;
     this.boosts = boosts;
+    this.rankings = rankings;
     this.collectors = collectors;
   }
 
@@ -101,7 +105,7 @@ final class Shortcuts {
             .orElse(null);
     if (main == null) {
       long edge = HASHES / rarity;
-      return new Leaders(ItemFilter.hashBelow(edge), TopHits.leadOf(1, (int) edge));
+      return new Leaders(ItemFilter.hashBelow(edge), TopHits.leadOf(boosts.ceiling(), (int) edge));
     }
     FieldRef field = Segment.ref(main.getField());
     long edge = edge(field, /* highest= */ true, rarity);
@@ -177,7 +181,7 @@ final class Shortcuts {
   }
 
   private TopHits rankAmong(Condition among) throws IOException {
-    TopHits top = new TopHits(search.getDepth(), search.getAfter(), shards.memory());
+    TopHits top = rankings.get();
     for (Segment segment : shards.segments()) {
       matcher.search(
           segment,

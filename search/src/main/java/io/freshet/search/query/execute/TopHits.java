@@ -1,12 +1,16 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.RankedItem;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -46,6 +50,8 @@ final class TopHits {
   private final byte[] afterId;
   private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>(ORDER.reversed());
   private final SearchMemory.Claim memory;
+  private final ListMultimap<ByteString, Candidate> byValue = ArrayListMultimap.create();
+  private @Nullable Quotas quotas;
   private long keyBytes;
   private long worstLead = -1;
   private float worstScore = Float.NEGATIVE_INFINITY;
@@ -80,16 +86,55 @@ final class TopHits {
         || (againstCursor == 0 && Arrays.compareUnsigned(hit.id(), afterId) <= 0)) {
       return;
     }
+    if (quotas != null && !makeRoomAmongItsLike(hit, quotas)) {
+      return;
+    }
     worstFirst.add(hit);
     keyBytes += hit.key().length;
     if (worstFirst.size() > depth) {
-      keyBytes -= worstFirst.remove().key().length;
+      Candidate worst = worstFirst.remove();
+      keyBytes -= worst.key().length;
+      ByteString value = quotas == null ? null : quotas.valueOf(worst);
+      if (value != null && byValue.remove(value, worst)) {
+        keyBytes -= value.size();
+      }
     }
     memory.rankingHolds(keyBytes);
     if (worstFirst.size() == depth) {
       worstLead = worstFirst.element().lead();
       worstScore = worstFirst.element().score();
     }
+  }
+
+  /** False if the hit has no place. The last hit can only get better by this, so pruning holds. */
+  private boolean makeRoomAmongItsLike(Candidate hit, Quotas limits) {
+    if (worstFirst.size() == depth && ORDER.compare(hit, worstFirst.element()) > 0) {
+      return false;
+    }
+    ByteString value = limits.valueOf(hit);
+    if (value == null) {
+      return true;
+    }
+    List<Candidate> alike = byValue.get(value);
+    alike.add(hit);
+    if (alike.size() <= limits.left(value)) {
+      keyBytes += value.size();
+      return true;
+    }
+    Candidate worst = Collections.max(alike, ORDER);
+    alike.remove(worst);
+    if (worst.equals(hit)) {
+      return false;
+    }
+    worstFirst.remove(worst);
+    keyBytes -= worst.key().length;
+    return true;
+  }
+
+  /** From the start, it keeps no more hits of a value than these allow. */
+  TopHits within(@Nullable Quotas limits) {
+    quotas = limits;
+    return this;
   }
 
   /** Offers a hit of a ranking by score. */

@@ -191,33 +191,62 @@ final class WordBounds {
    */
   int keepReaching(float needed, int[] docs, int count, Batch batch) {
     float[] bounds = batch.bounds();
-    float[] earned = batch.clauseBounds();
     float[] shares = batch.sharesOfWords();
     Arrays.fill(bounds, 0, count, 0);
     Arrays.fill(shares, 0, count, 1);
     int left = count;
     for (int next = 0; next < clauses.size() && left > 0; next++) {
       Clause clause = clauses.get(next);
-      bound(clause, docs, left, batch.codes(), earned);
       float rest = ceilingFrom(next + 1);
-      float lost = sharesCount ? clause.share : 0;
-      int kept = 0;
-      for (int i = 0; i < left; i++) {
-        float bound = bounds[i] + earned[i];
-        int bits = Float.floatToRawIntBits(earned[i]);
-        float share = shares[i] - lost * Contenders.SLACK * ((bits - 1) >>> (Integer.SIZE - 1));
-        docs[kept] = docs[i];
-        bounds[kept] = bound;
-        shares[kept] = share;
-        int fails = Float.floatToRawIntBits((bound + rest) * share - needed) | bits;
-        kept += ~fails >>> (Integer.SIZE - 1);
-      }
-      left = kept;
+      left =
+          clause.forms.length == 1 && !sharesCount
+              ? keepByWord(clause.forms[0], needed - rest, docs, left, batch)
+              : keepByClause(clause, needed, rest, docs, left, batch);
     }
     for (int i = 0; i < left && sharesCount; i++) {
       bounds[i] *= shares[i];
     }
     return left;
+  }
+
+  /** As {@link #keepByClause}, in one pass, for the commonest kind of search. */
+  private static int keepByWord(Word word, float least, int[] docs, int count, Batch batch) {
+    float[] bounds = batch.bounds();
+    int[] codes = batch.codes();
+    word.source.codes(docs, count, codes);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      float bound = bounds[i] + word.scale * codes[i];
+      docs[kept] = docs[i];
+      bounds[kept] = bound;
+      int fails = Float.floatToRawIntBits(bound - least) | (word.ceiling - codes[i]);
+      kept += ~fails >>> (Integer.SIZE - 1);
+    }
+    return kept;
+  }
+
+  /**
+   * @param rest what the later clauses can add
+   */
+  private int keepByClause(
+      Clause clause, float needed, float rest, int[] docs, int count, Batch batch) {
+    float[] bounds = batch.bounds();
+    float[] earned = batch.clauseBounds();
+    float[] shares = batch.sharesOfWords();
+    bound(clause, docs, count, batch.codes(), earned);
+    float lost = sharesCount ? clause.share * Contenders.SLACK : 0;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      float bound = bounds[i] + earned[i];
+      int bits = Float.floatToRawIntBits(earned[i]);
+      float share = shares[i] - lost * ((bits - 1) >>> (Integer.SIZE - 1));
+      docs[kept] = docs[i];
+      bounds[kept] = bound;
+      shares[kept] = share;
+      int fails = Float.floatToRawIntBits((bound + rest) * share - needed) | bits;
+      kept += ~fails >>> (Integer.SIZE - 1);
+    }
+    return kept;
   }
 
   /** What a clause can earn in each doc. It is negative for a doc that has been ranked. */

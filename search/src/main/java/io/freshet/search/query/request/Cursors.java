@@ -25,8 +25,9 @@ public final class Cursors {
 
   /**
    * @param search with the statistics by which it was scored
+   * @param passed how many hits were ranked up to the last
    */
-  public static String write(Search search, RankedItem last) {
+  public static String write(Search search, RankedItem last, int passed) {
     PageCursor cursor =
         PageCursor.newBuilder()
             .setFormat(FORMAT)
@@ -34,18 +35,22 @@ public final class Cursors {
             .setKey(last.getKey())
             .setId(last.getId())
             .setStatistics(search.getStatistics())
+            .setNowMillis(search.getNowMillis())
+            .setPassed(search.hasCollapse() ? passed : 0)
             .build();
     return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
   }
 
-  /** Has the search go on after the cursor, and score as its first page did. */
-  static void read(Input text, Search.Builder into) {
-    PageCursor cursor;
+  static PageCursor decode(Input text) {
     try {
-      cursor = PageCursor.parseFrom(Base64.getUrlDecoder().decode(text.text(Limits.CURSOR_CHARS)));
+      return PageCursor.parseFrom(Base64.getUrlDecoder().decode(text.text(Limits.CURSOR_CHARS)));
     } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
       throw notACursor(text);
     }
+  }
+
+  /** Has the search go on after the cursor, and score as its first page did. */
+  static void follow(PageCursor cursor, Input text, Search.Builder into) {
     Search search = into.build();
     if (cursor.getFormat() > FORMAT
         || cursor.getFormat() < (Forms.areScored(search) ? FORMAT : 1)) {
@@ -65,7 +70,9 @@ public final class Cursors {
       }
       into.setStatistics(cursor.getStatistics());
     }
-    into.setAfter(PageCursor.newBuilder().setKey(cursor.getKey()).setId(cursor.getId()));
+    (into.hasCollapse() ? into.getCollapseBuilder().getAfterBuilder() : into.getAfterBuilder())
+        .setKey(cursor.getKey())
+        .setId(cursor.getId());
   }
 
   /** A cursor comes from the client, so its numbers are checked before a replica scores by them. */
@@ -86,6 +93,8 @@ public final class Cursors {
         Search.newBuilder()
             .setWords(withoutIdleSettings(search))
             .addAllBoosts(search.getBoostsList())
+            .addAllFilterBoosts(search.getFilterBoostsList())
+            .addAllPins(search.getPinsList())
             .addAllSort(search.getSortList())
             .build();
     return Hashing.murmur3_32_fixed().hashBytes(order.toByteArray()).asInt();

@@ -4,11 +4,16 @@ import io.freshet.model.config.Configuration;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.query.request.SearchRequest.FacetRequest;
 import io.freshet.search.query.wire.Facet;
+import io.freshet.search.query.wire.FieldId;
+import io.freshet.search.query.wire.Filter;
+import io.freshet.search.query.wire.Filters;
+import io.freshet.search.query.wire.Search;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Reads the facets of a search: a list of fields, or each field with its settings. */
 final class FacetParser {
@@ -29,7 +34,9 @@ final class FacetParser {
       facets
           .members(Limits.FACETS)
           .forEach((name, settings) ->
-              parsed.put(name, facet(name, settings.withKeys(List.of("size", "edges")))));
+              parsed.put(
+                  name,
+                  facet(name, settings.withKeys(List.of("size", "edges", "ignore_own_filter")))));
     } else {
       facets
           .elements(Limits.FACETS)
@@ -38,10 +45,39 @@ final class FacetParser {
     return List.copyOf(parsed.values());
   }
 
-  static Facet toWire(FacetRequest request) {
-    Facet.Builder facet = Facet.newBuilder().setField(request.field().id());
+  /** Adds a facet, and moves into it those parts of the filter that it ignores. */
+  static void add(FacetRequest request, Search.Builder search) {
+    Facet.Builder facet = search.addFacetsBuilder().setField(request.field().id());
     request.edges().forEach(edge -> facet.addEdges(IndexFields.toLong(edge)));
-    return facet.setDepth(Math.max(LEAST_DEPTH, 2 * request.size())).build();
+    facet.setDepth(Math.max(LEAST_DEPTH, 2 * request.size()));
+    if (request.ignoresOwnFilter() && search.hasFilter()) {
+      List<Filter> parts = partsOf(search.getFilter()).toList();
+      Filters.Builder rest = search.clearFilter().getFilterBuilder().getAllBuilder();
+      for (Filter part : parts) {
+        (isOnlyAbout(facet.getField(), part) ? facet.getOwnBuilder().getAllBuilder() : rest)
+            .addFilters(part);
+      }
+    }
+  }
+
+  private static Stream<Filter> partsOf(Filter filter) {
+    return filter.hasAll()
+        ? filter.getAll().getFiltersList().stream().flatMap(FacetParser::partsOf)
+        : Stream.of(filter);
+  }
+
+  private static boolean isOnlyAbout(FieldId field, Filter filter) {
+    return switch (filter.getKindCase()) {
+      case ALL -> filter.getAll().getFiltersList().stream().allMatch(at -> isOnlyAbout(field, at));
+      case ANY ->
+          filter.getAny().getFiltersCount() > 0
+              && filter.getAny().getFiltersList().stream().allMatch(at -> isOnlyAbout(field, at));
+      case NOT -> isOnlyAbout(field, filter.getNot());
+      case NUMBERS -> filter.getNumbers().getField().equals(field);
+      case KEYWORDS -> filter.getKeywords().getField().equals(field);
+      case KEYWORD_RANGE -> filter.getKeywordRange().getField().equals(field);
+      case IDS, KIND_NOT_SET -> false;
+    };
   }
 
   private FacetRequest facet(String name, Input settings) {
@@ -51,14 +87,18 @@ final class FacetParser {
             .optional("size")
             .map(at -> at.integer(1, Limits.FACET_VALUES))
             .orElse(DEFAULT_SIZE);
+    boolean ignoresOwn = settings.flag("ignore_own_filter");
     Optional<Input> edges = settings.optional("edges");
     if (edges.isPresent()) {
       return new FacetRequest(
-          field.requireType(NamedField.NUMBERS, settings), size, edges(field, edges.get()));
+          field.requireType(NamedField.NUMBERS, settings),
+          size,
+          edges(field, edges.get()),
+          ignoresOwn);
     }
     return switch (field.spec().type()) {
-      case KEYWORD -> new FacetRequest(field, size, List.of());
-      case BOOLEAN -> new FacetRequest(field, size, List.of(true));
+      case KEYWORD -> new FacetRequest(field, size, List.of(), ignoresOwn);
+      case BOOLEAN -> new FacetRequest(field, size, List.of(true), ignoresOwn);
       default ->
           throw settings.refuse(
               "numbers are counted in ranges, as in {\"" + name + "\": {\"edges\": [10, 100]}}");

@@ -1,7 +1,5 @@
 package io.freshet.search.query.request;
 
-import com.google.protobuf.ByteString;
-import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldType;
 import io.freshet.search.index.IndexFields;
@@ -25,11 +23,13 @@ final class FilterParser {
       List.of("gt", "gte", "lt", "lte", "in", "all", "not", "exists");
 
   private final Configuration configuration;
+  private final Times times;
   private int conditions;
   private int values;
   private int nesting;
 
-  FilterParser(Configuration configuration) {
+  FilterParser(Configuration configuration, Times times) {
+    this.times = times;
     this.configuration = configuration;
   }
 
@@ -63,10 +63,7 @@ final class FilterParser {
 
   private Filter ids(Input given) {
     IdSet.Builder ids = IdSet.newBuilder();
-    for (Input id : values(given)) {
-      String text = id.text();
-      ids.addIds(ByteString.copyFrom(id.placed(() -> ItemId.of(text)).utf8()));
-    }
+    values(given).forEach(id -> ids.addIds(id.id()));
     return counted(Filter.newBuilder().setIds(ids), given);
   }
 
@@ -122,8 +119,8 @@ final class FilterParser {
       return KeywordBound.newBuilder().setValue(value.text()).setInclusive(inclusive).build();
     }
 
-    long number(NamedField field) {
-      return IndexFields.toLong(value.value(field.spec()));
+    long number(NamedField field, Times times) {
+      return IndexFields.toLong(times.value(value, field));
     }
   }
 
@@ -147,8 +144,8 @@ final class FilterParser {
       }
       return counted(Filter.newBuilder().setKeywordRange(range), at);
     }
-    long min = lower == null ? Long.MIN_VALUE : lower.number(field);
-    long max = upper == null ? Long.MAX_VALUE : upper.number(field);
+    long min = lower == null ? Long.MIN_VALUE : lower.number(field, times);
+    long max = upper == null ? Long.MAX_VALUE : upper.number(field, times);
     boolean above = lower != null && !lower.inclusive();
     boolean below = upper != null && !upper.inclusive();
     if ((above && min == Long.MAX_VALUE) || (below && max == Long.MIN_VALUE)) {

@@ -1,6 +1,8 @@
 package io.freshet.search.query.request;
 
+import com.google.protobuf.ByteString;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
@@ -98,6 +100,11 @@ record Input(JsonNode json, String place) {
       throw refuse("at most " + mostChars + " characters are allowed, not " + text.length());
     }
     return text;
+  }
+
+  ByteString id() {
+    String text = text();
+    return ByteString.copyFrom(placed(() -> ItemId.of(text)).utf8());
   }
 
   int integer(int min, int max) {

@@ -15,6 +15,9 @@ final class Limits {
   static final int SORT_KEYS = 8;
   static final int BOOSTS = 8;
   static final int BOOST_WEIGHT = 10;
+  static final int BOOST_FACTOR = 1000;
+  static final int PINS = 100;
+  static final int HITS_OF_A_VALUE = 100;
   static final int FIELD_WEIGHT = 1000;
   static final int FACETS = 16;
   static final int FACET_VALUES = 1000;

@@ -1,21 +1,28 @@
 package io.freshet.search.query.request;
 
+import com.google.protobuf.ByteString;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.query.wire.Boost;
+import io.freshet.search.query.wire.Collapse;
+import io.freshet.search.query.wire.FilterBoost;
 import io.freshet.search.query.wire.SortKey;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 
-/** Reads what orders the hits: boosts and sort keys. */
+/** Reads what orders the hits: boosts, sort keys, pins and collapsing. */
 final class RankingParser {
   private static final String SCORE = "score";
 
   private final Configuration configuration;
+  private final Times times;
 
-  RankingParser(Configuration configuration) {
+  RankingParser(Configuration configuration, Times times) {
+    this.times = times;
     this.configuration = configuration;
   }
 
@@ -31,7 +38,36 @@ final class RankingParser {
     return parsed;
   }
 
-  private static Boost boost(NamedField field, Input settings) {
+  private Boost boost(NamedField field, Input settings) {
+    return (settings.optional("half_life").isPresent()
+            ? decaying(field, settings)
+            : rising(field, settings))
+        .setField(field.id())
+        .setIsDouble(field.spec().type() == FieldType.DOUBLE)
+        .setWeight(
+            settings.optional("weight").map(at -> at.weight(Limits.BOOST_WEIGHT)).orElse(1.0))
+        .build();
+  }
+
+  private Boost.Builder decaying(NamedField field, Input settings) {
+    settings.withKeys(List.of("weight", "half_life", "origin"));
+    field.requireType(EnumSet.of(FieldType.TIMESTAMP), settings);
+    return Boost.newBuilder()
+        .setDecays(true)
+        .setMin(
+            settings
+                .optional("origin")
+                .map(at -> point(field, at))
+                .orElseGet(this::endOfThisMinute))
+        .setSpan(1000.0 * Times.span(settings.required("half_life")).toMillis());
+  }
+
+  /** So that a search which is repeated gives the same scores. */
+  private double endOfThisMinute() {
+    return (double) IndexFields.toLong(times.now().truncatedTo(ChronoUnit.MINUTES).plusSeconds(60));
+  }
+
+  private Boost.Builder rising(NamedField field, Input settings) {
     settings.withKeys(List.of("weight", "min", "max", "half"));
     double min = settings.optional("min").map(at -> point(field, at)).orElse(0.0);
     if (field.spec().type() == FieldType.LONG && min < Long.MIN_VALUE) {
@@ -47,21 +83,46 @@ final class RankingParser {
     if (!(top - min >= Double.MIN_NORMAL && top - min <= Double.MAX_VALUE)) {
       throw end.refuse("expected a value above 'min', which is 0 by default");
     }
-    Boost.Builder boost =
-        Boost.newBuilder()
-            .setField(field.id())
-            .setIsDouble(field.spec().type() == FieldType.DOUBLE)
-            .setWeight(
-                settings.optional("weight").map(at -> at.weight(Limits.BOOST_WEIGHT)).orElse(1.0))
-            .setMin(min)
-            .setSaturates(saturates);
-    return boost.setSpan(top - min).build();
+    return Boost.newBuilder().setMin(min).setSaturates(saturates).setSpan(top - min);
   }
 
-  private static double point(NamedField field, Input at) {
+  private double point(NamedField field, Input at) {
     return field.spec().type() == FieldType.TIMESTAMP
-        ? (double) IndexFields.toLong(at.value(field.spec()))
+        ? (double) IndexFields.toLong(times.value(at, field))
         : at.number();
+  }
+
+  /** Their filters share the limits of one. */
+  List<FilterBoost> filterBoosts(Input boosts) {
+    FilterParser filters = new FilterParser(configuration, times);
+    List<FilterBoost> parsed = new ArrayList<>();
+    for (Input boost : boosts.elements(Limits.BOOSTS)) {
+      Input factor = boost.withKeys(List.of("filter", "factor")).required("factor");
+      if (factor.number() < 0 || factor.number() > Limits.BOOST_FACTOR) {
+        throw factor.refuse("expected a factor from 0 to " + Limits.BOOST_FACTOR);
+      }
+      parsed.add(
+          FilterBoost.newBuilder()
+              .setFilter(filters.parse(boost.required("filter")))
+              .setFactor((float) factor.number())
+              .build());
+    }
+    return parsed;
+  }
+
+  static List<ByteString> pins(Input ids) {
+    return ids.elements(Limits.PINS).stream().map(Input::id).distinct().toList();
+  }
+
+  Collapse collapse(Input collapse) {
+    Input name = collapse.withKeys(List.of("field", "limit")).required("field");
+    NamedField field = NamedField.indexed(configuration, name.text(), NamedField.COMPARABLE, name);
+    return Collapse.newBuilder()
+        .setField(field.id())
+        .setIsKeyword(field.spec().type() == FieldType.KEYWORD)
+        .setLimit(
+            collapse.optional("limit").map(at -> at.integer(1, Limits.HITS_OF_A_VALUE)).orElse(1))
+        .build();
   }
 
   List<SortKey> sort(Input keys) {

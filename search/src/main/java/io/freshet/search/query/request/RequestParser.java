@@ -11,6 +11,7 @@ import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FieldChoice;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.NearVector;
+import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.TextField;
 import io.freshet.search.query.wire.Words;
@@ -45,6 +46,9 @@ public final class RequestParser {
           "typos",
           "filter",
           "boost",
+          "boost_when",
+          "pin",
+          "collapse",
           "sort",
           "limit",
           "offset",
@@ -61,19 +65,28 @@ public final class RequestParser {
 
   private final Configuration configuration;
   private final Input body;
+  private final long nowMillis;
 
-  private RequestParser(Configuration configuration, Input body) {
+  private RequestParser(Configuration configuration, Input body, long nowMillis) {
+    this.nowMillis = nowMillis;
     this.configuration = configuration;
     this.body = body;
   }
 
   /**
    * @param body a JSON object; a missing node counts as an empty one
+   * @param nowMillis what "now" means in it
    * @throws InvalidInputException naming the cause and the place
    */
-  public static SearchRequest parse(JsonNode body, Configuration configuration) {
+  public static SearchRequest parse(JsonNode body, Configuration configuration, long nowMillis) {
     JsonNode object = body.isMissingNode() ? Json.MAPPER.createObjectNode() : body;
-    return new RequestParser(configuration, new Input(object, "").withKeys(KEYS)).parse();
+    return new RequestParser(configuration, new Input(object, "").withKeys(KEYS), nowMillis)
+        .parse();
+  }
+
+  /** For a search in which the time plays no part. */
+  public static SearchRequest parse(JsonNode body, Configuration configuration) {
+    return parse(body, configuration, 0);
   }
 
   private SearchRequest parse() {
@@ -81,27 +94,28 @@ public final class RequestParser {
     Words words = new WordsParser(configuration).parse(body);
     search.setWords(words);
     body.optional("filter")
-        .map(new FilterParser(configuration)::parse)
+        .map(new FilterParser(configuration, new Times(nowMillis))::parse)
         .ifPresent(search::setFilter);
 
-    RankingParser ranking = new RankingParser(configuration);
-    body.optional("boost").map(ranking::boosts).ifPresent(search::addAllBoosts);
-    body.optional("sort").map(ranking::sort).ifPresent(search::addAllSort);
+    PageCursor cursor =
+        body.optional("after").map(Cursors::decode).orElse(PageCursor.getDefaultInstance());
+    addOrder(search, cursor.getNowMillis() == 0 ? nowMillis : cursor.getNowMillis());
     body.optional("vector").map(this::vector).ifPresent(search::setVector);
-    body.optional("after").ifPresent(at -> Cursors.read(at, search));
+    body.optional("after").ifPresent(at -> Cursors.follow(cursor, at, search));
     refuseWhatVectorsCannotDo(search);
 
     int limit = body.optional("limit").map(at -> at.integer(0, Limits.HITS)).orElse(DEFAULT_LIMIT);
     int offset = body.optional("offset").map(at -> offset(at, limit)).orElse(0);
     boolean hybrid = search.hasVector() && words.getWantedCount() > 0;
-    search.setDepth(
-        limit == 0 ? 0 : Math.max(offset + limit, hybrid ? SearchRequest.FUSION_DEPTH : 0));
+    int ranked =
+        Math.clamp((long) cursor.getPassed() + offset + limit, offset + limit, Limits.PAGE_DEPTH);
+    search.setDepth(limit == 0 ? 0 : Math.max(ranked, hybrid ? SearchRequest.FUSION_DEPTH : 0));
 
     search.setExplain(body.flag("explain"));
-    if (search.getExplain() && offset + limit > Limits.EXPLAINED_HITS) {
+    if (search.getExplain() && ranked > Limits.EXPLAINED_HITS) {
       throw body.required("explain")
           .refuse(
-              "offset plus limit may then be at most %d; page deeper with 'after'"
+              "offset plus limit may then be at most %d, counting the earlier pages of a 'collapse'"
                   .formatted(Limits.EXPLAINED_HITS));
     }
     if (body.flag("suggest")) {
@@ -113,7 +127,7 @@ public final class RequestParser {
     search.setCount(body.flag("count"));
     List<FacetRequest> facets =
         body.optional("facets").map(new FacetParser(configuration)::parse).orElse(List.of());
-    facets.forEach(facet -> search.addFacets(FacetParser.toWire(facet)));
+    facets.forEach(facet -> FacetParser.add(facet, search));
 
     Optional<Fence> waitFor = body.optional("wait_for").map(this::fence);
     Duration timeout =
@@ -130,6 +144,22 @@ public final class RequestParser {
         waitFor.orElse(Fence.NONE),
         timeout,
         body.flag("partial"));
+  }
+
+  /**
+   * @param orderMillis the time of the first page. A client can forge it, so no filter goes by it.
+   */
+  private void addOrder(Search.Builder search, long orderMillis) {
+    Times times = new Times(orderMillis);
+    RankingParser ranking = new RankingParser(configuration, times);
+    body.optional("boost").map(ranking::boosts).ifPresent(search::addAllBoosts);
+    body.optional("boost_when").map(ranking::filterBoosts).ifPresent(search::addAllFilterBoosts);
+    body.optional("sort").map(ranking::sort).ifPresent(search::addAllSort);
+    body.optional("pin").map(RankingParser::pins).ifPresent(search::addAllPins);
+    body.optional("collapse").map(ranking::collapse).ifPresent(search::setCollapse);
+    if (times.wasAsked()) {
+      search.setNowMillis(orderMillis);
+    }
   }
 
   private static int offset(Input at, int limit) {
@@ -173,11 +203,17 @@ public final class RequestParser {
     if (search.getSortCount() > 0) {
       throw body.required("sort").refuse("a vector search is ordered by nearness");
     }
+    if (search.hasCollapse() || search.getPinsCount() > 0) {
+      throw body.required(search.hasCollapse() ? "collapse" : "pin")
+          .refuse("it does not go with a vector");
+    }
     if (search.hasAfter()) {
       throw body.required("after").refuse("a vector search is paged with 'offset'");
     }
-    if (search.getBoostsCount() > 0 && search.getWords().getWantedCount() == 0) {
-      throw body.required("boost").refuse("beside a vector, a boost needs words in 'q' to act on");
+    if (search.getBoostsCount() + search.getFilterBoostsCount() > 0
+        && search.getWords().getWantedCount() == 0) {
+      throw body.required(search.getBoostsCount() > 0 ? "boost" : "boost_when")
+          .refuse("beside a vector, a boost needs words in 'q' to act on");
     }
   }
 

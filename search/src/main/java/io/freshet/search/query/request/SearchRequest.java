@@ -1,6 +1,7 @@
 package io.freshet.search.query.request;
 
 import io.freshet.model.Fence;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.Search;
@@ -32,12 +33,28 @@ public record SearchRequest(
   /**
    * @param size how many keywords to show
    * @param edges the values at which ranges meet, as the user gave them; empty for other facets
+   * @param ignoresOwnFilter whether it counts as if nothing were asked of its field
    */
-  public record FacetRequest(NamedField field, int size, List<Object> edges) {}
+  public record FacetRequest(
+      NamedField field, int size, List<Object> edges, boolean ignoresOwnFilter) {}
 
   public SearchRequest with(Search other) {
     return new SearchRequest(
         configuration, other, fetch, offset, limit, facets, waitFor, timeout, partial);
+  }
+
+  /**
+   * The same search of collapsed hits, ranked further.
+   *
+   * @throws InvalidInputException if it is at the limit
+   */
+  public SearchRequest deeper() {
+    if (search.getDepth() >= Limits.PAGE_DEPTH) {
+      throw new InvalidInputException(
+          "after: with 'collapse' the pages end after " + Limits.PAGE_DEPTH + " hits");
+    }
+    return with(
+        search.toBuilder().setDepth(Math.min(Limits.PAGE_DEPTH, 2 * search.getDepth())).build());
   }
 
   /** Whether a ranking by words and one by a vector are fused. */

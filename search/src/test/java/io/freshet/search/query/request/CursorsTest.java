@@ -85,7 +85,7 @@ class CursorsTest {
   private static String cursor(ObjectNode request) {
     RankedItem last = RankedItem.newBuilder().setId(ByteString.copyFromUtf8("last")).build();
     return Cursors.write(
-        new WordTable(WordCounts.getDefaultInstance()).applyTo(parse(request, PLAIN)), last);
+        new WordTable(WordCounts.getDefaultInstance()).applyTo(parse(request, PLAIN)), last, 1);
   }
 
   private static Search parse(ObjectNode request, String fields) {

@@ -1,0 +1,80 @@
+package io.freshet.search.query.execute;
+
+import com.google.common.collect.Lists;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.query.wire.Facet;
+import io.freshet.search.query.wire.Filter;
+import io.freshet.search.query.wire.IdSet;
+import io.freshet.search.query.wire.Search;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a search asks of items, combined as each of its rankings and counts needs it. */
+final class Conditions {
+  final FilterConditions filters;
+  final Condition pinned;
+  private final ShardSet shards;
+  private final WordQuery words;
+
+  /** The filter, and no unwanted word. */
+  private final List<Condition> restrictions = new ArrayList<>();
+
+  /** Those of the restrictions that a facet ignores. */
+  private final Map<Facet, Condition> own = new LinkedHashMap<>();
+
+  Conditions(Search search, ShardSet shards, WordQuery words) {
+    this.shards = shards;
+    this.words = words;
+    filters = new FilterConditions(shards.deadline());
+    restrictions.add(filters.of(search.getFilter()));
+    if (search.getWords().getUnwantedCount() > 0) {
+      restrictions.add(segment -> DocSets.not(words.in(segment).unwanted()));
+      restrictions.add(filters.knownText(search.getWords()));
+    }
+    for (Facet facet : search.getFacetsList()) {
+      if (facet.hasOwn()) {
+        own.put(facet, filters.of(facet.getOwn()));
+      }
+    }
+    restrictions.addAll(own.values());
+    pinned =
+        search.getPinsCount() == 0
+            ? _ -> DocSets.NONE
+            : filters.of(
+                Filter.newBuilder()
+                    .setIds(IdSet.newBuilder().addAllIds(search.getPinsList()))
+                    .build());
+  }
+
+  /** The docs that have the words. */
+  DocSet wanted(Segment segment) {
+    return words.wanted.isEmpty() ? DocSets.EVERY : words.in(segment).wanted();
+  }
+
+  /** The items that meet these, and that the search may show. */
+  Matcher allowed(Condition... conditions) {
+    return new Matcher(restricted(conditions), shards);
+  }
+
+  Matcher unpinned(Condition... conditions) {
+    List<Condition> all = restricted(conditions);
+    all.add(segment -> DocSets.not(pinned.in(segment)));
+    return new Matcher(all, shards);
+  }
+
+  /** As {@link #allowed}, but without the part of the filter that a facet ignores. */
+  Matcher allowedFor(Facet facet, Condition... conditions) {
+    List<Condition> all = restricted(conditions);
+    all.remove(own.get(facet));
+    return new Matcher(all, shards);
+  }
+
+  private List<Condition> restricted(Condition... conditions) {
+    List<Condition> all = Lists.newArrayList(conditions);
+    all.addAll(restrictions);
+    return all;
+  }
+}

@@ -1,0 +1,161 @@
+package io.freshet.search.query.execute;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.freshet.search.index.SearchView;
+import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.query.request.Forms;
+import io.freshet.search.query.wire.Explanation;
+import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.Search;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Ranks a search's hits on one node: the pinned ones, those with every word, and the others. */
+final class HitRanking {
+  private final Search search;
+  private final boolean hasWords;
+  private final ShardSet shards;
+  private final WordQuery words;
+  private final Conditions conditions;
+  private final Boosts boosts;
+  private final @Nullable Quotas quotas;
+  private final Batch batch = Batch.ofThisThread();
+
+  HitRanking(Search search, ShardSet shards, WordQuery words, Conditions conditions) {
+    this.search = search;
+    this.shards = shards;
+    this.words = words;
+    this.conditions = conditions;
+    hasWords = search.getWords().getWantedCount() > 0;
+    boosts = new Boosts(search, shards, conditions.filters);
+    quotas = search.hasCollapse() ? new Quotas(search.getCollapse(), shards) : null;
+  }
+
+  List<RankedItem> run() throws IOException {
+    List<IOFunction<Search, List<RankedItem>>> stages = new ArrayList<>();
+    if (search.getPinsCount() > 0) {
+      stages.add(this::pinned);
+    }
+    if (search.getWords().getBest()) {
+      Condition every = segment -> words.in(segment).withEveryWord();
+      Condition notEvery = segment -> DocSets.not(every.in(segment));
+      float lead = (float) (words.unreachableScore() * boosts.ceiling());
+      stages.add(stage -> hits(stage, conditions.unpinned(every), lead));
+      stages.add(stage -> hits(stage, conditions.unpinned(conditions::wanted, notEvery), 0));
+    } else {
+      stages.add(stage -> hits(stage, conditions.unpinned(conditions::wanted), 0));
+    }
+    return Stages.rank(search, stages);
+  }
+
+  /** Their place in the request is their key. They are not scored. */
+  private List<RankedItem> pinned(Search stage) throws IOException {
+    TopHits top = new TopHits(stage.getDepth(), stage.getAfter(), shards.memory());
+    conditions
+        .allowed(conditions.pinned)
+        .search(
+            shards.segments(),
+            segment ->
+                (docs, count) -> {
+                  for (int i = 0; i < count; i++) {
+                    top.offer(pin(segment, segment.ordinal(docs[i])));
+                  }
+                });
+    Explanation why = Explanation.newBuilder().setPinned(true).build();
+    return top.bestFirst().stream().map(hit -> hit.toWire().setExplanation(why).build()).toList();
+  }
+
+  private TopHits.Candidate pin(Segment segment, int ordinal) {
+    int place =
+        search.getPinsList().indexOf(ByteString.copyFrom(segment.view().id(ordinal).utf8()));
+    return new TopHits.Candidate(
+        place, Longs.toByteArray(place), 0, segment.shard(), segment.view(), ordinal);
+  }
+
+  /**
+   * @param lead is added to the scores that are shown, so that they fall from stage to stage
+   */
+  private List<RankedItem> hits(Search stage, Matcher matcher, float lead) throws IOException {
+    List<RankedItem> hits = new ArrayList<>();
+    for (TopHits.Candidate found : rank(stage, matcher).bestFirst()) {
+      RankedItem.Builder hit = found.toWire().setScore(found.score() + lead);
+      if (search.getExplain()) {
+        hit.setExplanation(explain(found).setEveryWord(lead));
+      }
+      ByteString value = quotas == null ? null : quotas.valueOf(found);
+      if (quotas != null && value != null) {
+        quotas.spend(value);
+        hit.setCollapseValue(value);
+      }
+      hits.add(hit.build());
+    }
+    return hits;
+  }
+
+  private Explanation.Builder explain(TopHits.Candidate hit) {
+    Explanation.Builder explanation = Explanation.newBuilder();
+    if (!Forms.isOrderedByScore(search)) {
+      return explanation;
+    }
+    long place = hit.view().places(new int[] {hit.ordinal()})[0];
+    Segment segment =
+        Iterables.find(
+            shards.segments(),
+            at -> at.shard() == hit.shard() && at.leaf() == SearchView.leafAt(place));
+    if (hasWords) {
+      words.in(segment).explain(SearchView.docAt(place), explanation);
+    }
+    boosts.explain(hit.view(), hit.ordinal(), explanation);
+    return explanation;
+  }
+
+  private TopHits rank(Search stage, Matcher matcher) throws IOException {
+    Supplier<TopHits> rankings =
+        () -> new TopHits(stage.getDepth(), stage.getAfter(), shards.memory()).within(quotas);
+    TopHits top = rankings.get();
+    if (hasWords && search.getSortCount() == 0) {
+      new WordRanking(shards, words, matcher, boosts, new Contenders(top, stage.getDepth())).run();
+      return top;
+    }
+    TopHits quick =
+        new Shortcuts(stage, shards, matcher, words.cache, boosts, rankings, this::collector)
+            .rank();
+    if (quick != null) {
+      return quick;
+    }
+    Browsing.Leads leads =
+        search.getSortCount() == 0
+            ? BoostCollector.leads(boosts, batch)
+            : SortCollector.leads(search.getSort(0));
+    if (leads != null && matcher.matchesMost(shards.segments())) {
+      new Browsing(top, leads).search(shards, matcher, segment -> collector(segment, top));
+    } else {
+      matcher.search(shards.segments(), segment -> collector(segment, top));
+    }
+    return top;
+  }
+
+  private MatchCollector collector(Segment segment, TopHits top) {
+    return search.getSortCount() == 0
+        ? new BoostCollector(segment, top, boosts, batch)
+        : new SortCollector(
+            shards, segment, top, search.getSortList(), doc -> score(segment, doc), batch);
+  }
+
+  /** For a sort that has the score among its keys. */
+  private float score(Segment segment, int doc) {
+    float[] boost = new float[1];
+    boosts.read(segment.view(), new int[] {segment.ordinal(doc)}, 1, boost);
+    if (!hasWords) {
+      return boost[0];
+    }
+    SegmentWords found = words.in(segment);
+    return (float) found.score(doc, found.wholeFieldScore(doc)) * boost[0];
+  }
+}

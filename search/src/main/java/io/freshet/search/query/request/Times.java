@@ -1,0 +1,65 @@
+package io.freshet.search.query.request;
+
+import io.freshet.model.config.FieldType;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads spans such as {@code 7d}, and timestamps such as {@code now-7d}. */
+final class Times {
+  private static final String NOW = "now";
+  private static final Pattern SPAN = Pattern.compile("([+-]?\\d{1,6})([smhdw])");
+
+  private final long nowMillis;
+  private boolean wasAsked;
+
+  Times(long nowMillis) {
+    this.nowMillis = nowMillis;
+  }
+
+  Instant now() {
+    wasAsked = true;
+    return Instant.ofEpochMilli(nowMillis);
+  }
+
+  /** Whether anything that was read depends on the time. */
+  boolean wasAsked() {
+    return wasAsked;
+  }
+
+  /** A value of any field. */
+  Object value(Input given, NamedField field) {
+    if (field.spec().type() != FieldType.TIMESTAMP || !given.json().asString("").startsWith(NOW)) {
+      return given.value(field.spec());
+    }
+    String shift = given.text().substring(NOW.length());
+    if (shift.isEmpty()) {
+      return now();
+    }
+    Matcher span = SPAN.matcher(shift);
+    if (!span.matches() || Character.isDigit(shift.charAt(0))) {
+      throw given.refuse("expected a time such as now, now-7d or now+2h (units: s, m, h, d, w)");
+    }
+    return now().plus(durationOf(span));
+  }
+
+  static Duration span(Input given) {
+    Matcher span = SPAN.matcher(given.json().asString(""));
+    if (!span.matches() || !durationOf(span).isPositive()) {
+      throw given.refuse("expected a span of time such as 12h or 7d (units: s, m, h, d, w)");
+    }
+    return durationOf(span);
+  }
+
+  private static Duration durationOf(Matcher span) {
+    long count = Long.parseLong(span.group(1));
+    return switch (span.group(2)) {
+      case "s" -> Duration.ofSeconds(count);
+      case "m" -> Duration.ofMinutes(count);
+      case "h" -> Duration.ofHours(count);
+      case "d" -> Duration.ofDays(count);
+      default -> Duration.ofDays(7 * count);
+    };
+  }
+}
