@@ -1,5 +1,7 @@
 # Places
 
+This is the design of 0.4.0. [The order of a database's log](log-order.md) and [lives](lives.md) have since replaced its rules for rows that are made anew.
+
 A version orders values. It cannot say whether a delete with no version, or a garbled event, came before or after what staging holds. Up to 0.3.0
 only a versionless delete had a place, and a replay guessed a version for it. Most of the Kafka bugs in `bugs/` were forms of that gap.
 

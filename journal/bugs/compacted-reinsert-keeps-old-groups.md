@@ -1,6 +1,6 @@
 # compacted-reinsert-keeps-old-groups
 
-Status: open
+Status: fixed
 Rank: 2
 
 If compaction takes an item's unread delete, and leaves the next insert or an update with a higher version, the new item keeps the old one's other groups.
@@ -34,10 +34,16 @@ which is the same in both. Any rule is a function of these inputs, so it treats 
 Ending the item at such an insert was built, and undone: [it destroyed acknowledged values](reload-after-compaction-wipes-groups.md). Withholding would hide every row that was written twice in a compacted backlog,
 and nobody could say which to release. A `min.compaction.lag.ms` above the longest outage prevents it.
 
+## The fix
+
+The records cannot tell the two histories apart, so since 0.5.0 the source names a column that can: [a life](../lives.md). A row of a newer life ends the old item.
+`config apply` refuses a new compacted topic for the owner that has neither `paths.life` nor `reuses_ids: false`.
+A source that is in force without them still keeps the old groups, but no longer in silence: it is named in `stale_sources` once compaction has taken unread events.
+
 ## The test
 
-`testbed/open-bugs/compacted-reinsert-keeps-old-groups`
+`CompactedTopicTest.lifeEndsTheOldItemWhoseDeleteWasCompacted`, and the two tests beside it
 
 ## The cost
 
-None.
+One more setting for a new compacted topic.

@@ -1,6 +1,6 @@
 # late-copy-lands-on-new-item
 
-Status: open
+Status: fixed
 Rank: 2
 
 A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request.
@@ -27,7 +27,7 @@ Lines with a `writer` and `seq`, and groups that can hide, were never affected. 
 | Raise the floor for each `deleted` answer | The new item could then never get that version. The PostgreSQL connector sends such rows again after a creation |
 | The gateway stamps each line with the last sequence that it has seen | It misses a copy that was delayed on its way to the gateway, and a gateway that is behind would have a good line refused |
 
-## Why no fix is possible
+## Why no fix was possible within the API of 0.4.0
 
 Take a tombstone whose group `quality` has the floor 1, and the line L, a put of `quality` at version 2 with no `writer`. Two histories:
 
@@ -44,6 +44,11 @@ That trades a rare wrong value for a loss in plain use: two writers that race at
 Only the sender knows which it is, and has a way to say so: with a `writer` and `seq`, the copy has the seq that was answered, and a new sending has another.
 A line that was delayed past the creation with no resend was never answered `deleted`, so no memory of answers would stop that one either.
 
+## The fix
+
+Release 0.5.0 gives the sender of the second history a way to say so: [a life](../lives.md). The tombstone now remembers the highest version that it has answered `deleted`.
+On the new item, a line at or below it that names no life is `invalid`, with the remedy. So the first history is right, and the second is a refusal that its sender sees.
+
 ## The test
 
-`testbed/open-bugs/late-copy-lands-on-new-item`
+`LivesTest.versionThatWasAnsweredDeletedNeedsALifeOnTheNextItem`, `CopiedRequestTest`

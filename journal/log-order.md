@@ -1,0 +1,58 @@
+# The order of a database's log
+
+## The problem
+
+Testers, models that wrote none of the code, ran real Debezium against 0.4.0. Copies that followed a snapshot revived deleted items. After a move of the database, changes were dropped in silence.
+MySQL had no usable version. All came from one choice: the connector made a version from one event alone, and staging compared only versions.
+
+The rule that we set out to build was a version of (epoch, commit order, position), with each epoch's first offsets stored.
+An epoch was to start when an event lies below its row's last streamed change, and has a later time.
+
+## Counterexamples to that rule
+
+| Fact | What the rule would do |
+|---|---|
+| PostgreSQL's commit order, `sequence[0]`, comes from Connect's stored offset after a restart (read in Debezium's source) | Give a copy a higher version than its original |
+| A blocking snapshot's rows have the paused stream's position, and later content (seen). After a crash it is taken again at the old position | Start a false epoch, in which every copy wins |
+| MariaDB dates a change by its statement's start, so times go back in commit order (seen) | Start a false epoch at the copy of the earlier change |
+| PostgreSQL logs an insert before it waits for the transaction that then deletes its key (reasoned) | Start a false epoch, in ordinary use |
+
+## What was built
+
+The order is decided for each row, in staging, by the pure function `LogOrder`. A cell remembers its row's highest position and latest time. A copy exceeds neither, so it is overtaken.
+Commit order only tells the waiting insert from a move, and a transaction that straddles a snapshot from an earlier one. A snapshot's row stands where it lies in its partition.
+A newer event whose position is no higher is staged just above the cell's version. So 0.4.0's versions need no migration, and no offsets are stored: an event that is read again meets its own place, or a later one.
+
+An epoch is then one number for a source, the database's time when the move was found. It only keeps the next row from reporting the same move.
+Staging refuses the event that shows a move. The connector opens the gap, stores the time and sends the event again, so no crash hides the gap. Only streamed changes and initial snapshots start an epoch.
+
+A column as the version still orders the stream against imports and lookups. With one, a move opens a gap only if the column goes back too. Such sources survived a failover in 0.4.0, and should not answer 503 now.
+
+## Changes behind a blocking snapshot
+
+The stream goes on from where it paused, so the next changes of a row may be older than the snapshot's row. No event says which.
+
+| Option (only the last was built) | Trouble |
+|---|---|
+| Apply them | Reads go back, and a takedown is lifted until the stream has caught up |
+| Drop those that are dated before the snapshot | A commit is dated before it shows, and MariaDB's long before. Such a change would be lost for good |
+| Ignore the snapshot's rows | A snapshot is how users mend a loss that Freshet cannot see |
+| **Let them wait until the row's content comes** | Chosen (`BehindSnapshot`). A wrong guess costs up to 20 s, and never a change. Offsets are not committed meanwhile |
+
+If Kafka Connect stays down for over 20 s in the middle of that catch-up, or over 16 MB wait, the older changes are served until the rest comes.
+
+## What the model found
+
+`ModelDatabaseTest` plays seeded histories of three kinds of database through the real reader and rules. The first version of the rules failed in all ten setups, by seed 12. These guesses were wrong:
+
+- A change that loses to a snapshot needs no record. Its copy then passed for new.
+- A snapshot's time bounds an unseen delete from below. An incremental row has Connect's clock, and the new item's rows were lost. Only the last streamed change is a bound.
+- A lone tombstone needs no time. It wiped rows that another topic had already brought for the next item.
+- MySQL's snapshot is later than a delete only if its time is. That time is rounded down to a second.
+- A row is the old item's only if both time and position say so. Across a move only the time can.
+
+In doubt, another table's row now stays, since its own delete will end it. So a MySQL snapshot's row can show on an item that was deleted and inserted again in the snapshot's second, until its own topic is read.
+
+## The cost
+
+By the encoding, a cell that Debezium wrote grows by about 20 bytes. An equal row of a repeated snapshot is now a write, since its place must be kept. Speed was not measured.
