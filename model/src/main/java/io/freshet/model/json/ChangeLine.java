@@ -89,7 +89,7 @@ final class ChangeLine {
       }
     }
     if (unused.remove(Key.LIFE)) {
-      requireOwnLife(requireNonNull(configuration.group(change.group())));
+      requireOwnLife(requireNonNull(configuration.group(change.group())), configuration);
     }
     if (!unused.isEmpty()) {
       throw new InvalidInputException(
@@ -98,7 +98,10 @@ final class ChangeLine {
     return change.in(life);
   }
 
-  private static void requireOwnLife(GroupSpec target) {
+  private static void requireOwnLife(GroupSpec target, Configuration configuration) {
+    if (target.id() == configuration.owner() && target.numberedByStaging()) {
+      throw new InvalidInputException("an owner that staging numbers never uses an id again, so its writes name no \"life\"");
+    }
     if (target.link() != null || target.derive() != null) {
       throw new InvalidInputException(
           "group " + target.name() + " is linked or derived, so its writes name no \"life\"");

@@ -1,4 +1,5 @@
 package io.freshet.sources.kafka;
+import io.freshet.model.Marks;
 
 import io.freshet.model.Change;
 import io.freshet.model.WriteResult;
@@ -26,16 +27,14 @@ public final class Epochs implements WriteStep {
   private static final long NOT_LOADED = -1;
 
   private final Context context;
-  private final String source;
+  private final String source; private final boolean hasOneTable;
   private volatile long beganAt = NOT_LOADED;
 
-  private Epochs(Context context, String source) {
-    this.context = context;
-    this.source = source;
+  private Epochs(Context context, KafkaSource source) { this.context = context; this.source = source.name; hasOneTable = source.topics.size() == 1 && source.tables.size() <= 1;
   }
 
   /** The context whose writes do so. */
-  static Context watch(Context context, String source) {
+  static Context watch(Context context, KafkaSource source) {
     return new Epochs(context, source).before(context);
   }
 
@@ -50,6 +49,12 @@ public final class Epochs implements WriteStep {
     long epoch = beganAt != NOT_LOADED ? beganAt : load();
     List<Change> dated = changes.stream().map(change -> dated(change, epoch)).toList();
     List<WriteResult> results = new ArrayList<>(Task.await(WriteStep.send(context, origin, dated)));
+    for (int i = 0; i < results.size(); i++) {
+      if (LogOrder.NEW_EPOCH.equals(results.get(i).reason()) && isFromAnotherTable(changes.get(i))) {
+        Change alone = dated(changes.get(i), millisOf(changes.get(i)));
+        results.set(i, Task.await(WriteStep.send(context, origin, List.of(alone))).getFirst());
+      }
+    }
     List<Integer> moved =
         IntStream.range(0, results.size())
             .filter(i -> LogOrder.NEW_EPOCH.equals(results.get(i).reason()))
@@ -59,7 +64,7 @@ public final class Epochs implements WriteStep {
       List<? extends Change> again = moved.stream().map(changes::get).toList();
       begin(
           again.getFirst().group(),
-          again.stream().mapToLong(each -> placed(each).place().sourceMillis()).min().orElseThrow(),
+          again.stream().mapToLong(Epochs::millisOf).min().orElseThrow(),
           epoch);
       Iterator<WriteResult> answers = write(origin, again).iterator();
       moved.forEach(i -> results.set(i, answers.next()));
@@ -74,9 +79,17 @@ public final class Epochs implements WriteStep {
         : change;
   }
 
-  private static Change.Placed placed(Change change) {
-    return (Change.Placed) change.lifeless();
+  /** A row that moves to another of the source's tables may move to another server's log. */
+  private boolean isFromAnotherTable(Change change) throws InterruptedException {
+    if (hasOneTable) { return false; }
+    Marks marks = Task.await(context.read(change.id(), change.group())).cell(change.group()).marks();
+    Change.Place last = marks.valueAt() != null ? marks.valueAt() : marks.lastDelete();
+    return last != null && last.table() != placeOf(change).table();
   }
+
+  private static long millisOf(Change change) { return placeOf(change).sourceMillis(); }
+
+  private static Change.Place placeOf(Change change) { return ((Change.Placed) change.lifeless()).place(); }
 
   private synchronized long load() throws InterruptedException {
     if (beganAt == NOT_LOADED) {

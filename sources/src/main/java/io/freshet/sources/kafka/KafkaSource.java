@@ -225,7 +225,7 @@ public final class KafkaSource implements Source {
 
   @Override
   public Running start(Context cluster, Activity activity) {
-    Context context = Epochs.watch(cluster, name);
+    Context context = Epochs.watch(cluster, this);
     Gaps gaps = new Gaps(context, activity, group.id());
     Sweeper sweeper = new Sweeper(this, context, activity, gaps);
     activity.isBusyWhile(() -> sweeper.work() != null);

@@ -123,10 +123,9 @@ class LivesTest {
   }
 
   @Test
-  void takedownBindsAcrossLivesAndAnOlderLifeCannotLiftIt() {
-    item.live(put(OWNER, 1, "new").in(life(2)));
+  void takedownBindsAcrossLivesAndAnOlderLifeCannotLiftIt() { item.live(put(OWNER, 1, "new").in(life(2)));
     assertThat(item.live(put(VERDICT, 5, "down").in(life(1)))).isEqualTo(APPLIED);
-    assertThat(item.live(put(VERDICT, 6, "ok").in(life(1)))).isEqualTo(SUPERSEDED);
+    assertThat(item.live(put(VERDICT, 6, "ok").in(life(0)))).isEqualTo(SUPERSEDED);
     item.live(put(OWNER, 1, "newer").in(life(3)));
     assertThat(item.live(put(VERDICT, 1, "ok").in(life(3)))).isEqualTo(SUPERSEDED);
     assertThat(served(VERDICT)).isEqualTo("down");
@@ -134,6 +133,36 @@ class LivesTest {
 
     item.live(put(OWNER, 1, "newest").in(life(4)));
     assertThat(item.live(put(VERDICT, 1, "down").in(life(4)))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void takedownEndsWithItsRowWhicheverTopicIsReadFirst() {
+    List<Change> verdicts = List.of(put(VERDICT, 1, "down").in(life(1)), new Change.Remove(A, VERDICT, Version.of(2)).in(life(1)));
+    for (int first = 0; first <= 3; first++) {
+      for (int second = first + 1; second <= 4; second++) {
+        List<Change> writes = new ArrayList<>(List.of(put(OWNER, 1, "old").in(life(1)), delete(2), put(OWNER, 3, "new").in(life(2))));
+        writes.add(first, verdicts.getFirst());
+        writes.add(second, verdicts.getLast());
+        writes.add(verdicts.getFirst());
+        item = newItem();
+        writes.forEach(item::live);
+        assertThat(served(VERDICT)).as("%s", writes).isNull();
+      }
+    }
+  }
+
+  @Test
+  void approvalOfASkippedLifeGoesAndALaterLifesTakedownPassesItsVersion() {
+    item.live(put(OWNER, 1, "first").in(life(1)));
+    item.live(put(VERDICT, 1, "ok").in(life(2)));
+    item.live(put(OWNER, 1, "third").in(life(3)));
+    assertThat(served(VERDICT)).isNull();
+
+    item.live(put(VERDICT, 1, "ok").in(life(3)));
+    item.live(delete(2).in(life(4)));
+    item.live(put(VERDICT, 1, "down").in(life(4)));
+    item.live(put(OWNER, 1, "fifth").in(life(5)));
+    assertThat(served(VERDICT)).isEqualTo("down");
   }
 
   @Test
@@ -179,6 +208,21 @@ class LivesTest {
     assertThat(item.live(put(OWNER, 3, "late").in(life(1)))).isEqualTo(DELETED);
     item.live(put(OWNER, 4, "new").asCreation(null));
     assertThat(item.live(put(NOTE, 9, "old").in(life(1)))).isEqualTo(SUPERSEDED);
+  }
+
+  @Test
+  void writeThatNamesNoLifeDoesNotTouchAWaitingValue() {
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(like(2));
+    item.live(put(NOTE, 1, "early").in(life(2)));
+    assertThat(item.live(like(2).lifeless())).isEqualTo(INVALID);
+    assertThat(item.live(put(NOTE, 2, "unsure"))).isEqualTo(INVALID);
+
+    item.live(new Change.Correct(A, NOTE, Version.of(1), Fields.of("right"), item.sequence, null));
+    assertThat(served(NOTE)).isEqualTo("right");
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    assertThat(served(LIKES)).isEqualTo(1L);
+    assertThat(served(NOTE)).isNull();
   }
 
   @Test

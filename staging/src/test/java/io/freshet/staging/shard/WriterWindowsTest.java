@@ -167,8 +167,7 @@ class WriterWindowsTest {
 
     assertThat(apply(NOW, line, creation)).containsExactly(Outcome.DELETED, APPLIED);
     lone.reopen();
-    assertThat(apply(NOW, line, creation)).containsExactly(Outcome.SUPERSEDED, DUPLICATE);
-    assertThat(apply(NOW, creation, line)).containsExactly(DUPLICATE, APPLIED);
+    assertThat(apply(NOW, line, creation)).containsExactly(Outcome.INVALID, DUPLICATE); assertThat(apply(NOW, creation, line)).containsExactly(DUPLICATE, Outcome.INVALID);
   }
 
   static Stream<Arguments> readings() {

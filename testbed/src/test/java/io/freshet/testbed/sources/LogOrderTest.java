@@ -42,6 +42,18 @@ class LogOrderTest extends KafkaFixture {
   }
 
   @Test
+  void rowThatMovesToAnotherListedTableOpensNoGap() throws InterruptedException {
+    start(BY_LOG + ", tables: [eu, us]");
+    String insert = "{'op':'c','after':{'id':'a','title':'%s'},'source':{'table':'%1$s','lsn':%d,'ts_ms':%d}}";
+    send(0, null, insert.formatted("eu", 9000, 1));
+    send(0, null, insert.formatted("us", 100, 2));
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'us'}");
+    assertThat(rig.gaps()).isEmpty();
+  }
+
+  @Test
   void changeBehindABlockingSnapshotWaitsAndIsNotLostInARestart() {
     start(BY_LOG);
     event("r", "a", "third", 100, 5001);
