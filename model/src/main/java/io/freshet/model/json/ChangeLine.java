@@ -100,7 +100,8 @@ final class ChangeLine {
 
   private static void requireOwnLife(GroupSpec target, Configuration configuration) {
     if (target.id() == configuration.owner() && target.numberedByStaging()) {
-      throw new InvalidInputException("an owner that staging numbers never uses an id again, so its writes name no \"life\"");
+      throw new InvalidInputException(
+          "an owner that staging numbers never uses an id again, so its writes name no \"life\"");
     }
     if (target.link() != null || target.derive() != null) {
       throw new InvalidInputException(

@@ -1,7 +1,7 @@
 package io.freshet.sources.kafka;
-import io.freshet.model.Marks;
 
 import io.freshet.model.Change;
+import io.freshet.model.Marks;
 import io.freshet.model.WriteResult;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
@@ -27,10 +27,14 @@ public final class Epochs implements WriteStep {
   private static final long NOT_LOADED = -1;
 
   private final Context context;
-  private final String source; private final boolean hasOneTable;
+  private final String source;
+  private final boolean hasOneTable;
   private volatile long beganAt = NOT_LOADED;
 
-  private Epochs(Context context, KafkaSource source) { this.context = context; this.source = source.name; hasOneTable = source.topics.size() == 1 && source.tables.size() <= 1;
+  private Epochs(Context context, KafkaSource source) {
+    this.context = context;
+    this.source = source.name;
+    hasOneTable = source.topics.size() == 1 && source.tables.size() <= 1;
   }
 
   /** The context whose writes do so. */
@@ -50,7 +54,8 @@ public final class Epochs implements WriteStep {
     List<Change> dated = changes.stream().map(change -> dated(change, epoch)).toList();
     List<WriteResult> results = new ArrayList<>(Task.await(WriteStep.send(context, origin, dated)));
     for (int i = 0; i < results.size(); i++) {
-      if (LogOrder.NEW_EPOCH.equals(results.get(i).reason()) && isFromAnotherTable(changes.get(i))) {
+      if (LogOrder.NEW_EPOCH.equals(results.get(i).reason())
+          && isFromAnotherTable(changes.get(i))) {
         Change alone = dated(changes.get(i), millisOf(changes.get(i)));
         results.set(i, Task.await(WriteStep.send(context, origin, List.of(alone))).getFirst());
       }
@@ -81,15 +86,22 @@ public final class Epochs implements WriteStep {
 
   /** A row that moves to another of the source's tables may move to another server's log. */
   private boolean isFromAnotherTable(Change change) throws InterruptedException {
-    if (hasOneTable) { return false; }
-    Marks marks = Task.await(context.read(change.id(), change.group())).cell(change.group()).marks();
+    if (hasOneTable) {
+      return false;
+    }
+    Marks marks =
+        Task.await(context.read(change.id(), change.group())).cell(change.group()).marks();
     Change.Place last = marks.valueAt() != null ? marks.valueAt() : marks.lastDelete();
     return last != null && last.table() != placeOf(change).table();
   }
 
-  private static long millisOf(Change change) { return placeOf(change).sourceMillis(); }
+  private static long millisOf(Change change) {
+    return placeOf(change).sourceMillis();
+  }
 
-  private static Change.Place placeOf(Change change) { return ((Change.Placed) change.lifeless()).place(); }
+  private static Change.Place placeOf(Change change) {
+    return ((Change.Placed) change.lifeless()).place();
+  }
 
   private synchronized long load() throws InterruptedException {
     if (beganAt == NOT_LOADED) {

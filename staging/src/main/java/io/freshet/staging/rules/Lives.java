@@ -16,9 +16,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of an id's items a write is for. An older life loses, unless it makes or lifts its own takedown.
- * The owner's row of a newer life ends the present item and starts the next, and another group's
- * row of a newer life waits for that. Within one life the other rules decide.
+ * Which of an id's items a write is for. An older life loses, unless it makes or lifts its own
+ * takedown. The owner's row of a newer life ends the present item and starts the next, and another
+ * group's row of a newer life waits for that. Within one life the other rules decide.
  */
 record Lives(Step step) {
   Decision decide(Change change) {
@@ -180,7 +180,8 @@ record Lives(Step step) {
     return new Tombstones(step).isKept(cell)
         && (group == null
             || !group.canHide()
-            || (cell.owed() != null && !cell.waitsForNextLife()) || group.hides(step.valueOf(cell))
+            || (cell.owed() != null && !cell.waitsForNextLife())
+            || group.hides(step.valueOf(cell))
             || step.hidAtLastChange(cell));
   }
 
@@ -203,13 +204,18 @@ record Lives(Step step) {
     // A takedown outlasts its life, so its own source's later word on it must count too.
     boolean mayLift = cell.life() != null && cell.latest() != null && mayBeATakedown(cell);
     boolean mayHide = Overtaking.isUrgent(step.configuration(), change.stated());
-    if ((isOver || isReplaced) && !mayHide && (isReplaced || !mayLift)) { return lost(cell); }
+    if ((isOver || isReplaced) && !mayHide && (isReplaced || !mayLift)) {
+      return lost(cell);
+    }
     if (isReplaced || (isOver && cell.life() == null && cell.latest() != null)) {
       // The cell keeps its life, so that no word of the older one lifts a later takedown.
       return withinOneLife(change);
     }
     // Each life may start its versions again.
-    boolean isFirst = cell.latest() == null ? life != null && !isOver : cell.life() != null && quoted.isAfter(cell.life());
+    boolean isFirst =
+        cell.latest() == null
+            ? life != null && !isOver
+            : cell.life() != null && quoted.isAfter(cell.life());
     Decision decision = quoting(quoted, isFirst ? withoutBar(cell, change) : cell, change);
     Row row = decision.row();
     if (row == null) {
@@ -243,7 +249,10 @@ record Lives(Step step) {
 
   private Decision unquoted(Change change, Cell cell) {
     Version line = versionOfLine(change);
-    boolean waits = isOfNextItem(cell) && !(change.stated() instanceof Change.Correct) && (step.row().isDeleted() || !(change instanceof Change.Expect));
+    boolean waits =
+        isOfNextItem(cell)
+            && !(change.stated() instanceof Change.Correct)
+            && (step.row().isDeleted() || !(change instanceof Change.Expect));
     boolean mayHide = waits && Overtaking.isUrgent(step.configuration(), change.stated());
     if (waits && !mayHide && step.row().isDeleted()) {
       return refused(lost(cell), cell, line);
@@ -304,7 +313,11 @@ record Lives(Step step) {
     };
   }
 
-  private static boolean isBlindEdit(Change change) { return change instanceof Change.Add || change instanceof Change.Patch || change instanceof Change.AsOf; }
+  private static boolean isBlindEdit(Change change) {
+    return change instanceof Change.Add
+        || change instanceof Change.Patch
+        || change instanceof Change.AsOf;
+  }
 
   private boolean isAboveFloor(Version version, Cell cell) {
     return version.isAfter(Version.max(new SourceRules(step, cell).bar(), cell.owed()));

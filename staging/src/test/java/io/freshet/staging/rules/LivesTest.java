@@ -123,7 +123,8 @@ class LivesTest {
   }
 
   @Test
-  void takedownBindsAcrossLivesAndAnOlderLifeCannotLiftIt() { item.live(put(OWNER, 1, "new").in(life(2)));
+  void takedownBindsAcrossLivesAndAnOlderLifeCannotLiftIt() {
+    item.live(put(OWNER, 1, "new").in(life(2)));
     assertThat(item.live(put(VERDICT, 5, "down").in(life(1)))).isEqualTo(APPLIED);
     assertThat(item.live(put(VERDICT, 6, "ok").in(life(0)))).isEqualTo(SUPERSEDED);
     item.live(put(OWNER, 1, "newer").in(life(3)));
@@ -137,10 +138,16 @@ class LivesTest {
 
   @Test
   void takedownEndsWithItsRowWhicheverTopicIsReadFirst() {
-    List<Change> verdicts = List.of(put(VERDICT, 1, "down").in(life(1)), new Change.Remove(A, VERDICT, Version.of(2)).in(life(1)));
+    List<Change> verdicts =
+        List.of(
+            put(VERDICT, 1, "down").in(life(1)),
+            new Change.Remove(A, VERDICT, Version.of(2)).in(life(1)));
     for (int first = 0; first <= 3; first++) {
       for (int second = first + 1; second <= 4; second++) {
-        List<Change> writes = new ArrayList<>(List.of(put(OWNER, 1, "old").in(life(1)), delete(2), put(OWNER, 3, "new").in(life(2))));
+        List<Change> writes =
+            new ArrayList<>(
+                List.of(
+                    put(OWNER, 1, "old").in(life(1)), delete(2), put(OWNER, 3, "new").in(life(2))));
         writes.add(first, verdicts.getFirst());
         writes.add(second, verdicts.getLast());
         writes.add(verdicts.getFirst());

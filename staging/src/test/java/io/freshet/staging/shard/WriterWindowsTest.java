@@ -167,7 +167,8 @@ class WriterWindowsTest {
 
     assertThat(apply(NOW, line, creation)).containsExactly(Outcome.DELETED, APPLIED);
     lone.reopen();
-    assertThat(apply(NOW, line, creation)).containsExactly(Outcome.INVALID, DUPLICATE); assertThat(apply(NOW, creation, line)).containsExactly(DUPLICATE, Outcome.INVALID);
+    assertThat(apply(NOW, line, creation)).containsExactly(Outcome.INVALID, DUPLICATE);
+    assertThat(apply(NOW, creation, line)).containsExactly(DUPLICATE, Outcome.INVALID);
   }
 
   static Stream<Arguments> readings() {

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * with the code under test.
  */
 final class Checker {
+  private static final Pattern ANSWERED_DELETED =
+      Pattern.compile("version (\\d+) was answered \"deleted\"");
+
   private record ViewName(int shard, long index, long sequence, int lastHash) {}
 
   private final Referee referee;
@@ -62,7 +67,8 @@ final class Checker {
     boolean mayConflict =
         answer.change() instanceof Change.Expect || answer.change() instanceof Change.Amend;
     referee.require(
-        outcome != Outcome.INVALID && (outcome != Outcome.CONFLICT || mayConflict),
+        (outcome != Outcome.INVALID || mayBeALateCopy(item, answer))
+            && (outcome != Outcome.CONFLICT || mayConflict),
         Check.WRITES_APPLY_ONCE,
         "%s: %s was refused: %s",
         item.id,
@@ -89,6 +95,22 @@ final class Checker {
     item.answers.add(answer);
     item.lives.answered(answer);
     item.lateDeletes.answered(answer);
+  }
+
+  /**
+   * A new item refuses the versions up to one that its id's tombstone has answered. That answer may
+   * have been lost, so the refusal must name such a version, and one that was really sent.
+   */
+  private static boolean mayBeALateCopy(ItemHistory item, Answer answer) {
+    Matcher refusal = ANSWERED_DELETED.matcher(String.valueOf(answer.result().reason()));
+    int group = answer.change().group();
+    return refusal.lookingAt()
+        && group != Schema.CATALOG
+        && group != Schema.MODERATION
+        && item.lives.isCreatedAfter(null)
+        && answer.change() instanceof Change.Versioned line
+        && !line.version().isAfter(Version.of(Long.parseLong(refusal.group(1))))
+        && Long.parseLong(refusal.group(1)) <= item.issued[group];
   }
 
   private void appliedAfter(ItemHistory item, Answer answer, Answer before) {

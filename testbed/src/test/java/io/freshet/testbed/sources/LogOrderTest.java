@@ -44,7 +44,8 @@ class LogOrderTest extends KafkaFixture {
   @Test
   void rowThatMovesToAnotherListedTableOpensNoGap() throws InterruptedException {
     start(BY_LOG + ", tables: [eu, us]");
-    String insert = "{'op':'c','after':{'id':'a','title':'%s'},'source':{'table':'%1$s','lsn':%d,'ts_ms':%d}}";
+    String insert =
+        "{'op':'c','after':{'id':'a','title':'%s'},'source':{'table':'%1$s','lsn':%d,'ts_ms':%d}}";
     send(0, null, insert.formatted("eu", 9000, 1));
     send(0, null, insert.formatted("us", 100, 2));
     settle();
