@@ -21,9 +21,13 @@ public record Fence(SortedMap<Integer, Long> sequences) {
   /** What a cursor of the feed's records ends in, before a number. As a fence it means nothing. */
   public static final String INDEX_MARK = "~i";
 
+  /** What a dated fence ends in, before the milliseconds since 1970 at which it was taken. */
+  public static final String DATE_MARK = "@";
+
   private static final Pattern PAIR =
       Pattern.compile(
-          "([0-9a-f]{1,16}-|)([0-9]{1,9})\\.([0-9]{1,18})(?:" + INDEX_MARK + "[0-9]{1,18})?");
+          "([0-9a-f]{1,16}-|)([0-9]{1,9})\\.([0-9]{1,18})(?:%s[0-9]{1,18}|%s([0-9]{1,18}))?"
+              .formatted(INDEX_MARK, DATE_MARK));
 
   public Fence {
     sequences = com.google.common.collect.ImmutableSortedMap.copyOf(sequences);
@@ -59,6 +63,16 @@ public record Fence(SortedMap<Integer, Long> sequences) {
       sequences.merge(Integer.parseInt(pair.group(2)), Long.parseLong(pair.group(3)), Math::max);
     }
     return new Fence(sequences);
+  }
+
+  /** When a fence was taken; 0 if its text does not say. */
+  public static long takenAtMillis(String text) {
+    return PAIR.matcher(text)
+        .results()
+        .filter(pair -> pair.group(4) != null)
+        .mapToLong(pair -> Long.parseLong(pair.group(4)))
+        .min()
+        .orElse(0);
   }
 
   /** What stands before each pair in an epoch. */

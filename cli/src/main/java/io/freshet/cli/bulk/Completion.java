@@ -65,7 +65,7 @@ final class Completion {
               .formatted(imported + others, imported + others + kept));
     }
     Map<String, Long> done = pass(others == 0 ? "all" : "imported");
-    client.awaitSearchable(client.call(Request.of("GET", "/v1/fence")).path("fence").asString());
+    client.awaitSearchable(client.call(Request.of("GET", "/v1/fence")).path("token").asString());
     if (others > 0) {
       throw new CommandException(
           "the rows are imported, and %,d values of earlier imports were withdrawn. The input also lacks %,d that a request or a connector wrote. To withdraw those too, run the command again with --yes"
@@ -97,6 +97,13 @@ final class Completion {
             ? ""
             : " %,d takedowns that it lacks still stand; to lift one, write its row with a value that does not hide."
                 .formatted(takedowns))
-        + (counts.getOrDefault("ended_gaps", 0L) == 0 ? "" : " The group's gap has ended.");
+        + describeGaps(counts);
+  }
+
+  private static String describeGaps(Map<String, Long> counts) {
+    if (counts.getOrDefault("open_gaps", 0L) > 0) {
+      return " The group's gap stays open, because the export is not known to be from after it. Run `freshet fence`, and export again.";
+    }
+    return counts.getOrDefault("ended_gaps", 0L) == 0 ? "" : " The group's gap has ended.";
   }
 }

@@ -6,13 +6,14 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "fence",
-    header = "Prints a fence for 'import --as-of'. Take it before the export begins.",
+    header = "Prints a fence for 'import --as-of' or '--fence'. Take it before the export begins.",
     description =
         "Example: F=$(freshet fence); ./export > views.csv; freshet import views.csv --group engagement --as-of $F")
 public final class FenceCommand extends RemoteCommand {
   @Override
   protected int run(FreshetClient client) {
     return print(
-        client.call(Request.of("GET", "/v1/fence")), reply -> say(reply.path("fence").asString()));
+        client.call(Request.of("GET", "/v1/fence")),
+        reply -> say(reply.required("dated").asString()));
   }
 }

@@ -146,9 +146,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [fence, token]
+                required: [fence, dated, token]
                 properties:
                   fence: {type: string}
+                  dated: {type: string, description: "The same fence with the time at which it was taken, which a complete import needs to end a gap."}
                   token: {type: string, description: "For `wait_for`. It covers the same writes, with their fan-outs to linked items."}
         default: {$ref: "#/components/responses/Error"}
 
@@ -158,7 +159,7 @@ paths:
       summary: Begins a complete import. Give the answer to its writes, and then to its sweep.
       x-roles: [write]
       parameters:
-        - {name: fence, in: query, schema: {type: string}, description: A fence from before the export. The default is one taken now.}
+        - {name: fence, in: query, schema: {type: string}, description: A dated fence from before the export. One without a date ends no gap. The default is one taken now.}
       responses:
         "200":
           description: The reload.
@@ -176,7 +177,7 @@ paths:
         - {name: group, in: query, required: true, schema: {type: string}}
         - {name: reload, in: query, required: true, schema: {type: string}, description: The one under which every row was sent.}
         - {name: version, in: query, schema: {type: string}, description: The version at which all rows were read. Higher ones are kept.}
-        - {name: withdraw, in: query, schema: {enum: [none, imported, all], default: none}, description: "With `all`, the last page also ends the group's gaps from before the reload."}
+        - {name: withdraw, in: query, schema: {enum: [none, imported, all], default: none}, description: "With `all`, the last page also ends the group's gaps from before the reload's fence."}
         - {name: cursor, in: query, schema: {type: string}, description: From the last page; none for the first.}
       responses:
         "200":
@@ -185,13 +186,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [kept, missing_imported, missing_other, takedowns, ended_gaps]
+                required: [kept, missing_imported, missing_other, takedowns, ended_gaps, open_gaps]
                 properties:
                   kept: {type: integer}
                   missing_imported: {type: integer, description: Values of earlier imports that this one lacks.}
                   missing_other: {type: integer, description: Values of other writers that it lacks.}
                   takedowns: {type: integer, description: "Takedowns that it lacks, and that stand. They are not counted with `none`."}
                   ended_gaps: {type: integer}
+                  open_gaps: {type: integer, description: "On the last page of `all`, the group's gaps that stay open."}
                   cursor: {type: string}
         default: {$ref: "#/components/responses/Error"}
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * time, and holds all its state.
  *
  * @param fence from before the first row was sent
- * @param beganAtMillis when that was
+ * @param beganAtMillis when that was taken, or 0 if unknown. Only earlier gaps end
  * @param version the one at which all rows were read; null if each has its own
  */
 public record ImportSweep(
@@ -32,8 +32,9 @@ public record ImportSweep(
 
   /**
    * @param takedowns how many stand, though the import lacks their rows
+   * @param openGaps how many the whole sweep has left open
    */
-  public record Page(Sweep.Page swept, int takedowns, int endedGaps) {}
+  public record Page(Sweep.Page swept, int takedowns, int endedGaps, int openGaps) {}
 
   /** It needs a thread of its own, which it interrupts if staging keeps it waiting. */
   public Page page(Context context, Activity activity, Sweep.Cursor cursor, Sweep.Scope scope) {
@@ -56,7 +57,11 @@ public record ImportSweep(
                   })
               .page(cursor, scope);
       boolean isComplete = swept.next() == null && scope == Sweep.Scope.GONE_AND_UNSURE;
-      return new Page(swept, standing.get(), isComplete ? endGaps(context) : 0);
+      if (!isComplete) {
+        return new Page(swept, standing.get(), 0, 0);
+      }
+      int ended = endGaps(context);
+      return new Page(swept, standing.get(), ended, context.gaps().ofGroup(group.id()).size());
     } catch (InterruptedException e) {
       throw new UnavailableException(
           "staging is slow to take the withdrawals; ask for this page again");

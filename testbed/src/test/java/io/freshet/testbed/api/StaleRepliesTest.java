@@ -119,6 +119,9 @@ class StaleRepliesTest {
         node.write(put("a", "catalog", 1, "{}"), put("bad", "catalog", 1, "{}"));
         eventually(() -> assertNames(node));
         String early = node.send("POST", "/v1/reloads", "").json().get("reload").asString();
+        String earlyFence = node.command("fence").out().strip();
+        assertThat(node.get("/v1/feed/records?cursor=" + earlyFence).status()).isEqualTo(200);
+        String undated = node.get("/v1/fence").json().get("fence").asString();
         loseWhileDown(cluster, broker, "moderation");
         eventually(() -> assertClosed(node));
 
@@ -129,10 +132,15 @@ class StaleRepliesTest {
             .isEqualTo(200);
         assertClosed(node);
 
-        Path file = Files.writeString(dir.resolve("all.csv"), "id,v,state\nbad,2,taken_down\n");
-        Caller.Run run =
-            node.command("import", file, "--group=moderation", "--version-column=v", "--complete");
-        assertThat(run.err()).contains("gap has ended");
+        // Nor can an export from before it, though its import begins later.
+        for (String fence : List.of(earlyFence, undated)) {
+          String report = importAll(node, "bad,1,ok", fence);
+          assertClosed(node);
+          assertThat(report).contains("gap stays open");
+        }
+
+        assertThat(importAll(node, "bad,2,taken_down", node.command("fence").out().strip()))
+            .contains("gap has ended");
         assertThat(node.get("/v1/items/bad").status()).isEqualTo(404);
         eventually(() -> assertNames(node));
       }
@@ -168,6 +176,19 @@ class StaleRepliesTest {
       cluster.resume(3);
       eventually(() -> assertThat(node.get("/v1/items/a?max_lag_ms=3000").status()).isEqualTo(200));
     }
+  }
+
+  private String importAll(Caller node, String row, String fence) throws Exception {
+    Path file = Files.writeString(dir.resolve("all.csv"), "id,v,state\n" + row + "\n");
+    return node.command(
+            "import",
+            file,
+            "--group=moderation",
+            "--version-column=v",
+            "--complete",
+            "--fence",
+            fence)
+        .err();
   }
 
   private static void assertNames(Caller node, String... sources) {

@@ -1,5 +1,6 @@
 package io.freshet.server.routes.read;
 
+import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The writers' view: acknowledged rows and fences, read linearizably. */
 public final class StagingRoutes {
-  private record Head(String fence, String token) {}
+  private record Head(String fence, String dated, String token) {}
 
   private final Backend backend;
   private final ReadTurns turns;
@@ -85,6 +86,7 @@ public final class StagingRoutes {
   }
 
   private CompletableFuture<Reply> fence() {
+    String date = Fence.DATE_MARK + System.currentTimeMillis();
     return backend
         .staging()
         .fence()
@@ -92,6 +94,7 @@ public final class StagingRoutes {
             Reply.value(
                 new Head(
                     Fences.write(backend.map(), fence),
+                    Fences.write(backend.map(), fence) + date,
                     Fences.tokenThrough(backend.map().configuration(), fence))));
   }
 }

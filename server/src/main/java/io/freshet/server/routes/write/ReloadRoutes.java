@@ -44,6 +44,7 @@ public final class ReloadRoutes {
       long missingOther,
       int takedowns,
       int endedGaps,
+      int openGaps,
       @Nullable String cursor) {}
 
   private final Backend backend;
@@ -65,13 +66,17 @@ public final class ReloadRoutes {
     ClusterMap map = backend.map();
     Fence ofExport =
         given == null ? Fence.NONE : Fences.whole(map, "fence", Fences.read(map, given));
-    long now = System.currentTimeMillis();
+    long began =
+        Math.min(
+            System.currentTimeMillis(),
+            given == null ? Long.MAX_VALUE : Fence.takenAtMillis(given));
     return backend
         .staging()
         .fence()
         .thenApply(head -> {
           Fences.requireReached(head, ofExport);
-          ReloadToken token = new ReloadToken(given == null ? head : ofExport, now, given != null);
+          ReloadToken token =
+              new ReloadToken(given == null ? head : ofExport, began, given != null);
           return Reply.value(Map.of("reload", token.write(map)));
         });
   }
@@ -159,6 +164,7 @@ public final class ReloadRoutes {
             tally.unsure(),
             page.takedowns(),
             page.endedGaps(),
+            page.openGaps(),
             cursor));
   }
 }
