@@ -47,11 +47,6 @@ final class DebeziumSettings {
               "true",
               "a column's default is sent in place of NULL",
               "false"),
-          new Rule(
-              "event.converting.failure.handling.mode",
-              "warn",
-              "a value that cannot be converted is sent as NULL",
-              "fail"),
           new Rule("event.processing.failure.handling.mode", "fail", SKIPS_UNREADABLE, "fail"),
           new Rule("event.deserialization.failure.handling.mode", "fail", SKIPS_UNREADABLE, "fail"),
           new Rule("inconsistent.schema.handling.mode", "fail", SKIPS_UNREADABLE, "fail"),

@@ -90,8 +90,6 @@ class ColumnTypesTest {
     String connector = database + "_" + name;
     String topic = connector + "." + table.database().qualified("typed");
     Map<String, String> settings = new HashMap<>(KafkaConnect.LOSSLESS);
-    // Debezium cannot encode a numeric's NaN as a decimal, and then sends null.
-    settings.put("event.converting.failure.handling.mode", "warn");
     if (!schemas) {
       settings.put("value.converter.schemas.enable", "false");
       settings.put("time.precision.mode", "isostring");

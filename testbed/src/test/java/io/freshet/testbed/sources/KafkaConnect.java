@@ -26,7 +26,6 @@ final class KafkaConnect implements AutoCloseable {
   static final Map<String, String> LOSSLESS =
       Map.of(
           "skipped.operations", "none",
-          "event.converting.failure.handling.mode", "fail",
           "value.converter", "org.apache.kafka.connect.json.JsonConverter",
           "value.converter.replace.null.with.default", "false");
 
@@ -121,6 +120,14 @@ final class KafkaConnect implements AutoCloseable {
             "worker.properties"),
         this::isHealthy);
     connectors.forEach(this::submit);
+  }
+
+  /** Kills the worker, starts it again, and returns once the connector streams. */
+  void crash(String name) throws IOException {
+    kill();
+    long before = timesLogged(STREAMING);
+    restart();
+    awaitStreaming(name, before);
   }
 
   /** Fails with the cause if the connector has given up. */
