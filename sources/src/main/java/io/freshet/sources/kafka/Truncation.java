@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
+import io.freshet.model.Lineage;
 import io.freshet.model.json.Json;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.staging.rules.Holds;
@@ -58,9 +59,18 @@ record Truncation(ReadEvent event, Set<Long> ofTopic, Set<Integer> listed) imple
   public Verdict judge(ItemId id, Cell cell, int shard) {
     Change.Place value = cell.marks().valueAt();
     if (value != null) {
-      return judge(value);
+      return hasComePastIt(value, cell.marks().lineage().logged()) ? Verdict.KEPT : judge(value);
     }
     return cell.hasRow() || Holds.stampOf(cell) != 0 ? Verdict.UNSURE : Verdict.KEPT;
+  }
+
+  /** The place of a snapshot's row has no position, so the cell tells how far its row has come. */
+  private boolean hasComePastIt(Change.Place row, Lineage.Logged logged) {
+    long readBy = row.sourceMillis() + (row.hasRoundedTime() ? 999 : 0);
+    return row.sourcePosition() == 0
+        && event.inStream().sourcePosition() != 0
+        && (row.madeAt(logged.millis(), logged.position()).wasMadeAfter(event.inStream())
+            || row.madeAt(readBy, logged.snapshot()).wasMadeAfter(event.inStream()));
   }
 
   Verdict judge(Change.Place row) {

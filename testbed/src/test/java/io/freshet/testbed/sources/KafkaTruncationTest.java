@@ -75,6 +75,28 @@ class KafkaTruncationTest extends KafkaFixture {
   }
 
   @Test
+  void resentTruncationSparesTheRowsOfALaterSnapshot() {
+    start(CATALOG);
+    String truncation = "{'op':'t','source':{'table':'videos','lsn':10,'ts_ms':10}}";
+    String row =
+        "{'op':'%s','after':{'id':'%s','title':null},'source':{'table':'videos','lsn':%d,"
+            + "'sequence':'[\\'1\\',\\'%3$d\\']','ts_ms':%4$d}}";
+    send(0, null, truncation);
+    settle();
+    send(0, null, row.formatted("c", "inserted", 11, 11));
+    // A signal that is read again has its snapshot taken at the signal's position.
+    send(0, null, row.formatted("r", "inserted", 5, 20));
+    send(0, null, row.formatted("r", "near", 30, 30));
+    send(1, null, row.formatted("r", "far", 30, 30));
+    settle();
+    send(0, null, truncation);
+    settle();
+
+    assertThat(shown("inserted", "near", "far")).containsOnly("{}");
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @Test
   void listedTablesAreDifferentOnes() {
     start(CATALOG + ", tables: [idle, nightly]");
     event("c", "idle", "kept");
