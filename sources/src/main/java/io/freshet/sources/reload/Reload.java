@@ -44,6 +44,10 @@ public record Reload(Context context, int group, Fence fence, Predicate<Cell> is
     }
   }
 
+  public boolean hasMarked(Cell cell, int shard) {
+    return cell.marks().seenAt() > context.staging().sequenceOf(fence, shard);
+  }
+
   @Override
   public Verdict judge(ItemId id, Cell cell, int shard) {
     // A split dates every cell that it moves.

@@ -2,11 +2,14 @@ package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.staging.Origin;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +47,31 @@ class KafkaReloadTest extends KafkaFixture {
     assertThat(rig.letters("events")).isEmpty();
     readAgain(CATALOG);
     assertThat(shown("gone", "a", "later")).containsExactly("withdrawn", "{}", "{}");
+  }
+
+  @Test
+  void valueThatOutlivesItsItemDuringTheSweepIsStillWithdrawn() throws Exception {
+    String yaml = yaml(CATALOG.replace("catalog", "verdict")).replace("state:", "title:").replace("reason: keyword", "rev: long");
+    rig = new Rig(yaml, folder).start();
+    snapshot("a", "b", "gone");
+    settle();
+    assertThat(rig.cell("gone", "verdict").hasRow()).isTrue();
+    AtomicLong versions = new AtomicLong();
+    ItemId id = ItemId.of("gone");
+    int owner = rig.group("catalog");
+    rig.afterEachFence =
+        () -> {
+          List<Change> anew =
+              List.of(
+                  new Change.Delete(id, owner, Version.of(versions.incrementAndGet())),
+                  new Change.Create(id, owner, Version.of(versions.incrementAndGet()), Fields.EMPTY));
+          rig.staging.write(rig.node.configuration(), Origin.live("test"), anew).join();
+        };
+    snapshot("a", "b");
+    settle();
+
+    assertThat(rig.cell("gone", "verdict")).as("%s", rig.letters("events")).doesNotMatch(Cell::hasRow);
+    assertThat(rig.cell("a", "verdict").hasRow()).isTrue();
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Gap;
+import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,6 +50,8 @@ final class Rig implements AutoCloseable {
   volatile Predicate<Change> tooLarge = _ -> false;
   volatile boolean roomForLetters = true;
   volatile int shardOfDebts;
+  volatile Runnable afterEachFence = () -> {};
+  volatile Consumer<Change> afterEachChange = _ -> {};
   Sources sources;
 
   private record Gate(Predicate<Change> which, CompletableFuture<Void> opened) {}
@@ -70,6 +74,11 @@ final class Rig implements AutoCloseable {
     node = new LoneSources(yaml, folder, defences);
     staging =
         new MemoryStaging(node::configuration) {
+          @Override
+          public synchronized CompletableFuture<Fence> fence() {
+            return super.fence().whenComplete((_, _) -> afterEachFence.run());
+          }
+
           @Override
           public LetterStore letters() {
             return letterStore;
@@ -106,12 +115,19 @@ final class Rig implements AutoCloseable {
                                     ? replay.change()
                                     : change.unplaced())
                             ? WriteResult.refused(Outcome.THROTTLED, WriteResult.ITEM_TOO_LARGE)
-                            : super.write(configuration, origin, List.of(change)).join().getFirst())
+                            : writeOne(configuration, origin, change))
                     .toList();
             IntStream.range(0, changes.size())
                 .filter(i -> results.get(i).outcome() == Outcome.APPLIED)
                 .forEach(i -> applied.add(changes.get(i).unplaced()));
             return completedFuture(results);
+          }
+
+          private WriteResult writeOne(Configuration configuration, Origin origin, Change change) {
+            WriteResult result =
+                super.write(configuration, origin, List.of(change)).join().getFirst();
+            afterEachChange.accept(change);
+            return result;
           }
         };
   }
