@@ -327,6 +327,14 @@ public final class LogOrder {
     return Version.max(bar(), cell.owed());
   }
 
+  /** Where a rounded time cannot order a snapshot's row against another table, its position does. */
+  Place placeInLog() {
+    Place dated = place();
+    return event.isOfSnapshot() && dated.hasRoundedTime()
+        ? dated.madeAt(dated.sourceMillis(), event.position())
+        : dated;
+  }
+
   /** A snapshot's row is no older than the changes before it, whatever its clock says. */
   Place place() {
     return event.isOfSnapshot() && verdict == Verdict.NEWER && millis < last.millis()

@@ -1,0 +1,39 @@
+package io.freshet.staging.rules;
+
+import static io.freshet.staging.Fixtures.A;
+import static io.freshet.staging.Fixtures.CATALOG;
+import static io.freshet.staging.Fixtures.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Change.Place;
+import io.freshet.model.Fields;
+import io.freshet.model.LogEvent;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** MySQL gives a snapshot's time in whole seconds. */
+class RoundedSnapshotTest {
+  private static final int STATS = 1;
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "40, true"})
+  void rowFromTheSecondOfItsItemsDeleteGoesByItsPosition(long position, boolean isTheNewItems) {
+    Item item = new Item();
+    item.configuration =
+        Configuration.parse(
+            "{owner: catalog, groups: {catalog: {fields: {a: text}}, stats: {fields: {b: text}}}}");
+    Change delete = new Change.Delete(A, CATALOG, Version.of(2));
+    Change create = new Change.Create(A, CATALOG, Version.of(3), Fields.EMPTY);
+    item.decide(Item.event(delete, new Place(1, 1, 5200, 20)), false);
+    item.decide(Item.event(create, new Place(1, 2, 5200, 30)), false);
+
+    LogEvent row =
+        new LogEvent(LogEvent.Kind.INITIAL_ROW, LogEvent.Numbering.POSITION, position, 0, false, 0);
+    item.decide(new Change.Placed(put(STATS, position), new Place(2, 1, 5000, 0), row), false);
+
+    assertThat(item.row.cell(STATS).hasRow()).isEqualTo(isTheNewItems);
+  }
+}
