@@ -123,7 +123,9 @@ final class TopicReload implements AutoCloseable {
           Change.Place value = cell.marks().valueAt();
           // A cell also changes with its item's delete, so an event's value goes by its place.
           boolean isAnEvents = value != null && cell.owed() == null && !cell.marks().fetched();
-          if (isAnEvents ? reload.hasMarked(cell, shard) : reload.judge(id, cell, shard) == Verdict.KEPT) {
+          if (isAnEvents
+              ? reload.hasMarked(cell, shard)
+              : reload.judge(id, cell, shard) == Verdict.KEPT) {
             return Verdict.KEPT;
           }
           if (value == null) {

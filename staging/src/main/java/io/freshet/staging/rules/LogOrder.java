@@ -327,7 +327,9 @@ public final class LogOrder {
     return Version.max(bar(), cell.owed());
   }
 
-  /** Where a rounded time cannot order a snapshot's row against another table, its position does. */
+  /**
+   * Where a rounded time cannot order a snapshot's row against another table, its position does.
+   */
   Place placeInLog() {
     Place dated = place();
     return event.isOfSnapshot() && dated.hasRoundedTime()

@@ -158,7 +158,11 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     return order != null
         && (order.isOvertaken(versionOf(change))
             || EarlyRows.wentWithItsItem(
-                step.configuration(), step.row(), change.group(), order.placeInLog(), change.stated()));
+                step.configuration(),
+                step.row(),
+                change.group(),
+                order.placeInLog(),
+                change.stated()));
   }
 
   /** Whether a snapshot repeats what the stream has brought, or the other way round. */

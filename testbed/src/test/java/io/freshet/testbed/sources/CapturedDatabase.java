@@ -26,6 +26,9 @@ interface CapturedDatabase extends AutoCloseable {
   /** What a connector of this name needs to read the database, and no more. */
   Map<String, String> connectorSettings(String connector, KafkaBroker broker);
 
+  /** Raises the positions of later changes. */
+  void beginNextLogFile();
+
   /** Runs statements that are parted by semicolons. */
   default void execute(String sql) {
     try (Connection connection = connect();

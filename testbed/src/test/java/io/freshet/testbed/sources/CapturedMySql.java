@@ -134,6 +134,11 @@ final class CapturedMySql implements CapturedDatabase {
   }
 
   @Override
+  public void beginNextLogFile() {
+    execute("flush binary logs");
+  }
+
+  @Override
   public void close() {
     process.close();
   }

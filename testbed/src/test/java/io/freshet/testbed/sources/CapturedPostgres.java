@@ -47,6 +47,12 @@ record CapturedPostgres(PostgresServer server) implements CapturedDatabase {
   }
 
   @Override
+  public void beginNextLogFile() {
+    // A file that holds nothing is not left.
+    execute("select pg_logical_emit_message(false, 'filler', ''); select pg_switch_wal()");
+  }
+
+  @Override
   public void close() {
     server.close();
   }

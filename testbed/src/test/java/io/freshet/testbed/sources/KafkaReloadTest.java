@@ -9,11 +9,11 @@ import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.staging.Origin;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -51,7 +51,10 @@ class KafkaReloadTest extends KafkaFixture {
 
   @Test
   void valueThatOutlivesItsItemDuringTheSweepIsStillWithdrawn() throws Exception {
-    String yaml = yaml(CATALOG.replace("catalog", "verdict")).replace("state:", "title:").replace("reason: keyword", "rev: long");
+    String yaml =
+        yaml(CATALOG.replace("catalog", "verdict"))
+            .replace("state:", "title:")
+            .replace("reason: keyword", "rev: long");
     rig = new Rig(yaml, folder).start();
     snapshot("a", "b", "gone");
     settle();
@@ -64,13 +67,16 @@ class KafkaReloadTest extends KafkaFixture {
           List<Change> anew =
               List.of(
                   new Change.Delete(id, owner, Version.of(versions.incrementAndGet())),
-                  new Change.Create(id, owner, Version.of(versions.incrementAndGet()), Fields.EMPTY));
+                  new Change.Create(
+                      id, owner, Version.of(versions.incrementAndGet()), Fields.EMPTY));
           rig.staging.write(rig.node.configuration(), Origin.live("test"), anew).join();
         };
     snapshot("a", "b");
     settle();
 
-    assertThat(rig.cell("gone", "verdict")).as("%s", rig.letters("events")).doesNotMatch(Cell::hasRow);
+    assertThat(rig.cell("gone", "verdict"))
+        .as("%s", rig.letters("events"))
+        .doesNotMatch(Cell::hasRow);
     assertThat(rig.cell("a", "verdict").hasRow()).isTrue();
   }
 

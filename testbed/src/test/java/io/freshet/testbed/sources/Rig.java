@@ -7,8 +7,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.Gap;
 import io.freshet.model.Fence;
+import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
