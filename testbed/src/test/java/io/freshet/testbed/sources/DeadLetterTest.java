@@ -144,7 +144,7 @@ class DeadLetterTest extends KafkaFixture {
   @Test
   void sourceThatHasNoRoomForLettersWaitsAndDropsNone() {
     for (int n = 0; n < 3000; n++) {
-      send(0, "item" + n, "{'version':1,'fields':{'title':5,'body':'" + "x".repeat(1000) + "'}}");
+      send(0, "item" + n, "{'version':'first','fields':{'body':'" + "x".repeat(1000) + "'}}");
     }
     producer.flush();
     rig = new Rig(yaml("group: catalog"), folder);

@@ -183,7 +183,7 @@ class ReplayTest extends KafkaFixture {
   void unfitTakedownAtTheStoredVersionWithholdsUntilItIsReplayed() {
     start("group: verdict");
     send(0, "a", "{'version':5,'fields':{'state':'ok'}}");
-    send(0, "a", "{'version':5,'fields':{'state':'taken_down','reason':7}}");
+    send(0, "a", "{'version':5,'fields':{'state':'taken_down','reason':{'code':7}}}");
     settle();
     assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
 
@@ -198,7 +198,7 @@ class ReplayTest extends KafkaFixture {
     start(DEBEZIUM.replace("catalog", "verdict"));
     change(0, "c", 1, "a", "'rev':4,'state':'taken_down'");
     change(0, "d", 2, "a", "'rev':4,'state':'taken_down'");
-    change(0, "c", 3, "a", "'rev':1,'state':'taken_down','reason':7");
+    change(0, "c", 3, "a", "'rev':1,'state':'taken_down','reason':{'code':7}");
     settle();
 
     assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
@@ -220,7 +220,7 @@ class ReplayTest extends KafkaFixture {
   @Test
   void ownersTombstoneOvertakesNoLetterOfAnotherGroup() {
     start("group: verdict");
-    send(0, "a", "{'version':7,'fields':{'state':7}}");
+    send(0, "a", "{'version':7,'fields':{'state':{'code':7}}}");
     settle();
     rig.write(new Change.Delete(ItemId.of("a"), rig.group("catalog"), Version.of(102)));
 
@@ -231,7 +231,7 @@ class ReplayTest extends KafkaFixture {
   @ValueSource(ints = {1, 5})
   void deleteEndsTheHoldOfARowThatWasInsertedAgain(int firstRevision) {
     String settings = DEBEZIUM.replace("catalog", "verdict");
-    String unfit = "'rev':1,'state':'taken_down','reason':7";
+    String unfit = "'rev':1,'state':'taken_down','reason':{'code':7}";
     start(settings);
     change(0, "c", 1, "a", "'state':'taken_down','rev':" + firstRevision);
     change(0, "d", 2, "a", "'rev':" + firstRevision);
@@ -259,9 +259,9 @@ class ReplayTest extends KafkaFixture {
     start(DEBEZIUM.replace("catalog", "verdict"));
     change(0, "c", 1, "a", "'rev':5,'state':'ok'");
     change(0, "d", 2, "a", "'rev':5");
-    change(0, "c", 3, "a", "'state':'ok','reason':7,'rev':" + secondRevision);
+    change(0, "c", 3, "a", "'state':'ok','reason':{'code':7},'rev':" + secondRevision);
     settle();
-    change(1, "c", 5, "a", "'rev':1,'state':'taken_down','reason':7");
+    change(1, "c", 5, "a", "'rev':1,'state':'taken_down','reason':{'code':7}");
     settle();
     change(0, "d", 4, "a", "'rev':" + secondRevision);
     settle();
@@ -276,14 +276,14 @@ class ReplayTest extends KafkaFixture {
   void letterOfADeletedItemsRowDoesNotReachTheNextItem(boolean fitsNow) {
     String settings = DEBEZIUM.replace("catalog", "tags");
     ItemId id = ItemId.of("a");
-    start(settings);
+    rig = new Rig(yaml(settings).replace("tags: keyword", "tags: long"), folder).start();
     rig.write(new Change.DeleteLatest(id, rig.group("catalog"), new Change.Place(1, 1, 20, 20)));
-    change(0, "c", 10, "a", "'rev':1,'tags':7");
+    change(0, "c", 10, "a", "'rev':1,'tags':2.5");
     change(0, "d", 19, "a", "'rev':1");
     settle();
     rig.write(new Change.Create(id, rig.group("catalog"), Version.of(2), Fields.EMPTY));
     assertThat(rig.letters("events")).hasSize(1);
-    restart(yaml(settings).replace("tags: keyword", fitsNow ? "tags: long" : "tags: keyword"));
+    restart(yaml(settings).replace("tags: keyword", fitsNow ? "tags: double" : "tags: long"));
 
     DeadLetter.Replay replay = replay(false);
 
