@@ -27,6 +27,7 @@ import io.freshet.staging.leader.Room;
 import io.freshet.staging.leader.ShardLeader;
 import io.freshet.staging.links.LinkWork;
 import io.freshet.staging.shard.RowFetcher;
+import io.freshet.staging.shard.Rows;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.shard.ShardExports;
 import io.freshet.staging.split.Splits;
@@ -38,6 +39,7 @@ import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -71,6 +73,7 @@ public final class StagingService {
   private final Crowding crowding;
   private final Splits splits;
   private final SortedMap<Integer, ShardLeader> leaders = new TreeMap<>();
+  private long localRows;
   private int replicaCount = 1;
 
   public StagingService(Environment env, ClusterView cluster, Host host) {
@@ -189,11 +192,17 @@ public final class StagingService {
   }
 
   private long cacheBytesPerShard() {
-    return env.bytesFor(HeapShare.ROW_CACHE) / replicaCount;
+    return Rows.budget(env.bytesFor(HeapShare.ROW_CACHE), localRows) / replicaCount;
   }
 
   private void tick() {
     replicaCount = Math.max(1, replicas.local().size());
+    localRows =
+        replicas.local().values().stream()
+            .map(Replica::machine)
+            .filter(Objects::nonNull)
+            .mapToLong(Shard::livingRows)
+            .sum();
     Set<Integer> shards = new TreeSet<>(replicas.local().keySet());
     shards.addAll(leaders.keySet());
     for (int shard : shards) {

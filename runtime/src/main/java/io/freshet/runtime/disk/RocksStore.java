@@ -33,8 +33,7 @@ final class RocksStore implements KeyValueStore {
   private final RocksDB database;
   private final Consumer<RocksStore> onClose;
   private final TableScrub scrub;
-  private final ColdTables coldTables;
-  private volatile boolean compressing;
+  private final Tables tables;
   private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
   private final NativeGuard guard = new NativeGuard();
   private final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
@@ -42,7 +41,7 @@ final class RocksStore implements KeyValueStore {
 
   RocksStore(Path folder, RocksDB database, Options options, Consumer<RocksStore> onClose) {
     this.scrub = new TableScrub(database, options);
-    this.coldTables = new ColdTables(database);
+    this.tables = new Tables(folder, database, guard);
     this.folder = folder;
     this.database = database;
     this.onClose = onClose;
@@ -114,25 +113,12 @@ final class RocksStore implements KeyValueStore {
     return use("verify", scrub::next);
   }
 
-  /** As {@link ColdTables#compressOne}. */
-  boolean compressColdTable(long nowNanos) {
-    compressing = true;
-    try {
-      long freeBytes = folder.toFile().getUsableSpace();
-      return failure.get() == null
-          && freeBytes > ColdTables.FREE_BYTES_NEEDED
-          && use("compress", () -> coldTables.compressOne(nowNanos, freeBytes));
-    } finally {
-      compressing = false;
-    }
+  Tables tables() {
+    return tables;
   }
 
   @Override
   public synchronized void close() {
-    if (compressing && database.isOwningHandle()) {
-      // At its low priority the work could keep a close waiting for a long time.
-      database.cancelAllBackgroundWork(/* wait= */ false);
-    }
     guard.close(() -> {
       snapshots.forEach(RocksSnapshot::close);
       database.close();
@@ -151,12 +137,15 @@ final class RocksStore implements KeyValueStore {
     }
   }
 
-  /** Says whether the range was visited to its end. */
+  /**
+   * Says whether the range was visited to its end. Long scans use snapshots, and leave the block
+   * cache alone.
+   */
   private boolean iterate(
       org.rocksdb.@Nullable Snapshot moment, byte[] from, byte @Nullable [] to, Visitor visitor)
       throws IOException, RocksDBException {
     try (Slice bound = to == null ? null : new Slice(to);
-        ReadOptions options = new ReadOptions().setSnapshot(moment).setFillCache(false)) {
+        ReadOptions options = new ReadOptions().setSnapshot(moment).setFillCache(moment == null)) {
       if (bound != null) {
         options.setIterateUpperBound(bound);
       }

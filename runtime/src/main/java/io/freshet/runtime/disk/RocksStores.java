@@ -1,13 +1,13 @@
 package io.freshet.runtime.disk;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.OperatingSystemMXBean;
 import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.StoreException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,6 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Env;
@@ -26,29 +25,18 @@ import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's stores, and the settings and memory that they share. */
 final class RocksStores implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(RocksStores.class);
   private static final long MIB = 1 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
-
-  private static final int COLD_LEVEL = 3;
-  private static final int DICTIONARY_BYTES = 128 << 10;
-  private static final Duration LOOK_FOR_COLD_TABLES = Duration.ofSeconds(10);
-
-  /** Compressing takes at most a tenth of one core, at a low priority. */
-  private static final int REST_PER_WORK = 9;
 
   private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final BloomFilter filter;
-  private final CompressionOptions coldCompression;
   private final Options options;
-  private final Thread compressor;
+  private final StoreUpkeep upkeep;
   private boolean closed;
 
   RocksStores(long memoryBytes) throws IOException {
@@ -57,11 +45,6 @@ final class RocksStores implements AutoCloseable {
     cache = new LRUCache(memoryBytes);
     writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
     filter = new BloomFilter(BLOOM_BITS_PER_KEY);
-    coldCompression =
-        new CompressionOptions()
-            .setLevel(COLD_LEVEL)
-            .setMaxDictBytes(DICTIONARY_BYTES)
-            .setZStdMaxTrainBytes(16 * DICTIONARY_BYTES);
     options =
         new Options()
             .setCreateIfMissing(true)
@@ -79,11 +62,13 @@ final class RocksStores implements AutoCloseable {
             // list.
             .setAllowConcurrentMemtableWrite(false)
             .setCompactionStyle(CompactionStyle.LEVEL)
-            // Keys are hashes, so each compaction out of level 0 rewrites the whole next level.
-            .setLevel0FileNumCompactionTrigger(8)
+            .setLevel0FileNumCompactionTrigger(Tables.FLUSHES_PER_COMPACTION)
+            .setLevel0SlowdownWritesTrigger(2 * Tables.FLUSHES_PER_COMPACTION)
+            // About what those flushes hold. The largest shard then has two more levels.
+            .setMaxBytesForLevelBase(Math.clamp(4 * memoryBytes, 256 * MIB, 1024 * MIB))
+            .setCompactionReadaheadSize(MIB / 2)
             .setCompressionType(CompressionType.NO_COMPRESSION)
-            .setCompressionOptions(coldCompression)
-            .setTargetFileSizeBase(ColdTables.TABLE_BYTES)
+            .setTargetFileSizeBase(32 * MIB)
             .setMaxBackgroundJobs(2)
             .setMaxFileOpeningThreads(1)
             // Small steady writes keep a compaction from holding up the log's fsync.
@@ -94,34 +79,11 @@ final class RocksStores implements AutoCloseable {
             .setMaxLogFileSize(MIB)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0);
-    compressor = BackgroundThreads.named("cold-tables").newThread(this::compressColdTables);
-    compressor.start();
-  }
-
-  private void compressColdTables() {
-    try {
-      while (true) {
-        Thread.sleep(LOOK_FOR_COLD_TABLES);
-        for (RocksStore store : open) {
-          compressColdTables(store);
-        }
-      }
-    } catch (InterruptedException closing) {
-      LOG.debug("The stores are closed");
-    }
-  }
-
-  private static void compressColdTables(RocksStore store) throws InterruptedException {
-    try {
-      for (long start = System.nanoTime();
-          store.compressColdTable(start);
-          start = System.nanoTime()) {
-        Thread.sleep(Duration.ofNanos(REST_PER_WORK * (System.nanoTime() - start)));
-      }
-    } catch (UncheckedIOException failure) {
-      // The store has closed, or has kept the failure for its next check.
-      LOG.debug("A store was not compressed", failure);
-    }
+    upkeep =
+        new StoreUpkeep(
+            open,
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    upkeep.start();
   }
 
   /**
@@ -182,10 +144,9 @@ final class RocksStores implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    compressor.interrupt();
+    upkeep.close();
     open.forEach(RocksStore::close);
     options.close();
-    coldCompression.close();
     filter.close();
     writeBuffers.close();
     cache.close();

@@ -13,15 +13,22 @@ import io.freshet.staging.wire.MovedRows;
 import io.freshet.staging.wire.Spread;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Works out what applying some batches will read, and has it read ahead. */
 final class BatchNeeds {
+  private static final int MOST_WRITERS = 256;
+
   private final Shard shard;
   private final ReadAhead reader;
   private final List<Need> needs = new ArrayList<>();
   private final List<CompletableFuture<?>> reads = new ArrayList<>();
+
+  /** The first write of each writer whose window is closed. */
+  private final Map<String, Change.WriterSeq> writers = new LinkedHashMap<>();
 
   /** The groups whose old value every change is compared with. */
   private final BitSet inputs = new BitSet();
@@ -43,12 +50,26 @@ final class BatchNeeds {
   CompletableFuture<?> read(List<Batch> batches) {
     batches.forEach(this::add);
     reads.add(reader.read(needs));
+    if (!writers.isEmpty()) {
+      List<Change.WriterSeq> writes = List.copyOf(writers.values());
+      reads.add(
+          reader
+              .onWorker(() -> WriterWindows.readFor(shard.store, writes))
+              // A store that fails will again when it is used.
+              .exceptionally(_ -> List.of())
+              .thenAccept(shard.sideKeys.keeperOfReads()));
+    }
     return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new));
   }
 
   private void add(Batch batch) {
     for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
-      needs.add(needOf(ChangeCodec.read(in).unplaced()));
+      Change change = ChangeCodec.read(in).unplaced();
+      needs.add(needOf(change));
+      Change.WriterSeq once = Shard.writerSeqOf(change);
+      if (once != null && writers.size() < MOST_WRITERS && !shard.writers.isOpen(once.writer())) {
+        writers.putIfAbsent(once.writer(), once);
+      }
     }
     batch
         .getLinks()

@@ -47,6 +47,7 @@ public final class MovingKeys {
 
   /** Writes a key, or removes it if the value is null. */
   static void set(Shard shard, byte[] key, byte @Nullable [] value) {
+    shard.writers.closeAll();
     if (value == null) {
       shard.sideKeys.remove(key);
     } else {

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows that changed after a sequence, as one fenced snapshot. */
@@ -242,12 +243,16 @@ public final class RowFetcher {
             extent == Extent.CHANGED_VALUES || extent == Extent.FOR_A_CHILD
                 ? RowKeys.pastLastRow()
                 : new SplitState(state.getLineage()).pastOwnRows();
-        snapshot.scan(first, end, (key, value) -> visit(snapshot, key, Row.wrap(value)));
+        UnaryOperator<byte[]> stored =
+            after == 0
+                ? new ScannedValues(snapshot)::get
+                : key -> requireNonNull(snapshot.get(key));
+        snapshot.scan(first, end, (key, value) -> visit(stored, key, Row.wrap(value)));
         return reply.setAsOf(state.getSequence()).setRows(out.toByteString());
       }
     }
 
-    private boolean visit(KeyValueStore.Snapshot snapshot, byte[] key, Row row) {
+    private boolean visit(UnaryOperator<byte[]> stored, byte[] key, Row row) {
       if (room == 0 || seen++ == MAX_ROWS_SEEN_BY_A_PAGE || out.size() > maxReplyBytes / 8) {
         reply.setNext(ByteString.copyFrom(RowKeys.idOfRow(key).utf8()));
         return false;
@@ -268,7 +273,7 @@ public final class RowFetcher {
             row,
             valuesAfter,
             sentWhole,
-            group -> values.unpack(requireNonNull(snapshot.get(RowKeys.largeValue(id, group)))));
+            group -> values.unpack(stored.apply(RowKeys.largeValue(id, group))));
         room--;
       }
       return true;

@@ -32,6 +32,11 @@ public final class Rows {
   /** A change may rewrite so many bytes of large values, and still count as one like any other. */
   public static final int ORDINARY_CHANGE_BYTES = 4 << 10;
 
+  private static final long AMPLE_BUDGET_BYTES = 256 << 20;
+
+  /** About the heap that a search replica takes for an item. */
+  private static final long BYTES_GIVEN_UP_PER_ROW = 128;
+
   /** An item's row now. It is valid until the next change to the shard. */
   public final class Held implements IntFunction<Fields> {
     final ItemId id;
@@ -106,6 +111,15 @@ public final class Rows {
     this.cache = cache;
     this.takenThrough = log.head();
     this.storedThrough = log.head();
+  }
+
+  /**
+   * How much of their share of the heap a node's shards use. A cache that holds few of the rows
+   * serves only the hot ones, so it gives way to the index as they grow.
+   */
+  public static long budget(long shareBytes, long rows) {
+    long least = Math.max(Math.min(shareBytes, AMPLE_BUDGET_BYTES), shareBytes / 3);
+    return Math.max(least, shareBytes - BYTES_GIVEN_UP_PER_ROW * rows);
   }
 
   public Held get(ItemId id) {

@@ -49,7 +49,7 @@ final class SeqWindow {
   SeqWindow(SideKeys keys, byte[] key) {
     this.keys = keys;
     this.key = key;
-    byte[] stored = keys.get(key);
+    byte[] stored = keys.getReadAhead(key);
     if (stored != null && isHead(stored)) {
       Head head = Head.of(stored);
       hasHead = true;
@@ -84,6 +84,19 @@ final class SeqWindow {
       }
     }
     return whole;
+  }
+
+  /** The keys that opening a window and asking it for a seq would read. Any thread may call. */
+  static List<KeyValueStore.Write> readFor(KeyValueStore store, byte[] key, long seq) {
+    byte[] stored = store.get(key);
+    KeyValueStore.Write head = new KeyValueStore.Write(key, stored);
+    if (stored == null || !isHead(stored)) {
+      // Up to 0.3.0 a window of any length was one piece.
+      return stored != null && stored.length > HEAP_BYTES ? List.of() : List.of(head);
+    }
+    SeqPiece pieces = Head.of(stored).pieces();
+    byte[] piece = pieceKey(key, pieces.seqs[Math.max(0, placeOf(pieces, seq))]);
+    return List.of(head, new KeyValueStore.Write(piece, store.get(piece)));
   }
 
   long floor() {
@@ -206,6 +219,10 @@ final class SeqWindow {
   }
 
   private int placeOf(long seq) {
+    return placeOf(pieces, seq);
+  }
+
+  private static int placeOf(SeqPiece pieces, long seq) {
     int at = pieces.find(seq);
     return at < 0 ? -at - 2 : at;
   }
@@ -214,7 +231,7 @@ final class SeqWindow {
     long base = pieces.seqs[placeOf(seq)];
     if (open == null || open.base != base) {
       saveOpen();
-      open = SeqPiece.decode(requireNonNull(keys.get(pieceKey(key, base))));
+      open = SeqPiece.decode(requireNonNull(keys.getReadAhead(pieceKey(key, base))));
     }
     return open;
   }

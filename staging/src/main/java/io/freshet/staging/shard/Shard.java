@@ -31,6 +31,7 @@ import io.freshet.staging.rules.WriteRules.Decision;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.ShardState;
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -107,11 +108,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes(), env.disk(), this.cacheBytes);
     this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
     this.values = new StoredValues(store, env.heapBytes(), env.loop().random());
-    this.rows =
-        new Rows(store, values, changes, cache, env.meters().counter("freshet.staging.loop.reads"));
+    Counter readsOnLoop = env.meters().counter("freshet.staging.loop.reads");
+    this.rows = new Rows(store, values, changes, cache, readsOnLoop);
     this.reader = new ReadAhead(env, store, values, rows, this.cacheBytes);
     this.bulkReader = new ReadAhead(env, store, values, rows, this.cacheBytes);
-    this.sideKeys = new SideKeys(store);
+    this.sideKeys = new SideKeys(store, readsOnLoop);
     this.writers = new WriterWindows(sideKeys, () -> this.cacheBytes.getAsLong() / 8);
     this.links = new LinkIndex(sideKeys);
     this.letters = new ShardLetters(sideKeys);
@@ -583,7 +584,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     return cell.isLeftOut() || cell.carriesLargeValue();
   }
 
-  private static Change.@Nullable WriterSeq writerSeqOf(Change change) {
+  static Change.@Nullable WriterSeq writerSeqOf(Change change) {
     return switch (change) {
       case Change.Expect expect -> expect.once();
       case Change.Add add -> add.once();

@@ -3,6 +3,7 @@ package io.freshet.staging.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.KeyValueStore;
+import io.micrometer.core.instrument.Counter;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,15 +25,24 @@ final class SideKeys {
   /** About what a changed key takes in memory, beyond its bytes. */
   private static final int KEY_OVERHEAD = 128;
 
+  private static final int MOST_READ_AHEAD = 1024;
+
   private final KeyValueStore store;
+  private final Counter readsOnLoop;
   private NavigableMap<byte[], Pending> changed = sortedMap();
   private NavigableMap<byte[], Pending> outgoing = sortedMap();
+
+  /**
+   * What the store holds for keys that are about to be used. A new map follows each of its changes.
+   */
+  private NavigableMap<byte[], Pending> readAhead = sortedMap();
 
   private long changedBytes;
   private @Nullable Consumer<byte[]> watcher;
 
-  SideKeys(KeyValueStore store) {
+  SideKeys(KeyValueStore store, Counter readsOnLoop) {
     this.store = store;
+    this.readsOnLoop = readsOnLoop;
   }
 
   /** Tells one watcher, or none, of each key that is written or removed. */
@@ -43,6 +53,27 @@ final class SideKeys {
   byte @Nullable [] get(byte[] key) {
     Pending pending = pending(key);
     return pending != null ? pending.value() : store.get(key);
+  }
+
+  /** As {@link #get}, for a key that should have been read ahead. */
+  byte @Nullable [] getReadAhead(byte[] key) {
+    Pending pending = pending(key);
+    Pending known = pending != null ? pending : readAhead.get(key);
+    if (known != null) {
+      return known.value();
+    }
+    readsOnLoop.increment();
+    return store.get(key);
+  }
+
+  /** Takes what a worker reads from the store from now on, unless that changes meanwhile. */
+  Consumer<List<KeyValueStore.Write>> keeperOfReads() {
+    if (readAhead.size() > MOST_READ_AHEAD) {
+      readAhead = sortedMap();
+    }
+    NavigableMap<byte[], Pending> current = readAhead;
+    return reads ->
+        reads.forEach(read -> current.put(read.key(), new Pending(read.value(), false)));
   }
 
   void put(byte[] key, byte[] value) {
@@ -115,9 +146,11 @@ final class SideKeys {
 
   void markStored() {
     outgoing = sortedMap();
+    readAhead = sortedMap();
   }
 
   private boolean tryToStore(List<KeyValueStore.Write> writes) {
+    readAhead = sortedMap();
     try {
       store.write(writes);
       return true;

@@ -99,6 +99,18 @@ final class WriterWindows {
     this.heapBytes = heapBytes;
   }
 
+  boolean isOpen(String writer) {
+    return open.containsKey(new Name(writer, null));
+  }
+
+  /** As {@link SeqWindow#readFor}. */
+  static List<KeyValueStore.Write> readFor(KeyValueStore store, List<Change.WriterSeq> writes) {
+    return writes.stream()
+        .flatMap(once ->
+            SeqWindow.readFor(store, new Name(once.writer(), null).key(), once.seq()).stream())
+        .toList();
+  }
+
   Standing standing(Change.WriterSeq once, ItemId id, Fingerprint write) {
     Standing known = Standing.NEW;
     for (SeqWindow window : windowsOf(once, id)) {
@@ -205,6 +217,11 @@ final class WriterWindows {
   /** Hands the windows' changes to the side keys, ahead of a write-back. */
   void save() {
     open.values().forEach(SeqWindow::save);
+  }
+
+  /** Call it before their keys are set from outside. */
+  void closeAll() {
+    save();
     open.clear();
   }
 

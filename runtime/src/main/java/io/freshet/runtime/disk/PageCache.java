@@ -1,0 +1,55 @@
+package io.freshet.runtime.disk;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.google.common.base.Throwables;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** The page cache belongs to what ranking reads, so other files give back what they took of it. */
+public final class PageCache {
+  private static final class Linux {
+    static final int O_RDONLY = 0;
+    static final int POSIX_FADV_DONTNEED = 4;
+    static final MethodHandle OPEN = find("open", ADDRESS, JAVA_INT);
+    static final MethodHandle CLOSE = find("close", JAVA_INT);
+    static final MethodHandle FADVISE =
+        find("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+
+    @SuppressWarnings("restricted") // the launcher enables native access
+    private static MethodHandle find(String name, MemoryLayout... arguments) {
+      Linker linker = Linker.nativeLinker();
+      return linker.downcallHandle(
+          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
+    }
+  }
+
+  private PageCache() {}
+
+  /**
+   * Frees the pages among a file's first bytes that are on the disk, and that nobody has read
+   * through a mapping. It is only advice, so it never fails.
+   */
+  public static void release(Path file, long bytes) {
+    if (!System.getProperty("os.name").equals("Linux")) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      int handle =
+          (int) Linux.OPEN.invokeExact(arena.allocateFrom(file.toString()), Linux.O_RDONLY);
+      if (handle >= 0) {
+        int _ = (int) Linux.FADVISE.invokeExact(handle, 0L, bytes, Linux.POSIX_FADV_DONTNEED);
+        int _ = (int) Linux.CLOSE.invokeExact(handle);
+      }
+    } catch (Throwable failure) {
+      Throwables.throwIfUnchecked(failure);
+      throw new IllegalStateException(failure);
+    }
+  }
+}
