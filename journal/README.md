@@ -14,6 +14,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The baseline](baseline.md) | How fast was the first working version? Right, and too slow for the 5 s. |
 | [The figures of 0.2.0](figures-0.2.0.md) | What did that release measure, against OpenSearch and on 96 machines? The runs that today's are compared with. |
 | [Stalls](stalls.md) | Why is the rate within 1 s so far below the rate flat out? Seven causes, found by timing each stage. |
+| [Dense runs](dense-runs.md) | What limits a full machine of 8 GiB? Runs of one column on real machines. |
 | **Writes** | |
 | [Write rules](write-rules-and-bulk-precedence.md) | Who wins between a file and a stream? Versions and fences decide, inside the state machine. |
 | [Withdrawals and corrections](write-rules.md) | How does an item come back without a delete being undone? What is inferred only withdraws, and a served version sits beside the source's. |
@@ -28,6 +29,10 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Bulk turns](bulk-turns.md) | Why did a flood starve batches at one shard? Refusal was a lottery. Requests now take turns at the gateway. |
 | [Write hubs](write-hubs.md) | What is left of a change's cost on a fleet? Gathered writes, fewer releases, and compression that was thrown away. |
 | [Linked groups](linked-groups.md) | How does one ban reach 150,000 items? One home row, and paced rounds. |
+| [An id's lives](lives.md) | Which item of a reused id does a write belong to? The one that it names. |
+| [Fair waits](fair-waits.md) | Who waits on a busy shard? Not a ban or a light source, and equal values are not spread. |
+| [Changing models](changing-models.md) | How do vectors stay while a model changes? The next model is a group of its own until a switch. |
+| [Ordinary requests](ordinary-requests.md) | What of gzip, HEAD and a URL given as a path? |
 | [The gateway](the-gateway.md) | How is JSON read strictly and cheaply, within a bounded heap? Streamed, with no tree. |
 | [Memory for clients](memory-for-clients.md) | What stops requests within the limits from filling the heap? One budget for all that clients make a node hold. |
 | **Replication and the cluster** | |
@@ -69,6 +74,8 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Postings of our own](postings-of-our-own.md) | Lucene's postings, or bits and bytes? Our own: a third of the CPU, in nearly three times the disk. |
 | [Sections and tiers](sections-and-tiers.md) | How does a replica of a fleet rank in a third of the time, and why is a repeated search ranked again? |
 | [Words as people write them](words-as-written.md) | How does `wifi` find `Wi-Fi`? Other forms at the same position, found once for each distinct run. |
+| [Equivalent text](equivalent-text.md) | How does text that Unicode counts as equal match alike? One normal form, and stems without accents. |
+| [Finding what was meant](finding-what-was-meant.md) | Which ranking finds the most? Every one that was tried, and how the page is shaped. |
 | [Search copies](search-copies.md) | Does each copy index, or copy segments? Each indexes; copying saved too little. |
 | [Vectors](vector-index.md) | HNSW, or a log of quantized vectors? The log, for its cheap writes. |
 | [Vector clusters](vector-clusters.md) | Scan every vector, or sort them into clusters? Clusters in a mapped file, skipped by a rule that the data sets. |
@@ -80,6 +87,10 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [PostgreSQL's continuity](postgres-continuity.md) | How is it known that the log told the whole story? Epochs, which start when it may not have. |
 | [Kafka and dead letters](kafka-and-dead-letters.md) | What happens to an unreadable event? It is kept, and the value that it replaces is withheld. |
 | [Kafka's deletes and order](kafka-deletes-and-order.md) | What of deletes with no version, reused ids and expired tombstones? And how many batches may be in flight? |
+| [A log's order](log-order.md) | How are Debezium's events ordered without a version? By staging, row by row. |
+| [A source's state](source-state.md) | How does each reply know what it may lack? Heartbeats keep a local table. |
+| [One sweep](one-sweep.md) | How does a reload find what is gone, in one pass? It marks what it has seen in staging. |
+| [One table of conversions](one-table-of-conversions.md) | How does a column become a field, the same through every way in? |
 | [Places](places.md) | How does an event have one effect, however often it is read? Staging remembers where it stood in its stream. |
 | [What the connectors assume](connector-assumptions.md) | Do PostgreSQL, Kafka and the Parquet reader behave as the code expects? Seven mismatches, and what was sound. |
 | [Lookups](fenced-lookups.md) | How is a lagging replica survived? By the version in its reply, and a budget for the primary. |
@@ -97,5 +108,6 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Restores and rollbacks](restores-and-rollbacks.md) | How does going back lose nothing? Epochs of fences, dated points, and values that outlast their group. |
 | [Running short](running-short.md) | Who refuses new items when heap or disk runs out? The shard's leader, before the log, and imports first. |
 | [Trying the package](trying-the-package.md) | Do the unit, the alerts, the tutorial and an upgrade work when they are run? What was run, and what was not. |
+| [Containers](containers.md) | How does a new pod avoid waiting for an absent peer? Its note stays on the machine. |
 | [Outside assumptions](outside-assumptions.md) | Do the libraries, the new code and the defaults do what was assumed? Ten times they did not. |
 | [The promise check](promise-check.md) | How are the promises judged from outside? From what clients sent and got back while nodes failed. |

@@ -9,19 +9,27 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | An early row of a reused id is kept only if both groups come from Debezium, and the delete is more than a lone tombstone |
 | | `replay --as-new` of a late copy of an old `create` revives the item with its first values |
 | | A frozen broker delayed events by up to 22 s |
-| | Debezium's resent rows of a `required` group may count for a reused id. A topic that was missing at a backup gets no `missed:` letter after a restore |
+| | A delete without an id, or a truncation that awaits an operator, names its source in replies but closes nothing |
+| | A cluster's first configuration, and an apply while the brokers do not answer, skip the refusal of compacted topics. Replies still name the source |
+| | `CheckpointStore.save` deletes the parts that it loaded and is not given. That must change before a source is spread over nodes |
 | | In a random workload with placeholders and duplicates, 16 of 800 items were still wrong after two replays, each with a letter |
+| Reloads | A mark is a full change: about 23 µs of CPU a row, a notice in the feed, and a row in the next backup. A side key would avoid the last two |
+| | A sweep scans shards in turn, and one consumer reloads a topic. Nothing above a million rows was run |
+| | A backup does not hold a snapshot's markers, so a snapshot that was under way is not swept after a restore, and its gap stays |
+| | No test shows that the end of a gap waits for the cut |
 | PostgreSQL | A frozen primary delayed the promoted standby's commits by 32 to 47 s |
-| | A call to staging that is cut or throttled may part two rows that can hide. After a failover, a parent's pardon is not ordered with its items' rows |
+| | A log entry that has rewritten 8 MB may part two rows that can hide. After a table is replaced, a parent's pardon is not ordered with its items' rows |
 | | One catch-up of 45 MB took 75 s |
 | | A takedown that was only ever in an idle twin stands, with the source paused |
 | | If a table is renamed and remapped during the upgrade's stop, its deletes under the old name are only withdrawals |
-| | A source that returns to an earlier name, or is restored from an earlier release's backup, may respell its ids unasked |
+| | A source that is restored from an earlier release's backup may respell its ids unasked |
 | Shards | Items that an earlier release let grow past their limit stay so |
 | | With a node cut off, one fan-out took 9.0 s |
 | | Parents' copies, and edits of groups that can hide, are never throttled for a search node's heap. A withdrawn row counts as a whole item for room |
 | | On a node that is short of heap, 450 wide bans at once took 10.5 s to hide all their items |
-| | `wait_for` with a fence does not cover a parent's fan-out, which after an outage of search may not have begun. Only tokens are promised to |
+| | A ban's token also waits for earlier fan-outs of its home shard. Bans in bulk rows get no precedence |
+| | A change of configuration while an old model's values are cleared leaves the rest of them stored |
+| | Each shard makes 2.5 read barriers a second to prove that it is current. Their cost on a fleet is not measured |
 | Searches | With a frozen node, the first searches with `partial` and a timeout under 60 ms got 503 |
 | Imports | The first row whose language is `id`, and whose own id is a word after numbers, is taken for a header if the next row gives no clue |
 | | CSV with quotes escaped by backslashes is refused, with wrong advice |
@@ -31,7 +39,6 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | Restores | A backup of 0.2.0 restores the stream values that hide nothing as bulk rows, so other content at the same version wins |
 | | An item whose link was emptied lacks the linked group after a restore, where it had one with no fields |
 | | A debt that is never paid, of the link of an item that has its owner's value, keeps a restored cluster closed until `--open-early` |
-| | `restore` does not wait for the lookups of a `required` group or of the owner |
 | | A backup that is taken during an approved sweep does not hold the approval. The `sweep-` letters of 0.3.0 do not keep a restored cluster closed |
 | | A removed source's dead letters are in backups, but cannot be listed |
 
@@ -39,7 +46,7 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 
 It followed an intended change of behaviour, and a model that did not write it found it looser.
 
-- `PlantedDamageTest` lets queries fail while every copy of a shard is damaged, and holds back the dropping of copies until the first audit is over.
+- `PlantedDamageTest` lets queries fail while every copy of a shard is damaged. The check of 0.3.0 demanded answers from copies that were known to be wrong.
 
 ## Not tried
 

@@ -3,21 +3,11 @@
 One file for each bug: who found it, how it showed, its cause, its fix or attempt, its test and its cost.
 Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordinary fault. Rank 2 is any other loss, wrong answer, crash or hang. Rank 3 is a late answer, a false alarm or a narrow refusal.
 
-## Open
+## Limits
 
 | Rank | Bug | What happened |
 |---|---|---|
-| 2 | [compacted-reinsert-keeps-old-groups](compacted-reinsert-keeps-old-groups.md) | If compaction takes an item's unread delete, and leaves the next insert or an update with a higher version, the new item keeps the old one's other groups. |
-| 2 | [cut-off-node-acts-on-revoked-key](cut-off-node-acts-on-revoked-key.md) | A gateway that is cut off from the control group, and from every staging node that has heard of a revocation, goes on taking the revoked key. |
-| 2 | [dropped-events-leave-takedown-served](dropped-events-leave-takedown-served.md) | When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again. |
-| 2 | [examined-table-renamed-keeps-truncated-rows](examined-table-renamed-keeps-truncated-rows.md) | If a table shares a Kafka topic with one that is truncated, then gets that one's name and is truncated too, the rows that it got before the first truncation stay served until an operator acts on a dead letter. |
 | 2 | [joined-csv-header-among-word-ids](joined-csv-header-among-word-ids.md) | In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread. |
-| 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
-| 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
-| 2 | [table-renamed-back-keeps-truncated-rows](table-renamed-back-keeps-truncated-rows.md) | If a table keeps its Debezium topic, is renamed and gets its name back, a truncation may leave the rows that were inserted meanwhile served until an operator acts on a dead letter. |
-| 3 | [large-transaction-delays-takedowns](large-transaction-delays-takedowns.md) | A takedown that is committed just after a transaction of millions of rows takes longer than 5 s. |
-| 3 | [slow-connector-takeover](slow-connector-takeover.md) | Once, with 0.3.0, no Kafka event arrived for 10.1 s while the connector's node was frozen; it has not shown again, and its cause is not known. |
-| 3 | [takedown-at-switch-revealed-without-yes](takedown-at-switch-revealed-without-yes.md) | A takedown that is acknowledged just before the switch of a change that removes its `hide_when` is served after the switch, though nobody said yes. |
 
 ## Fixed
 
@@ -45,6 +35,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [debezium-changed-id-leaves-old-item](debezium-changed-id-leaves-old-item.md) | A Debezium update that changed the id column left the old item served for good. |
 | 1 | [debezium-delete-with-made-up-id](debezium-delete-with-made-up-id.md) | If the item's id was not the table's key, a Debezium delete removed the id `0`, and the real item stayed served. |
 | 1 | [debezium-ignores-deleted-path](debezium-ignores-deleted-path.md) | With `format: debezium`, `paths.deleted` was accepted and ignored, so soft-deleted rows stayed served. |
+| 1 | [debezium-jsonb-list-is-one-keyword](debezium-jsonb-list-is-one-keyword.md) | A `jsonb` list from Debezium became one keyword, so filters and `hide_when` missed it. |
+| 1 | [debezium-padded-takedown-served](debezium-padded-takedown-served.md) | Through Debezium, a takedown in a `char(n)` or `citext` column hid nothing. |
 | 1 | [debezium-reinserted-takedown-lost](debezium-reinserted-takedown-lost.md) | A takedown row that was inserted a second time, at revision 1, was dropped in silence. |
 | 1 | [debezium-resent-delete](debezium-resent-delete.md) | A Debezium delete that was delivered twice deleted the newer item under its id, with its other groups' values. |
 | 1 | [debezium-truncate-leaves-items-served](debezium-truncate-leaves-items-served.md) | After a Debezium truncation, all the table's items stayed served. |
@@ -56,6 +48,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [derivation-backlog-kills-node](derivation-backlog-kills-node.md) | After an outage of the derivation service, a backlog of long texts ran the node out of heap, again after a restart. |
 | 1 | [drain-status-hides-staging-copies](drain-status-hides-staging-copies.md) | `drain` said to stop a node once `status` listed no shard on it, but `status` never listed staging followers, so the shard lost its majority. |
 | 1 | [emptied-sole-seed-founds-second-cluster](emptied-sole-seed-founds-second-cluster.md) | A sole seed that returned with an empty folder founded a second cluster beside its own, and acknowledged writes. |
+| 1 | [export-from-before-gap-ends-it](export-from-before-gap-ends-it.md) | A complete import ended a gap that had opened after its export, so a lost takedown's item was served under a healthy status. No release had this bug. |
 | 1 | [facet-on-many-keywords-kills-node](facet-on-many-keywords-kills-node.md) | One facet or sort on a keyword field with many distinct values ran a node out of heap. |
 | 1 | [failing-log-looks-healthy](failing-log-looks-healthy.md) | A node whose every fsync failed counted as a sound voter: `status` was healthy, and the next orderly restart stopped all writes. |
 | 1 | [fan-out-ignores-room](fan-out-ignores-room.md) | The copies of parents reached their items with no check of room, so 100 acknowledged lines ran a node out of heap, again after a restart. |
@@ -150,6 +143,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [bytea-output-renames-items](bytea-output-renames-items.md) | A change of the server's `bytea_output` gave every item another id, so deletes were missed and takedowns lifted. |
 | 2 | [cli-without-locale-garbles-words](cli-without-locale-garbles-words.md) | With no LANG, the command garbled non-ASCII arguments and answered for other words. |
 | 2 | [column-pages-double-together](column-pages-double-together.md) | When items all over the catalog gained values, the index's pages doubled at once and spent the reserve, so every takedown that added a value was `throttled`. |
+| 2 | [compacted-reinsert-keeps-old-groups](compacted-reinsert-keeps-old-groups.md) | If compaction takes an item's unread delete, and leaves the next insert or an update with a higher version, the new item keeps the old one's other groups. |
 | 2 | [compaction-during-first-read-loses-delete](compaction-during-first-read-loses-delete.md) | A Debezium delete that was compacted away during the first read of a topic was missed. |
 | 2 | [compaction-hides-reinsert-or-new-id](compaction-hides-reinsert-or-new-id.md) | If compaction took unread events of Debezium's, a takedown in a row that was inserted again was dropped, and an item whose id had changed stayed served under the old one. |
 | 2 | [compaction-keeps-stale-large-value](compaction-keeps-stale-large-value.md) | If Debezium writes with Kafka transactions and compaction takes just one unread update, the placeholder in the row's next update keeps an outdated large value. |
@@ -167,6 +161,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [cursor-after-long-to-timestamp](cursor-after-long-to-timestamp.md) | A cursor skipped all further items, or repeated them, after its sort field changed from `long` to `timestamp`. |
 | 2 | [cut-link-holds-parent-copies](cut-link-holds-parent-copies.md) | With the link cut between a shard's leader and its only search node, the copies of parents that added values waited until it healed, and new items of wide parents stayed hidden. |
 | 2 | [cut-link-to-only-assembler](cut-link-to-only-assembler.md) | With one assembler node, a cut link between it and a shard's leader, or its only search replica, kept acknowledged changes from becoming searchable. |
+| 2 | [cut-off-node-acts-on-revoked-key](cut-off-node-acts-on-revoked-key.md) | A gateway that is cut off from the control group, and from every staging node that has heard of a revocation, goes on taking the revoked key. |
 | 2 | [dead-letters-counted-as-none](dead-letters-counted-as-none.md) | While one shard had no leader, a source's dead letters were counted as 0, and the console said "None. Every event could be used." |
 | 2 | [debezium-hstore-placeholder-stored](debezium-hstore-placeholder-stored.md) | Debezium's placeholder for an unchanged `hstore` replaced the stored value. |
 | 2 | [debezium-incremental-snapshot-hides-all](debezium-incremental-snapshot-hides-all.md) | With `source.lsn` as the version, a Debezium incremental snapshot took every item out of search. |
@@ -175,6 +170,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [debezium-null-vector-unchecked-on-reused-id](debezium-null-vector-unchecked-on-reused-id.md) | Under a reused id, Debezium's doubtful `null` cleared a vector with no letter. |
 | 2 | [debezium-numeric-array](debezium-numeric-array.md) | A Debezium `numeric[]` column was served as base64. |
 | 2 | [debezium-placeholder-overtakes-update](debezium-placeholder-overtakes-update.md) | On a topic that had been given another partition, a placeholder overtook the update before it, and an outdated large value was served. |
+| 2 | [debezium-unwrap-serves-placeholder](debezium-unwrap-serves-placeholder.md) | Behind Debezium's unwrap transform, its placeholder was served as text, and dates were in 1970. |
 | 2 | [decomposed-query-first-letter](decomposed-query-first-letter.md) | A query in half-width katakana, or in decomposed Japanese or Korean, was searched as its first character alone. |
 | 2 | [deep-keyword-sort-kills-all-nodes](deep-keyword-sort-kills-all-nodes.md) | Three legal searches, sorted by a long keyword at a deep offset, killed all three nodes. |
 | 2 | [delete-with-empty-id-leaves-item-served](delete-with-empty-id-leaves-item-served.md) | If the id was a text or nullable column outside the table's key, a delete was never looked for by its key, and the item stayed served. |
@@ -186,10 +182,12 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [drain-counts-dead-nodes-status-healthy](drain-counts-dead-nodes-status-healthy.md) | `drain` counted dead nodes as room, and `status` then said Healthy while every shard had a dead copy. |
 | 2 | [drain-of-last-assembler](drain-of-last-assembler.md) | The last assembler could be drained, and once it was stopped no change became searchable. |
 | 2 | [drained-seed-captures-new-cluster](drained-seed-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if a former founder's emptied machine was a seed of the new one. |
+| 2 | [dropped-events-leave-takedown-served](dropped-events-leave-takedown-served.md) | When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again. |
 | 2 | [early-insert-of-reused-id-dropped](early-insert-of-reused-id-dropped.md) | If an id is used again, and Kafka delivers its row of a group that cannot hide before the item's creation, that row is dropped with no dead letter. |
 | 2 | [early-placeholder-dropped-without-letter](early-placeholder-dropped-without-letter.md) | Debezium's update with a placeholder was dropped with no letter, if it was made after its item's delete and read before the id's next creation. |
 | 2 | [edits-spend-takedown-reserve](edits-spend-takedown-reserve.md) | Edits that widened the index's columns spent the reserve, and from then on every takedown that added a value was `throttled`. |
 | 2 | [edits-widen-columns-past-heap](edits-widen-columns-past-heap.md) | Where many numeric fields held nearly equal values, a few edits to very different ones could run a search node out of heap. |
+| 2 | [examined-table-renamed-keeps-truncated-rows](examined-table-renamed-keeps-truncated-rows.md) | If a table shares a Kafka topic with one that is truncated, then gets that one's name and is truncated too, the rows that it got before the first truncation stay served until an operator acts on a dead letter. |
 | 2 | [expect-duplicate-names-anothers-version](expect-duplicate-names-anothers-version.md) | A resent `expect` was answered with another writer's version, so the next `expect` overwrote that writer unseen. |
 | 2 | [expect-takedown-after-delete-is-lost](expect-takedown-after-delete-is-lost.md) | A takedown that was sent with `expect` after the delete was acknowledged and dropped, so the reused id was served. |
 | 2 | [failover-release-passes-edit](failover-release-passes-edit.md) | After a failover or a lost slot, a takedown's release was served before the edit that had earned it, so the taken-down text showed until the snapshot reached the item. |
@@ -237,8 +235,11 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [large-delete-loses-to-import](large-delete-loses-to-import.md) | A `DELETE` of 20,000 rows or more left the items served that an import had written at a higher version. |
 | 2 | [large-transaction-empties-reused-id](large-transaction-empties-reused-id.md) | A transaction that inserted an item under a deleted id, and reloaded a second table of over 20,000 rows, left the item without its row there. |
 | 2 | [late-after-first-load](late-after-first-load.md) | On a new cluster under heavy traffic, a get of an acknowledged item took over 5 s, while hardly any request was refused. |
+| 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
+| 2 | [late-copy-undoes-correction](late-copy-undoes-correction.md) | A late copy of a put with a mistyped version undid its correction and every write since, takedowns too, and froze the group again. |
 | 2 | [late-delete-ends-later-takedowns-hold](late-delete-ends-later-takedowns-hold.md) | If Debezium's delete of an earlier row was read after a later row's garbled takedown, and the rows' versions start again, the item was served. |
 | 2 | [late-delete-spares-twice-announced-value](late-delete-spares-twice-announced-value.md) | When an import overtook a delete, a group that was owed then, and was announced again before the delete, kept the deleted item's value. |
+| 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
 | 2 | [later-transaction-overtakes-in-batch](later-transaction-overtakes-in-batch.md) | When two transactions on one item reached the connector together, the later one's release or text could land first, so text that was only ever committed under a takedown was served for a moment. |
 | 2 | [left-out-copy-never-comes-after-split](left-out-copy-never-comes-after-split.md) | An item that had been too large for its parent's copy stayed hidden after it shrank, if a split had moved the parent meanwhile. |
 | 2 | [left-out-copy-starved](left-out-copy-starved.md) | Where several items are too large for the copies of large parents, one of them could stay hidden after it shrank. |
@@ -261,6 +262,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [merged-source-respells-ids](merged-source-respells-ids.md) | If a PostgreSQL source that had run before took over the tables of another, as in a merge or the rollback of a rename, their `citext` ids were respelled with no question asked, which lifted takedowns. |
 | 2 | [missing-topic-stalls-truncation](missing-topic-stalls-truncation.md) | While one of a source's topics was missing, a truncation in another was not carried out, and its rows stayed served. |
 | 2 | [monitor-key-sees-hidden-values](monitor-key-sees-hidden-values.md) | `GET /v1/config/change` showed a `monitor` key the ids and values of items that did not convert, hidden ones included. |
+| 2 | [mysql-snapshot-json-spacing-withholds-rows](mysql-snapshot-json-spacing-withholds-rows.md) | A snapshot of unchanged MySQL rows with a JSON column made them pending. |
+| 2 | [new-backup-command-hides-points-from-old-cluster](new-backup-command-hides-points-from-old-cluster.md) | When this release's `backup` copied a cluster of 0.3.0, that release's `restore` saw only the first point, and after `--keep-days` none. |
 | 2 | [new-hide-rule-misses-reused-id](new-hide-rule-misses-reused-id.md) | If a table's group got its `hide_when` after an item was deleted, the id's next item never got its row in that table. |
 | 2 | [new-link-token-misses-items](new-link-token-misses-items.md) | After a linked group was added, a ban's token was satisfied while nearly all the creator's items were still served. |
 | 2 | [new-snapshot-loses-lower-takedown](new-snapshot-loses-lower-takedown.md) | If a row was deleted and inserted again while Debezium had no slot, the new snapshot's row had a lower version and was dropped in silence, even a takedown. |
@@ -271,6 +274,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [one-bad-result-fails-whole-batch](one-bad-result-fails-whole-batch.md) | One `NaN` in a deriver's reply failed its whole batch, so good inputs stayed pending for minutes. |
 | 2 | [one-upgraded-node-stops-the-others](one-upgraded-node-stops-the-others.md) | One node that was started with a newer release was not refused, and stopped the other two, again at each start. |
 | 2 | [only-wrong-copy-deleted](only-wrong-copy-deleted.md) | A search copy that the audit found wrong was deleted before any replacement existed, and wrong copies went on answering if the shard had no other. |
+| 2 | [outdated-verdict-skips-the-yes](outdated-verdict-skips-the-yes.md) | A change that dropped a takedown needed no yes while another group's outdated value hid the item too, and the item was served once the newer value came. |
 | 2 | [oversized-group-after-upgrade](oversized-group-after-upgrade.md) | A group that 0.3.0 had grown past its limit failed every read of its item at 32 MiB, and stalled a split in silence at 8 MiB. |
 | 2 | [owed-parents-never-looked-up](owed-parents-never-looked-up.md) | Past 10,000 unpaid parents, a newly announced parent was never looked up, and its items stayed hidden. |
 | 2 | [pardon-overtakes-takedowns](pardon-overtakes-takedowns.md) | A large transaction that took a banned creator's videos down, and then lifted his ban, served hundreds of them for a moment. |
@@ -362,6 +366,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [stopped-node-address-captures-new-cluster](stopped-node-address-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if the emptied machine of a node that was stopped without a drain was a seed of the new one. |
 | 2 | [string-lists-cut-at-commas](string-lists-cut-at-commas.md) | Under `--list-separator 'FIELD=,'`, a string of JSON Lines or Parquet such as `[451,7]` was cut at its commas with its brackets on, and `[]` became a keyword. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
+| 2 | [table-renamed-back-keeps-truncated-rows](table-renamed-back-keeps-truncated-rows.md) | If a table keeps its Debezium topic, is renamed and gets its name back, a truncation may leave the rows that were inserted meanwhile served until an operator acts on a dead letter. |
 | 2 | [tag-after-text](tag-after-text.md) | `without` a tag served items whose tag had no space before or after it, such as `感想#ネタバレ` and `#PR#広告`. |
 | 2 | [takedown-after-lone-tombstone-dropped](takedown-after-lone-tombstone-dropped.md) | If compaction had left only the tombstone of a row's delete, and later only an update of the row that was inserted again, that update was dropped in silence, even a takedown. |
 | 2 | [takedown-takes-later-generated-verdict](takedown-takes-later-generated-verdict.md) | If a generated `hide_when` column came from a column that is not mapped, a takedown that was soon lifted was staged with the lifted value, so text from under it was served for a moment. |
@@ -430,9 +435,12 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [curl-example-fails-after-restore](curl-example-fails-after-restore.md) | `examples/curl.sh` failed with 400 on any restored cluster. |
 | 3 | [damaged-manifest-stops-every-point](damaged-manifest-stops-every-point.md) | One damaged `manifest.json` stopped every restore from its folder and every backup into it, though `points/` had a copy. |
 | 3 | [dead-letter-test-looked-too-early](dead-letter-test-looked-too-early.md) | On a busy machine `DeadLetterTest.eventWithoutAVersionWithholdsOnlyWhatCameBeforeIt` could find item `a` pending after its version 2 had been sent. |
+| 3 | [debezium-integer-link-refused](debezium-integer-link-refused.md) | Through Kafka, an integer could not fill a keyword, and so no link. |
+| 3 | [debezium-ordinary-postgres-values-refused](debezium-ordinary-postgres-values-refused.md) | Through Debezium, infinities, NaN and a NULL in an array were dead letters. |
 | 3 | [debt-falls-between-sweep-and-notices](debt-falls-between-sweep-and-notices.md) | A debt made just as hanging retries took a resolver's last place waited until one of them ended. |
 | 3 | [delete-under-floor-is-false-letter](delete-under-floor-is-false-letter.md) | Under a reused id, a row's delete at revision 1 became a letter that asked for `REPLICA IDENTITY FULL`, which the table had, and left its group pending. |
 | 3 | [deleted-item-counts-as-lost-takedown](deleted-item-counts-as-lost-takedown.md) | After an id was deleted, inserted and soon deleted again, the next sweep paused a PostgreSQL source over a takedown that had never existed. |
+| 3 | [deletes-do-not-end-throttled-edits](deletes-do-not-end-throttled-edits.md) | Once edits were throttled for a search node's heap, deleting even nine tenths of the items did not end it. Only a restart did. |
 | 3 | [delta-protocol-not-read](delta-protocol-not-read.md) | `import` ignored a Delta table's reader features, and read a catalog-managed table at an old version. |
 | 3 | [edits-spend-advance](edits-spend-advance.md) | While a shard's search replicas were all away, edits that added nothing spent up to half of the room for new values, so new items were throttled early. |
 | 3 | [empty-gzip-part-stops-import](empty-gzip-part-stops-import.md) | One empty gzipped part stopped the import of a folder. |
@@ -454,6 +462,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [kafka-truncation-keeps-takedown-unsaid](kafka-truncation-keeps-takedown-unsaid.md) | After Debezium's truncation of a table of verdicts, its takedowns stood with no letter, and the cluster was healthy. |
 | 3 | [key-change-waits-behind-large-transaction](key-change-waits-behind-large-transaction.md) | Behind a transaction of 50,000 rows or more, the old id of a changed primary key stayed current until that transaction was staged, where a deleted one is pending at once. |
 | 3 | [known-status-false-alarm-after-election](known-status-false-alarm-after-election.md) | After an election, `status` called a group far behind although everything was served. |
+| 3 | [large-transaction-delays-takedowns](large-transaction-delays-takedowns.md) | A takedown that is committed just after a transaction of millions of rows takes longer than 5 s. |
 | 3 | [late-delete-fails-the-simulator](late-delete-fails-the-simulator.md) | The simulator did not know that a delete which loses to a bulk row still ends the earlier item, and reported the ended values as lost. |
 | 3 | [late-findings-pass-for-none](late-findings-pass-for-none.md) | If an auditor did not answer within a second, `status` left out the damaged copies that it knew of. |
 | 3 | [late-placeholder-of-old-item-false-letter](late-placeholder-of-old-item-false-letter.md) | A deleted item's update with a placeholder became a dead letter, if the id's next creation was read first. |
@@ -484,22 +493,27 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [replacement-wait-starts-anew](replacement-wait-starts-anew.md) | Each new control leader began the wait for a dead machine again, so frequent elections put off its replacement. |
 | 3 | [replay-drops-takedown-of-deleted-item](replay-drops-takedown-of-deleted-item.md) | `replay` threw away a deleted item's unusable letter by comparing its version with another group's. |
 | 3 | [restart-waits-too-briefly-for-ports](restart-waits-too-briefly-for-ports.md) | On a crowded machine, restarting a local node that had just been killed failed with "port is in use by another program". |
+| 3 | [restore-check-races-audit](restore-check-races-audit.md) | The fault tests' check of a restore could fail though the restored cluster was right. |
 | 3 | [restore-fails-on-cut-configuration](restore-fails-on-cut-configuration.md) | An emoji on the 1,025th character of a configuration, or a rare form of YAML, made the text without `sources` unreadable, so that no point could be restored. |
 | 3 | [restore-fails-on-long-configuration](restore-fails-on-long-configuration.md) | A cluster with a long but legal configuration could not be restored. |
 | 3 | [restore-opens-before-owed-link](restore-opens-before-owed-link.md) | `restore` opened the cluster while the lookup of an item's link was owed, so an item that had moved to a banned parent since the backup was served. |
 | 3 | [restore-opens-before-stale-lookups](restore-opens-before-stale-lookups.md) | With a lookup, `hide_when` and `serve_stale`, `restore` opened the cluster before the lookups were paid, and served what had been taken down since the backup. |
 | 3 | [restore-rerun-refused-after-last-step](restore-rerun-refused-after-last-step.md) | A restore that was interrupted in its last step could not be run again. |
 | 3 | [restore-trips-over-its-own-index-build](restore-trips-over-its-own-index-build.md) | `restore` failed with "another change is under way", and that change was its own. |
+| 3 | [restore-waits-for-owed-parent-that-hides-nothing](restore-waits-for-owed-parent-that-hides-nothing.md) | `restore` never opened the cluster if over half of the items were owed a newer value of a `required` parent, though that debt hides nothing. |
 | 3 | [resumed-snapshot-false-letters](resumed-snapshot-false-letters.md) | A snapshot that resumed after a crash made dead letters of sound rows. |
 | 3 | [settled-debt-shows-source-retrying](settled-debt-shows-source-retrying.md) | If a takedown and the `DELETE` of its row waited behind a large transaction, the source said `retrying` for 5 s, with "its row is gone without a DELETE", though nothing was wrong. |
 | 3 | [shared-topic-pauses-at-each-truncation](shared-topic-pauses-at-each-truncation.md) | If tables shared a topic, each truncation of one paused the source again about an idle other, even one that was known to be another table. |
 | 3 | [silent-replica-ignores-timeout](silent-replica-ignores-timeout.md) | When a SQL lookup's replica went silent, items stayed hidden for 10 s whatever `timeout_ms` said. |
 | 3 | [slot-creation-never-times-out](slot-creation-never-times-out.md) | If the server vanished while a slot was made, the connector waited for hours. |
+| 3 | [slow-connector-takeover](slow-connector-takeover.md) | Once, with 0.3.0, no Kafka event arrived for 10.1 s while the connector's node was frozen; it has not shown again, and its cause is not known. |
+| 3 | [split-restarts-connectors](split-restarts-connectors.md) | Each split of a shard stopped and started every connector, so on busy cores a PostgreSQL commit took 8.2 s to be served. |
 | 3 | [sql-lookup-refused-by-statement-pooler](sql-lookup-refused-by-statement-pooler.md) | A SQL lookup through PgBouncer in statement mode never succeeded. |
 | 3 | [sql-lookup-timeout-no-longer-rounded](sql-lookup-timeout-no-longer-rounded.md) | A SQL lookup's `timeout_ms` was no longer rounded up to whole seconds, so a lookup that worked under 0.3.0 could fail for good. |
 | 3 | [stale-groups-file-after-upgrade](stale-groups-file-after-upgrade.md) | After an upgrade and a change of groups, `groups.yaml` at the top of a backup folder did not suit the newest point. |
 | 3 | [standing-takedown-with-reason-unsaid](standing-takedown-with-reason-unsaid.md) | A takedown whose pardon was compacted away unread stood with no letter, if its value was over 40 bytes. |
 | 3 | [stuck-debts-delay-new-lookups](stuck-debts-delay-new-lookups.md) | With a `primary_url`, 40,000 unpayable debts made each new debt wait 20 s for its first try. |
+| 3 | [takedown-at-switch-revealed-without-yes](takedown-at-switch-revealed-without-yes.md) | A takedown that is acknowledged just before the switch of a change that removes its `hide_when` is served after the switch, though nobody said yes. |
 | 3 | [takedown-past-first-slice-throttled](takedown-past-first-slice-throttled.md) | A takedown or delete that lay past the first 2 MiB of a throttled request was throttled too. |
 | 3 | [unanswered-ids-hold-up-lookups](unanswered-ids-hold-up-lookups.md) | Hundreds of ids that a lookup service answers with 503, a closed connection or a timeout delay the lookups of healthy items, which stay hidden meanwhile. |
 | 3 | [unserved-age-resets-on-restart](unserved-age-resets-on-restart.md) | After the restart of a shard's leader, `unserved_ms` called an old unserved takedown new. |
