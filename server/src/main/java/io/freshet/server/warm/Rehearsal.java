@@ -1,6 +1,5 @@
 package io.freshet.server.warm;
 
-import io.freshet.model.ItemId;
 import io.freshet.model.json.Json;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.NodeCredentials;
@@ -12,7 +11,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -23,9 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs made-up traffic until the compiler has little left to do. Changes and searches go to an
- * {@link Understudy}. More searches go to the node's own shards, which also fills their caches. A
- * few searches and reads go to the whole real cluster, so that the connections to peers and hubs
- * are open before clients need them. Nothing is written to it.
+ * {@link Understudy}. More searches go to the node's own shards, which also fills their caches.
+ * Nothing goes to the rest of the cluster, so it costs the same in a fleet of any size.
  */
 final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
@@ -43,16 +40,6 @@ final class Rehearsal {
   /** One write sets off a dozen commits, and a search only itself. */
   private static final int SEARCHERS = 4;
 
-  /** If all nodes rehearse at once, the real cluster gets 200 searches a second at most. */
-  private static final Duration PAUSE_FOR_EACH_NODE = Duration.ofMillis(5);
-
-  /** So that searches take a tenth of a core at most. */
-  private static final int RESTS_BESIDE_A_LOAD = 9;
-
-  interface Wanted {
-    void awaitEnd() throws InterruptedException;
-  }
-
   /** The requests that succeeded. */
   record Tally(long writes, long searches, long reads, long realSearches) {}
 
@@ -63,7 +50,6 @@ final class Rehearsal {
   private final AtomicLong realSearches = new AtomicLong();
   private final AtomicLong reads = new AtomicLong();
   private volatile boolean over;
-  private volatile int restsForEachRequest = 1;
 
   Rehearsal(Sample sample, Backend real) {
     this.sample = sample;
@@ -87,24 +73,6 @@ final class Rehearsal {
       }
     }
     return new Tally(writes.get(), searches.get(), reads.get(), realSearches.get());
-  }
-
-  /**
-   * Only searches the real cluster, gently, for as long as it is wanted.
-   *
-   * @return how many searches succeeded
-   */
-  long searchWhile(Wanted wanted) throws InterruptedException {
-    restsForEachRequest = RESTS_BESIDE_A_LOAD;
-    try (ExecutorService actors = newActors()) {
-      try {
-        startRealSearches(actors);
-        wanted.awaitEnd();
-      } finally {
-        over = true;
-      }
-    }
-    return realSearches.get();
   }
 
   private static ExecutorService newActors() {
@@ -141,25 +109,6 @@ final class Rehearsal {
     }
     SampleSearches forOwn = new SampleSearches(sample, new SplittableRandom());
     repeat(actors, realSearches, () -> real.queries().searchOwnShards(forOwn.next()).get());
-    SampleSearches forAll = new SampleSearches(sample, new SplittableRandom());
-    repeat(
-        actors,
-        realSearches,
-        () -> {
-          pauseForFleet();
-          real.staging()
-              .read(ItemId.of(SampleChanges.id(ThreadLocalRandom.current().nextInt())))
-              .get();
-          return real.queries().search(forAll.next()).get();
-        });
-  }
-
-  /** In short steps, since the rehearsal's end waits for it. */
-  private void pauseForFleet() throws InterruptedException {
-    long until = System.nanoTime() + real.map().nodes().size() * PAUSE_FOR_EACH_NODE.toNanos();
-    while (!over && System.nanoTime() - until < 0) {
-      Thread.sleep(PAUSE_FOR_EACH_NODE);
-    }
   }
 
   /**
@@ -175,8 +124,7 @@ final class Rehearsal {
               request.call();
               successes.incrementAndGet();
               TimeUnit.NANOSECONDS.sleep(
-                  Math.min(
-                      restsForEachRequest * (System.nanoTime() - sent), LONGEST_REST.toNanos()));
+                  Math.min(System.nanoTime() - sent, LONGEST_REST.toNanos()));
             } catch (Exception e) {
               LOG.debug("A made-up request failed", e);
               Thread.sleep(AFTER_FAILURE);

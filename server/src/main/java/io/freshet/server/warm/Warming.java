@@ -61,7 +61,6 @@ public final class Warming implements WarmUp, AutoCloseable {
   private volatile boolean closed;
   private volatile @Nullable Thread thread;
   private volatile @Nullable Thread rehearsal;
-  private volatile @Nullable Thread practice;
 
   public Warming(Backend backend) {
     this.backend = backend;
@@ -122,10 +121,6 @@ public final class Warming implements WarmUp, AutoCloseable {
       running.interrupt();
       running.join();
     }
-    Thread practising = practice;
-    if (practising != null) {
-      practising.interrupt();
-    }
     Thread rehearsing = rehearsal;
     if (rehearsing != null) {
       var _ = rehearsing.join(CLEARING_UP);
@@ -134,13 +129,11 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   private void run(Plan plan, Consumer<Warmth> enter) throws InterruptedException {
     boolean whole;
-    boolean hadFewItems = false;
     try {
       removeLeftovers(plan);
       whole = Connecting.await(backend);
       if (plan.longest().isPositive()) {
         enter.accept(Warmth.WARMING);
-        hadFewItems = items().orElse(0L) < ITEMS_OF_A_LARGE_CLUSTER;
         rehearse(plan);
       }
     } finally {
@@ -149,25 +142,6 @@ public final class Warming implements WarmUp, AutoCloseable {
     LOG.info(
         "This node takes requests now, {}",
         whole ? "and the cluster answers" : "although a part of the cluster does not answer");
-    if (hadFewItems) {
-      practice =
-          Thread.ofPlatform().name("freshet-practice").daemon().start(this::searchDuringFirstLoad);
-    }
-  }
-
-  /**
-   * A large index is searched by other code than a small one, and through hubs. A node that has
-   * rehearsed without one would meet the first viewers cold.
-   */
-  private void searchDuringFirstLoad() {
-    FirstLoad load = new FirstLoad(this::items, () -> Thread.sleep(FirstLoad.PERIOD));
-    try {
-      load.awaitItems(ITEMS_OF_A_LARGE_CLUSTER);
-      long searches = new Rehearsal(sample(), backend).searchWhile(load::awaitEnd);
-      LOG.info("This node has made up {} searches while the cluster was being filled", searches);
-    } catch (InterruptedException | RuntimeException e) {
-      LOG.debug("The made-up searches of a first load have ended early", e);
-    }
   }
 
   private static void removeLeftovers(Plan plan) {
@@ -206,7 +180,7 @@ public final class Warming implements WarmUp, AutoCloseable {
                           || cpuNanos() > mostCpuNanos
                           || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
       LOG.info(
-          "This node has rehearsed for {} s: {} writes, {} searches, {} other requests, and {} searches of the real cluster",
+          "This node has rehearsed for {} s: {} writes, {} searches, {} other requests, and {} searches of its own shards",
           Duration.ofNanos(System.nanoTime() - started).toSeconds(),
           tally.writes(),
           tally.searches(),
