@@ -237,10 +237,16 @@ record Lives(Step step) {
     return row == null ? decision : with(decision, withLife(row, cell.group(), quoted));
   }
 
-  /** A takedown is lifted only by a higher version, even from a later life. */
+  /**
+   * A takedown is lifted only by a higher version, even from a later life. That life's own takedown
+   * takes its place at any version, or the older life could lift both.
+   */
   private Cell withoutBar(Cell cell, Change change) {
     GroupSpec group = step.groupOf(cell);
-    if (group.hides(step.valueOf(cell)) || change.stated() instanceof Change.Withhold) {
+    boolean hidesToo =
+        change.stated() instanceof Change.Valued value && group.hides(value.fields());
+    if ((group.hides(step.valueOf(cell)) && !hidesToo)
+        || change.stated() instanceof Change.Withhold) {
       return cell;
     }
     Marks marks = cell.marks().lasting().withVersions(null, cell.highestShown());

@@ -8,6 +8,7 @@ import static io.freshet.model.Outcome.INVALID;
 import static io.freshet.model.Outcome.SUPERSEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Collections2;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -134,6 +135,23 @@ class LivesTest {
 
     item.live(put(OWNER, 1, "newest").in(life(4)));
     assertThat(item.live(put(VERDICT, 1, "down").in(life(4)))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void noOrderLetsAnOlderLifeLiftALaterOnesTakedownAtALowerVersion() {
+    List<Change> writes =
+        List.of(
+            put(OWNER, 1, "old").in(life(1)),
+            put(VERDICT, 2, "down").in(life(1)),
+            put(VERDICT, 3, "ok").in(life(1)),
+            delete(2).in(life(1)),
+            put(OWNER, 1, "new").in(life(2)),
+            put(VERDICT, 1, "down").in(life(2)));
+    for (List<Change> order : Collections2.permutations(writes)) {
+      item = newItem();
+      order.forEach(item::live);
+      assertThat(served(VERDICT)).as("%s", order).isEqualTo("down");
+    }
   }
 
   @Test
