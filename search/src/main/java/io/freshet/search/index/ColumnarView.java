@@ -226,4 +226,9 @@ final class ColumnarView implements SearchView {
   public VectorIndex.View vectors() {
     return vectors;
   }
+
+  @Override
+  public long vectorSections(ItemFilter filter) {
+    return filter.test(this) instanceof ColumnTest.AnyBit test && vectors.isDividedBy(test.masks()) ? test.bits() : -1;
+  }
 }

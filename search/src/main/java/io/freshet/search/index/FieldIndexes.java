@@ -102,6 +102,7 @@ final class FieldIndexes implements Closeable {
 
   private final Map<FieldRef, KeywordIndex> keywords = new LinkedHashMap<>();
   private final FilterCache filters;
+  private final Sections sections;
   private final ForeignDocs foreign = new ForeignDocs();
   private final WordSplitter splitter = new WordSplitter();
   private final Map<WordAnalysis, WordAnalysis> analyses = new LinkedHashMap<>();
@@ -117,12 +118,13 @@ final class FieldIndexes implements Closeable {
     pending = new PendingGroups(space.columns());
     hidden = space.columns().column("hidden");
     filters = new FilterCache(space.columns());
+ sections = new Sections(space.columns(), keywords.values(), filters);
     text =
         new TermIndex(
             space,
             "text",
             filters::rewritten,
-            new Sections(space.columns(), keywords.values(), filters)::choose);
+            sections::choose);
     termIndexes.add(text);
   }
 
@@ -202,7 +204,7 @@ final class FieldIndexes implements Closeable {
         KeywordIndex keyword = new KeywordIndex(space, overlays, field.name());
         keywords.put(ref, keyword);
         termIndexes.add(keyword.rare);
-        group.others.add(new Other(id, (item, value) -> keyword.set(item, value.strings(id))));
+        group.others.add(new Other(id, (item, value) -> setKeywords(keyword, item, value.strings(id))));
         group.writes(keyword.masks);
         group.writes(keyword.rare.locations());
         return keyword.open(saved);
@@ -219,6 +221,14 @@ final class FieldIndexes implements Closeable {
       }
     }
     return new BitSet();
+  }
+
+  private void setKeywords(KeywordIndex field, int ordinal, Fields.Strings values) throws IOException {
+    long before = field.masks.get(ordinal);
+    field.set(ordinal, values);
+    if (field.masks.get(ordinal) != before) {
+      vectors.noteChanged(field.masks, ordinal);
+    }
   }
 
   int[] textGroups() {
@@ -364,6 +374,7 @@ final class FieldIndexes implements Closeable {
     }
     overlays.limitTo(overlayBudget);
     filters.upkeep(nowNanos, text);
+    vectors.divideBy(sections.filtered());
   }
 
   long rewrites() {

@@ -92,4 +92,7 @@ public interface SearchView extends IndexView {
 
   /** The vector index, as it was when this view was opened. */
   VectorIndex.View vectors();
+
+  /** As bits, the sections of the {@link #vectors} in which an item may pass a filter. */
+  long vectorSections(ItemFilter filter);
 }

@@ -8,7 +8,7 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the keyword field by which a shard's text segments are ordered: of those that searches
+ * Chooses the keyword field by which a shard's text segments are ordered and its vectors divided: of those that searches
  * filter on, or of all until they do, the one whose common values divide the items most finely.
  * Only the writer calls it.
  */
@@ -28,6 +28,8 @@ final class Sections {
   private final Collection<KeywordIndex> fields;
   private final FilterCache filters;
   private @Nullable Column chosen;
+  private @Nullable Column filtered;
+  private long filtersSeen;
 
   Sections(Columns columns, Collection<KeywordIndex> fields, FilterCache filters) {
     this.columns = columns;
@@ -40,10 +42,19 @@ final class Sections {
    * harmless.
    */
   IntUnaryOperator choose() {
-    Column filtered = finest(/* onlyFiltered= */ true);
+    filtered = finest(/* onlyFiltered= */ true);
     Column masks = filtered != null ? filtered : finest(/* onlyFiltered= */ false);
     chosen = masks;
     return masks == null ? _ -> 0 : ordinal -> sectionOf(masks.get(ordinal));
+  }
+
+  /** The chosen field's masks, if searches filter on it. */
+  @Nullable Column filtered() {
+    if (filtersSeen != filters.added()) {
+      filtersSeen = filters.added();
+      filtered = finest(/* onlyFiltered= */ true);
+    }
+    return filtered;
   }
 
   private @Nullable Column finest(boolean onlyFiltered) {

@@ -1,5 +1,6 @@
 package io.freshet.search.vector;
 
+import org.jspecify.annotations.Nullable;
 /** One search's progress through a run, a sorted log or a block. It visits a cluster only once. */
 final class Part {
   /** A cluster's few outliers come first, so the first read is short: it may be the only one. */
@@ -10,6 +11,9 @@ final class Part {
   /** Reaching a cluster in memory costs as much as scanning so many slots. */
   private static final int SLOTS_PER_VISIT = 32;
 
+  /** Reading a slot apart from its neighbours does. */
+  private static final int SLOTS_PER_PICK = 3;
+
   final int number;
   final ShardScan shard;
   final Slots slots;
@@ -18,7 +22,20 @@ final class Part {
   private final int words;
   private final boolean[] done;
 
-  Part(int number, ShardScan shard, Slots slots, Probe probe) {
+  /** Null if every slot is read. */
+  private final @Nullable SlotSections sections;
+
+  private final long wantedSections;
+  private final int inSections;
+  private final float costOfASlot;
+
+  Part(int number, ShardScan shard, Slots slots, Probe probe, @Nullable SlotSections sections, long wantedSections) {
+    int wanted = sections == null ? slots.size() : sections.count(wantedSections);
+    boolean picks = (long) SLOTS_PER_PICK * wanted < slots.size();
+    this.sections = picks ? sections : null;
+    this.wantedSections = wantedSections;
+    inSections = picks ? wanted : slots.size();
+    costOfASlot = picks ? (float) SLOTS_PER_PICK * wanted / slots.size() : 1;
     this.number = number;
     this.shard = shard;
     this.slots = slots;
@@ -26,6 +43,16 @@ final class Part {
     extents = slots.extents();
     words = Sketch.words(slots.clusters().width());
     done = new boolean[slots.clusters().count()];
+  }
+
+  /** About how many of its slots a search of every cluster would read. */
+  int inSections() {
+    return inSections;
+  }
+
+  /** What going through so many of its slots costs, in slots that are scanned. */
+  long costOf(int count) {
+    return (long) (costOfASlot * count);
   }
 
   /** By cluster, what the target's cosine with its centre is very unlikely to exceed. */
@@ -63,7 +90,7 @@ final class Part {
         clusters.add(probe.cosine(cluster), number, cluster);
         boolean whole =
             slots instanceof Block || mayHold(cluster, all.table().lengths()[cluster], wanted);
-        cost += SLOTS_PER_VISIT + (whole ? extents.size(cluster) : 0);
+        cost += SLOTS_PER_VISIT + (whole ? costOf(extents.size(cluster)) : 0);
       }
     }
     return cost;
@@ -87,35 +114,47 @@ final class Part {
     float closeness = extents.loosest()[cluster];
     int start = extents.starts()[cluster];
     int end = extents.starts()[cluster + 1];
-    int from = start;
-    for (int read = FIRST_READ; from < end && mayHold(cluster, closeness, wanted); ) {
-      int count = Math.min(read, end - from);
-      slots.sketches(from, count, sketches, 0);
-      keepHopeful(cluster, wanted, sketches, from, count, hopeful);
+    int[] picked = shard.picked;
+    int all = 0;
+    for (int from = start, read = sections == null ? FIRST_READ : 1;
+        from < end && mayHold(cluster, closeness, wanted);
+        read = Math.min(LONGEST_READ, read * FIRST_READ)) {
+      int count = read(from, end, read, picked, sketches);
+      if (count == 0) {
+        break;
+      }
+      keepHopeful(cluster, wanted, sketches, picked, count, hopeful);
       closeness = Sketch.closeness(sketches[count * words - 1]);
-      from += count;
-      read = Math.min(LONGEST_READ, read * FIRST_READ);
+      from = count < read ? end : picked[count - 1] + 1;
+      all += count;
     }
-    return from - start;
+    return all;
   }
 
-  private void keepHopeful(
-      int cluster, float wanted, long[] sketches, int from, int count, Pool hopeful) {
+  /** Reads the first wanted slots in [from, to), and says how many there were. */
+  private int read(int from, int to, int most, int[] picked, long[] sketches) {
+    if (sections == null) {
+      int count = Math.min(most, to - from);
+      slots.sketches(from, count, sketches, 0);
+      for (int i = 0; i < count; i++) {
+        picked[i] = from + i;
+      }
+      return count;
+    }
+    int count = sections.pick(wantedSections, from, to, most, picked);
+    ((Run) slots).sketches(picked, count, sketches);
+    return count;
+  }
+
+  private void keepHopeful(int cluster, float wanted, long[] sketches, int[] picked, int count, Pool hopeful) {
     float base = probe.base(cluster);
     float agreeing = probe.agreeing(cluster);
     long[] accepted = shard.accepted();
     hopeful.reserve(count);
-    if (accepted == null) {
-      for (int i = 0; i < count; i++) {
-        float highest = probe.highest(sketches, i * words, base, agreeing);
-        hopeful.addIf(highest >= wanted, highest, number, from + i);
-      }
-      return;
-    }
     for (int i = 0; i < count; i++) {
-      if (ShardScan.has(accepted, Sketch.ordinal(sketches[(i + 1) * words - 1]))) {
+      if (accepted == null || ShardScan.has(accepted, Sketch.ordinal(sketches[(i + 1) * words - 1]))) {
         float highest = probe.highest(sketches, i * words, base, agreeing);
-        hopeful.addIf(highest >= wanted, highest, number, from + i);
+        hopeful.addIf(highest >= wanted, highest, number, picked[i]);
       }
     }
   }

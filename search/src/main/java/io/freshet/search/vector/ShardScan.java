@@ -1,5 +1,6 @@
 package io.freshet.search.vector;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.column.Column;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** One shard in a {@link VectorScan}: its parts, and what its filter accepts. */
 final class ShardScan {
   final int source;
+
+ /** Room for the slots of one read. */
+ final int[] picked = new int[Part.LONGEST_READ];
+
   private final VectorStore.View store;
   private final Column.Reader locations;
   private final int dimensions;
@@ -34,8 +39,7 @@ final class ShardScan {
       Column.Reader locations,
       int dimensions,
       Sieve sieve,
-      Code target,
-      List<Part> all) {
+      Code target, Map<Slots, SlotSections> sections, long wantedSections, List<Part> all) {
     this.source = source;
     this.store = store;
     this.locations = locations;
@@ -46,7 +50,7 @@ final class ShardScan {
     for (int i = 0; i < parts.length; i++) {
       Slots slots = store.parts().get(i);
       Probe probe = probes.computeIfAbsent(slots.clusters(), of -> new Probe(target, of));
-      parts[i] = new Part(all.size(), this, slots, probe);
+      parts[i] = new Part(all.size(), this, slots, probe, sections.get(slots), wantedSections);
       all.add(parts[i]);
     }
   }

@@ -37,8 +37,16 @@ public final class VectorIndex implements Closeable {
     final Snapshot snapshot;
     final Map<Kind, Held> kinds = new HashMap<>();
 
-    private View(Snapshot snapshot) {
+    final RunSections.View sections;
+
+    private View(Snapshot snapshot, RunSections.View sections) {
       this.snapshot = snapshot;
+      this.sections = sections;
+    }
+
+    /** Whether the bits of this column are the sections that a scan can be narrowed to. */
+    public boolean isDividedBy(Column masks) {
+      return masks.equals(sections.masks());
     }
 
     /** Accepts the ordinals of the items that have a vector of this length in the field. */
@@ -57,7 +65,8 @@ public final class VectorIndex implements Closeable {
   private final Map<FieldRef, Column> locations = new HashMap<>();
   private final Map<Kind, VectorStore> stores = new LinkedHashMap<>();
 
-  private long nextFile;
+  private final RunSections sections = new RunSections();
+private long nextFile;
 
   public VectorIndex(Workspace space) {
     this.space = space;
@@ -78,8 +87,7 @@ public final class VectorIndex implements Closeable {
         store.restore(files);
       }
     }
-    Retired.sweep(
-        folder, stores.values().stream().flatMap(store -> store.runs().stream()).toList());
+    Retired.sweep(folder, runs());
   }
 
   /**
@@ -121,6 +129,31 @@ public final class VectorIndex implements Closeable {
     }
   }
 
+  /**
+   * Goes on to divide the runs into sections, so that a filter on them skips the others' vectors.
+   *
+   * @param masks by item, a bit for its section; null for no sections
+   */
+  public void divideBy(@Nullable Column masks) {
+    sections.upkeep(masks, runs());
+  }
+
+  private List<Run> runs() {
+    return stores.values().stream().flatMap(store -> store.runs().stream()).toList();
+  }
+
+  /** Must hear of every change in a column that it may be {@link #divideBy divided by}. */
+  public void noteChanged(Column masks, int ordinal) {
+    if (sections.follow(masks)) {
+      stores.forEach((kind, store) -> {
+        long location = locations(kind.field()).get(ordinal);
+        if (location != Location.NONE && Location.width(location) == kind.width() && store.isDurable(Location.position(location))) {
+          sections.noteMoved(store.runOf(Location.position(location)), ordinal);
+        }
+      });
+    }
+  }
+
   /** How many merges have been taken in. */
   public long rewrites() {
     return stores.values().stream().mapToLong(VectorStore::merges).sum();
@@ -130,7 +163,7 @@ public final class VectorIndex implements Closeable {
    * @param snapshot of the columns as they are now
    */
   public View view(Snapshot snapshot) {
-    View view = new View(snapshot);
+    View view = new View(snapshot, sections.view());
     stores.forEach(
         (kind, store) -> view.kinds.put(kind, new Held(store.view(), locations(kind.field()))));
     return view;

@@ -87,6 +87,8 @@ public final class VectorScan {
   private final long[] sketches;
   private final Pool clusters = new Pool();
   private long size;
+  private long inSections;
+  private long costOfAll;
   private long mostAccepted;
   private int round = FIRST_ROUND;
   private boolean missesNone;
@@ -102,9 +104,13 @@ public final class VectorScan {
     sketches = new long[Part.LONGEST_READ * Sketch.words(kind.width())];
   }
 
-  public void add(int source, VectorIndex.View view, Sieve sieve) {
+  /**
+   * @param sections as bits; the sieve accepts no item of any other
+   */
+  public void add(int source, VectorIndex.View view, long sections, Sieve sieve) {
     VectorIndex.Held held = view.kinds.get(kind);
     if (held != null) {
+ int known = parts.size();
       shards.add(
           new ShardScan(
               source,
@@ -112,16 +118,19 @@ public final class VectorScan {
               held.locations().at(view.snapshot),
               dimensions,
               sieve,
-              target,
-              parts));
+              target, view.sections.ofRuns(), sections, parts));
+      for (Part part : parts.subList(known, parts.size())) {
+        inSections += part.inSections();
+        costOfAll += part.costOf(part.slots.size());
+      }
       size += held.store().size();
       mostAccepted += sieve.mostAccepted();
     }
   }
 
-  /** How many slots its views have. Some hold vectors that have been replaced. */
-  public long size() {
-    return size;
+  /** How many slots it chooses from. Some hold vectors that have been replaced. */
+ public long size() {
+ return inSections;
   }
 
   /**
@@ -152,7 +161,7 @@ public final class VectorScan {
   /** Ends the search. */
   public List<Candidate> bestFirst() throws IOException {
     boolean few = isExhaustive();
-    Funnel funnel = new Funnel(parts, shortlist, Math.min(1, (mostAccepted + 1.0) / size), !few);
+    Funnel funnel = new Funnel(parts, shortlist, Math.min(1, (mostAccepted + 1.0) / inSections), !few);
     if (size > FEW_SLOTS && !isFilterTooNarrow(funnel)) {
       offerNearest();
       visitClusters(funnel, () -> isFilterTooNarrow(funnel));
@@ -160,8 +169,8 @@ public final class VectorScan {
     }
     // Without a threshold no cluster can be ruled out, so none is looked at until it must be.
     boolean rulesOut = funnel.threshold() > 0;
-    long throughClusters = rulesOut ? offerRest(funnel) : size;
-    if (costOfSievingAll(funnel) < throughClusters && sieveAll(funnel) < throughClusters) {
+    long throughClusters = rulesOut ? offerRest(funnel) : costOfAll;
+    if (2 * likelyAccepted(funnel) < inSections && costOfSievingAll(funnel) < throughClusters && sieveAll(funnel) < throughClusters) {
       visitAccepted(funnel);
     } else {
       if (!rulesOut) {
@@ -231,7 +240,7 @@ public final class VectorScan {
   }
 
   private double likelyAccepted(Funnel funnel) {
-    return Math.min((double) mostAccepted, size * funnel.acceptedShare());
+    return Math.min((double) mostAccepted, inSections * funnel.acceptedShare());
   }
 
   private double costOfSievingAll(Funnel funnel) {

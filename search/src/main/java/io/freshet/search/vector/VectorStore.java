@@ -249,6 +249,11 @@ final class VectorStore implements Closeable {
     }
   }
 
+  /** The run that holds a position which {@link #isDurable}. */
+  Run runOf(long position) {
+    return runs.get(runAt(runs, position));
+  }
+
   View view() {
     if (view == null) {
       ImmutableList.Builder<Slots> parts = ImmutableList.<Slots>builder().addAll(runs);

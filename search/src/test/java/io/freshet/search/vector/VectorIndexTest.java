@@ -138,7 +138,7 @@ class VectorIndexTest {
       IntPredicate filter = ordinal -> ordinal % oneIn == 0;
       float[] target = shape.draw(random);
       VectorScan scan = new VectorScan(FIELD, target, 20);
-      scan.add(0, index.view(columns.snapshot()), new Only(ITEMS, filter));
+      scan.add(0, index.view(columns.snapshot()), SlotSections.ALL, new Only(ITEMS, filter));
       scan.stayWithin(4 * oneIn);
       List<Integer> found = scan.bestFirst().stream().map(VectorScan.Candidate::ordinal).toList();
       assertThat(found).doesNotHaveDuplicates().allMatch(filter::test);
@@ -283,7 +283,7 @@ class VectorIndexTest {
   private void assertHolds(VectorIndex.View view, Map<Integer, float[]> held) throws IOException {
     float[] target = Shape.UNSTRUCTURED.draw(random);
     VectorScan scan = new VectorScan(FIELD, target, ITEMS);
-    scan.add(0, view, new Only(ITEMS, _ -> true));
+    scan.add(0, view, SlotSections.ALL, new Only(ITEMS, _ -> true));
     List<VectorScan.Candidate> all = scan.bestFirst();
     assertThat(all.stream().map(VectorScan.Candidate::ordinal).sorted().toList())
         .isEqualTo(
@@ -307,7 +307,7 @@ class VectorIndexTest {
 
   private int recalled(float[] target, IntPredicate filter) throws IOException {
     VectorScan scan = new VectorScan(FIELD, target, 20);
-    scan.add(0, index.view(columns.snapshot()), new Only(ITEMS, filter));
+    scan.add(0, index.view(columns.snapshot()), SlotSections.ALL, new Only(ITEMS, filter));
     List<Integer> found =
         nearest(scan.bestFirst().stream().map(VectorScan.Candidate::ordinal), target);
     List<Integer> truth = nearest(model.keySet().stream().filter(filter::test), target);

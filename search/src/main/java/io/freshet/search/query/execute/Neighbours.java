@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.query.wire.Filter;
+import io.freshet.search.index.ItemFilter;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Fields;
@@ -25,6 +27,7 @@ final class Neighbours {
 
   private final ShardSet shards;
   private final Matcher filter;
+  private final Filter conditions;
   private final Deadline deadline;
   private final FieldRef field;
   private final float[] target;
@@ -35,6 +38,7 @@ final class Neighbours {
 
   Neighbours(Search search, ShardSet shards, Matcher filter) {
     this.filter = filter;
+ this.conditions = search.getFilter();
     this.shards = shards;
     this.deadline = shards.deadline();
     this.near = search.getVector();
@@ -53,7 +57,7 @@ final class Neighbours {
         .views()
         .forEach((shard, view) -> {
           deadline.check();
-          scan.add(shard, view.vectors(), new Passing(filter, view, shards.segmentsOf(shard)));
+          scan.add(shard, view.vectors(), sections(conditions, view), new Passing(filter, view, shards.segmentsOf(shard)));
         });
     if (isFused) {
       // One missed neighbour would shift every later rank, so that pages repeat and skip items.
@@ -78,6 +82,16 @@ final class Neighbours {
     if (scan.floor() > Float.NEGATIVE_INFINITY) {
       reply.setLeastCosine(scan.floor());
     }
+  }
+
+  /** The sections of a view's vectors outside which no item passes a filter. */
+  private static long sections(Filter filter, SearchView view) {
+    return switch (filter.getKindCase()) {
+      case ALL -> filter.getAll().getFiltersList().stream().mapToLong(part -> sections(part, view)).reduce(-1, (one, other) -> one & other);
+      case ANY -> filter.getAny().getFiltersList().stream().mapToLong(part -> sections(part, view)).reduce(0, (one, other) -> one | other);
+      case KEYWORDS -> view.vectorSections(ItemFilter.keywordIn(Segment.ref(filter.getKeywords().getField()), filter.getKeywords().getValuesList()));
+      default -> -1;
+    };
   }
 
   /**

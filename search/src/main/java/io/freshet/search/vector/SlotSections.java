@@ -1,0 +1,130 @@
+package io.freshet.search.vector;
+
+import io.freshet.search.index.column.Column;
+
+/**
+ * The section of each slot's item in one {@link Run}, so that a search whose filter passes few
+ * sections reads only their slots. A section is the only bit that is set in the item's mask. A slot
+ * is a <em>stray</em>, which every search reads, if its item has no section or has changed it.
+ *
+ * <p>The writer fills it before any view has it. From then on slots only become strays, so it
+ * leaves out no wanted slot of any view.
+ */
+final class SlotSections {
+  /** The sections that an item can have. The highest bit stands for many values. */
+  static final long ALL = Long.MAX_VALUE;
+
+  private static final int SECTION_BITS = 6;
+
+  /** For 64 slots: a word for each bit of their sections, and then one for the strays. */
+  private static final int WORDS = SECTION_BITS + 1;
+
+  /** It is made anew once one slot in so many has changed its section. */
+  private static final int SLOTS_PER_MOVE = 32;
+
+  private final Run run;
+  private final long[] words;
+  private final int[] sizes = new int[Long.SIZE];
+  private int strays;
+  private int moved;
+  private int filled;
+
+  SlotSections(Run run) {
+    this.run = run;
+    words = new long[Math.ceilDiv(run.size(), Long.SIZE) * WORDS];
+  }
+
+  boolean isFilled() {
+    return filled == run.size();
+  }
+
+  boolean isWorn() {
+    return moved > run.size() / SLOTS_PER_MOVE;
+  }
+
+  /** Notes the sections of about so many more slots, and says of how many. */
+  int fill(Column masks, int most) {
+    int first = filled;
+    long[] read = new long[Long.SIZE];
+    while (!isFilled() && filled - first < most) {
+      int count = Math.min(Long.SIZE, run.size() - filled);
+      // A loop of its own, so that its cache misses overlap.
+      for (int i = 0; i < count; i++) {
+        read[i] = masks.get(Sketch.ordinal(run.label(filled + i)));
+      }
+      for (int i = 0; i < count; i++) {
+        note(filled++, read[i]);
+      }
+    }
+    return filled - first;
+  }
+
+  private void note(int slot, long mask) {
+    if (Long.bitCount(mask) != 1 || (mask & ALL) == 0) {
+      addStray(slot);
+      return;
+    }
+    int section = Long.numberOfTrailingZeros(mask);
+    sizes[section]++;
+    for (int bit = 0; bit < SECTION_BITS; bit++) {
+      words[slot / Long.SIZE * WORDS + bit] |= (section >>> bit & 1L) << slot;
+    }
+  }
+
+  /** The mask of a slot's item has changed. */
+  void noteMoved(int slot) {
+    if (slot < filled && addStray(slot)) {
+      moved++;
+    }
+  }
+
+  private boolean addStray(int slot) {
+    int at = slot / Long.SIZE * WORDS + SECTION_BITS;
+    boolean isNew = (words[at] >>> slot & 1) == 0;
+    words[at] |= 1L << slot;
+    strays += isNew ? 1 : 0;
+    return isNew;
+  }
+
+  /** About how many slots a search of these sections reads. */
+  int count(long sections) {
+    int count = strays;
+    for (long left = sections & ALL; left != 0; left &= left - 1) {
+      count += sizes[Long.numberOfTrailingZeros(left)];
+    }
+    return count;
+  }
+
+  /**
+   * Lists the first slots in [from, to) that a search of these sections must read.
+   *
+   * @return how many; fewer than {@code most} only if there are no more
+   */
+  int pick(long sections, int from, int to, int most, int[] into) {
+    int count = 0;
+    for (int base = from & -Long.SIZE; base < to; base += Long.SIZE) {
+      long wanted = wanted(sections, base / Long.SIZE * WORDS) & (-1L << Math.max(0, from - base));
+      for (; wanted != 0; wanted &= wanted - 1) {
+        int slot = base + Long.numberOfTrailingZeros(wanted);
+        if (slot >= to || count == most) {
+          return count;
+        }
+        into[count++] = slot;
+      }
+    }
+    return count;
+  }
+
+  private long wanted(long sections, int at) {
+    long wanted = words[at + SECTION_BITS];
+    for (long left = sections & ALL; left != 0; left &= left - 1) {
+      int section = Long.numberOfTrailingZeros(left);
+      long differing = 0;
+      for (int bit = 0; bit < SECTION_BITS; bit++) {
+        differing |= words[at + bit] ^ -(section >>> bit & 1L);
+      }
+      wanted |= ~differing;
+    }
+    return wanted;
+  }
+}
