@@ -110,8 +110,8 @@ public record Fence(SortedMap<Integer, Long> sequences) {
   /** The text that users get in an epoch. */
   public String toString(long epoch) {
     String prefix = prefix(epoch);
-    return sequences.entrySet().stream()
-        .map(at -> prefix + at.getKey() + "." + at.getValue())
-        .collect(Collectors.joining("_"));
+    StringBuilder text = new StringBuilder();
+    sequences.forEach((shard, sequence) -> text.append(text.isEmpty() ? "" : "_").append(prefix).append(shard.intValue()).append('.').append(sequence.longValue()));
+    return text.toString();
   }
 }

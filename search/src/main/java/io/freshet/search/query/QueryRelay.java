@@ -1,5 +1,8 @@
 package io.freshet.search.query;
 
+import io.freshet.search.query.wire.FetchBatch;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -32,7 +35,10 @@ import java.util.concurrent.CompletableFuture;
  * them itself.
  */
 final class QueryRelay {
-  private final Loop loop;
+  /** The gateway fetches what is beyond this from the nodes themselves. */
+ private static final int MOST_BYTES_OF_RECORDS = 1 << 20;
+
+private final Loop loop;
   private final ClusterView cluster;
   private final ReplicaChooser replicas;
 
@@ -66,22 +72,66 @@ final class QueryRelay {
       return failedFuture(new UnavailableException("its map is not the gateway's"));
     }
     CompletableFuture<RelayedReplies> answer =
-        new Scatter(replicas, attempt, _ -> request.toBuilder().clearShards())
+        new Scatter(replicas, attempt, some -> callFor(request, some))
             .ask(shards)
-            .thenApply(gathered -> pack(gathered, request.getMergedDepth()));
+            .thenApply(gathered -> pack(gathered, request));
     answer.whenComplete((_, _) -> attempt.calls().abandon());
     return answer;
   }
 
-  private static RelayedReplies pack(Gathered gathered, int depth) {
-    List<QueryReply> replies = gathered.replies();
+  /** A node gets only those fetches of a batch that it has a part in. */
+  private static QueryRequest.Builder callFor(QueryRequest request, BitSet shards) {
+    QueryRequest.Builder call = request.toBuilder().clearShards();
+    if (!request.hasFetchBatch()) {
+      return call;
+    }
+    return call.setFetchBatch(FetchBatch.newBuilder().addAllMembers(
+        Iterables.filter(request.getFetchBatch().getMembersList(), member -> Iterables.any(member.getItemsList(), item -> shards.get(item.getShard())))));
+  }
+
+  private static RelayedReplies pack(Gathered gathered, QueryRequest request) {
+    BitSet missing = (BitSet) gathered.missing().clone();
+    List<QueryReply> replies = new ArrayList<>();
+    long bytes = 0;
+    for (QueryReply reply : gathered.replies()) {
+      bytes += request.hasFetch() || request.hasFetchBatch() ? reply.getSerializedSize() : 0;
+      if (bytes <= MOST_BYTES_OF_RECORDS) {
+        replies.add(reply);
+      } else {
+        reply.getShardsList().forEach(missing::set);
+      }
+    }
+    int depth = request.getMergedDepth();
     return RelayedReplies.newBuilder()
         .addAllReplies(
-            replies.stream().anyMatch(reply -> reply.getMembersCount() > 0)
-                ? List.of(mergeBatch(replies, depth))
-                : Rankings.withOnlyTheBest(replies, depth))
-        .addAllMissingShards(gathered.missing().stream().boxed().toList())
+            switch (request.getQuestionCase()) {
+              case RANK -> merge(replies, depth);
+              case RANK_BATCH -> List.of(mergeBatch(replies, depth));
+              case FETCH, FETCH_BATCH, QUESTION_NOT_SET -> replies;
+            })
+        .addAllMissingShards(missing.stream().boxed().toList())
         .build();
+  }
+
+  /** The replies that have nothing left to say, but for their totals, become one. */
+  private static List<QueryReply> merge(List<QueryReply> replies, int depth) {
+    List<QueryReply> merged = new ArrayList<>();
+    QueryReply.Builder rest = QueryReply.newBuilder();
+    for (QueryReply reply : Rankings.withOnlyTheBest(replies, depth)) {
+      if (reply.getHitsCount() + reply.getNeighboursCount() + reply.getFacetsCount() > 0
+          || reply.hasLeastCosine()
+          || reply.getRefusal() != QueryReply.Refusal.NONE) {
+        merged.add(reply);
+      } else {
+        long total = rest.getTotal() + reply.getTotal();
+        int waited = Math.max(rest.getWaitedMicros(), reply.getWaitedMicros());
+        rest.mergeFrom(reply).setTotal(total).setWaitedMicros(waited);
+      }
+    }
+    if (rest.getShardsCount() > 0) {
+      merged.add(rest.build());
+    }
+    return merged;
   }
 
   private static QueryReply mergeBatch(List<QueryReply> replies, int depth) {
@@ -90,7 +140,7 @@ final class QueryRelay {
         .flatMap(reply -> reply.getMembersList().stream())
         .collect(groupingBy(QueryReply::getMember, TreeMap::new, toList()))
         .values()
-        .forEach(ofOne -> all.addAllMembers(Rankings.withOnlyTheBest(ofOne, depth)));
+        .forEach(ofOne -> all.addAllMembers(merge(ofOne, depth)));
     return all.build();
   }
 }

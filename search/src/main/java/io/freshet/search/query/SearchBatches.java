@@ -128,9 +128,7 @@ final class SearchBatches {
       if (members.size() == 1) {
         Member only = members.getFirst();
         Futures.forward(
-            only.search() == null
-                ? alone(only).ask(only.shards())
-                : alone(only).askThroughRelays(only.shards()),
+             alone(only).askThroughRelays(only.shards()),
             only.answer());
       } else if (!members.isEmpty()) {
         sendTogether();
@@ -183,7 +181,7 @@ final class SearchBatches {
     }
 
     private CompletableFuture<Gathered> fetch(Attempt attempt, BitSet shards) {
-      return new Scatter(replicas, attempt, this::fetchesIn).ask(shards);
+      return new Scatter(replicas, attempt, this::fetchesIn).askThroughRelays(shards);
     }
 
     private QueryRequest.Builder fetchesIn(BitSet shards) {

@@ -179,7 +179,7 @@ final class ServedCall {
       envelope.addMembers(reply);
     }
     if (unfinished.decrementAndGet() == 0) {
-      answer.complete(envelope.setWaitedMicros(waited).build());
+      answer.complete(envelope.setWaitedMicros(waited).addAllShards(views.keySet()).build());
       whenEnded.run();
     }
   }

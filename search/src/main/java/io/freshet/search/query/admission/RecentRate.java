@@ -3,18 +3,18 @@ package io.freshet.search.query.admission;
 import java.time.Duration;
 
 /** How often something has happened in about the last five seconds. */
-final class RecentRate {
+public final class RecentRate {
   private static final double MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
 
   private double count;
   private long atNanos;
 
-  void add(long nowNanos) {
+  public void add(long nowNanos) {
     count = countAt(nowNanos) + 1;
     atNanos = nowNanos;
   }
 
-  double perSecond(long nowNanos) {
+  public double perSecond(long nowNanos) {
     return countAt(nowNanos) * 1e9 / MEMORY_NANOS;
   }
 

@@ -41,10 +41,18 @@ public record Gathered(List<QueryReply> replies, BitSet missing, Obstacle obstac
   }
 
   public Gathered plus(Gathered other) {
-    List<QueryReply> both = new ArrayList<>(replies);
-    both.addAll(other.replies);
+    return plus(List.of(other));
+  }
+
+  Gathered plus(List<Gathered> others) {
+    List<QueryReply> all = new ArrayList<>(replies);
     BitSet lacking = (BitSet) missing.clone();
-    lacking.or(other.missing);
-    return new Gathered(both, lacking, missing.isEmpty() ? other.obstacle : obstacle);
+    Obstacle first = obstacle;
+    for (Gathered other : others) {
+      all.addAll(other.replies);
+      first = lacking.isEmpty() ? other.obstacle : first;
+      lacking.or(other.missing);
+    }
+    return new Gathered(all, lacking, first);
   }
 }

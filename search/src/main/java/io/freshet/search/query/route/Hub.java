@@ -1,5 +1,6 @@
 package io.freshet.search.query.route;
 
+import io.freshet.search.query.admission.RecentRate;
 import com.google.common.collect.Lists;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * A gateway's way to its hub: one of the few gateways that run the wide searches of them all.
  * Alone, each would have too few at a time to batch their calls.
  *
- * <p>A hub holds no state. What one fails to answer goes to another that is in use, which has its
+ * <p>A hub holds no state. What one fails to answer goes to another, which has its
  * connections and its compiled code. Only then does the gateway run it itself. On the loop only.
  */
 public final class Hub {
@@ -35,22 +36,20 @@ public final class Hub {
 
   private static final int MOST_HUBS_TRIED = 3;
 
+ /** With so many searches a second, a gateway has enough for batches of its own. */
+ private static final double BUSY_RATE = 400;
+
   private final Environment environment;
   private final Loop loop;
   private final Consumer<Set<NodeId>> hubsInUse;
   private final UnaryOperator<CompletableFuture<Page>> timed;
-  private final HubCount count;
+  private final RecentRate searches = new RecentRate();
   private final Map<NodeId, HubLink> links = new HashMap<>();
   private long mapVersion = Long.MIN_VALUE;
-  private List<NodeId> hubs = List.of();
-  private int gateways;
+  
+  
 
-  /** This gateway's place among the gateways. */
-  private int seat;
-
-  private int inUse = -1;
-
-  /** The hubs in use, this gateway's own first. */
+  /** The hubs, this gateway's own first. */
   private List<NodeId> order = List.of();
 
   /**
@@ -65,14 +64,14 @@ public final class Hub {
     this.environment = environment;
     this.loop = environment.loop();
     this.hubsInUse = hubsInUse;
-    this.count = new HubCount(loop.nanoTime());
+    
   }
 
   /** A hub's page; empty if this gateway must run the search. Cancelling it stops the hub. */
   public CompletableFuture<Optional<Page>> offer(ClusterMap map, HandedSearch search) {
     follow(map);
-    use(count.searched(loop.nanoTime(), gateways, map.shards().size(), hubs.size()));
-    Offer offer = new Offer(search, count.isBusy() ? List.of() : order);
+    searches.add(loop.nanoTime());
+    Offer offer = new Offer(search, searches.perSecond(loop.nanoTime()) > BUSY_RATE ? List.of() : order);
     offer.tryNext();
     return offer.page;
   }
@@ -144,26 +143,16 @@ public final class Hub {
     }
     mapVersion = map.version();
     List<NodeId> all = Lists.transform(Hubs.gateways(map), NodeInfo::id);
-    gateways = all.size();
-    seat = Math.max(0, all.indexOf(environment.self()));
-    hubs = Hubs.of(map);
-    links.keySet().retainAll(hubs);
-    inUse = -1;
-  }
-
-  /** The gateways of one hub have different second choices, so that its loss is shared. */
-  private void use(int number) {
-    if (number == inUse) {
-      return;
-    }
-    inUse = number;
-    List<NodeId> left = new ArrayList<>(hubs.subList(0, number));
+    int seat = Math.max(0, all.indexOf(environment.self()));
+    List<NodeId> left = new ArrayList<>(Hubs.of(map));
+    links.keySet().retainAll(left);
     hubsInUse.accept(Set.copyOf(left));
     List<NodeId> ordered = new ArrayList<>();
     if (left.remove(environment.self())) {
       ordered.add(environment.self());
     }
-    for (int rest = seat; !left.isEmpty(); rest /= left.size() + 1) {
+    // The gateways of one hub have different second choices, so that its loss is shared.
+for (int rest = seat; !left.isEmpty(); rest /= left.size() + 1) {
       ordered.add(left.remove(rest % left.size()));
     }
     order = ordered;

@@ -16,19 +16,25 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Works out from the map which gateways may be hubs, so that all nodes agree without a message. A
+ * Works out from the map which gateways are hubs, so that all nodes agree without a message. A
  * hub that moves must connect to every search node anew, so the order rests on nothing that is
  * measured but the mark of a slow machine.
  */
 final class Hubs {
   /** One stands in for the other. */
-  static final int FEWEST = 2;
+  private static final int FEWEST = 2;
+
+  /**
+   * The searches that a cluster can rank grow with the copies of a shard, and not with the shards.
+   * Each hub's batches cost every shard their packets, so there are no more than those need.
+   */
+  private static final int HUBS_A_COPY = 2;
 
   private static final int LEAST_GATEWAYS_A_HUB = 6;
 
   private Hubs() {}
 
-  /** In the order in which they are taken into use. Empty while no gateway is ready. */
+  /** The fittest first. Empty while no gateway is ready. */
   static List<NodeId> of(ClusterMap map) {
     Set<NodeId> leaders = new HashSet<>();
     Map<NodeId, BitSet> shards = new HashMap<>();
@@ -53,8 +59,10 @@ final class Hubs {
             .thenComparing(node -> leaders.contains(node.id()))
             .thenComparing(node -> shards.containsKey(node.id()));
     List<NodeId> hubs = new ArrayList<>();
-    while (!fit.isEmpty()
-        && hubs.size() < Math.max(FEWEST, gateways.size() / LEAST_GATEWAYS_A_HUB)) {
+    int copies = map.shards().stream().mapToInt(at -> at.search().size()).sum();
+    long needed = HUBS_A_COPY * Math.round((double) copies / map.shards().size());
+    long wanted = Math.max(FEWEST, Math.min(needed, gateways.size() / LEAST_GATEWAYS_A_HUB));
+    while (!fit.isEmpty() && hubs.size() < wanted) {
       NodeInfo hub = fit.stream().min(bestFirst).orElseThrow();
       fit.remove(hub);
       spared.or(shards.getOrDefault(hub.id(), none));

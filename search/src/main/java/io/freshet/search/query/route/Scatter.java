@@ -1,5 +1,9 @@
 package io.freshet.search.query.route;
 
+import com.google.common.collect.Multimaps;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -44,7 +48,7 @@ public final class Scatter {
       new Rpc.Method<>("query.relay.v1", QueryRequest.parser(), RelayedReplies.parser());
 
   /** Up to here, sending every call costs a gateway less time than a second hop takes. */
-  private static final int MOST_DIRECT_CALLS = 48;
+  private static final int MOST_DIRECT_CALLS = 24;
 
   private static final Duration HEDGE_CHECK = Duration.ofMillis(20);
 
@@ -84,24 +88,28 @@ public final class Scatter {
   }
 
   /**
-   * As {@link #ask}, for a search. If that takes n calls and n is large, about √n relays make √n
+   * As {@link #ask}, for a search or a batch. If that takes n calls and n is large, about √n relays make √n
    * each. What a relay fails to get is asked for directly, and so is all of a later attempt.
    */
   public CompletableFuture<Gathered> askThroughRelays(BitSet shards) {
     List<Call> calls = plan(shards, List.of());
     if (calls.size() > MOST_DIRECT_CALLS && attempt.earlierFailures() == 0) {
-      int width = IntMath.sqrt(calls.size(), RoundingMode.CEILING);
-      calls = Lists.partition(calls, width).stream().map(this::relayOf).toList();
+      int width = IntMath.sqrt(attempt.map().shards().size(), RoundingMode.CEILING);
+      calls = Multimaps.index(calls, call -> call.shards.nextSetBit(0) / width).asMap().values().stream().map(group -> relayOf(group, width)).toList();
     }
     return gather(shards, calls, Obstacle.NO_REPLICA);
   }
 
-  /** Each gateway has its own place in a group, which spreads the relays' work. */
-  private Call relayOf(List<Call> group) {
+  /** Groups are fixed ranges of shards, so rankings and fetches use the same few links. Each hub has its own place in a group, which spreads the relays' work. */
+  private Call relayOf(Collection<Call> group, int width) {
+    Call relay = Collections.min(group, Comparator.comparingInt(call -> Math.floorMod(call.shards.nextSetBit(0) - replicas.seat(), width)));
+    if (group.size() == 1) {
+      return relay;
+    }
     BitSet shards = new BitSet();
     group.forEach(call -> shards.or(call.shards));
-    SearchNode relay = group.get(Math.floorMod(replicas.seat(), group.size())).node;
-    return new Call(relay, shards, List.of(), Kind.RELAYED);
+    
+    return new Call(relay.node, shards, List.of(), Kind.RELAYED);
   }
 
   private CompletableFuture<Gathered> ask(BitSet shards, List<NodeId> tried, Obstacle obstacle) {
@@ -121,12 +129,17 @@ public final class Scatter {
   private CompletableFuture<Gathered> gather(BitSet shards, List<Call> calls, Obstacle obstacle) {
     BitSet unplaced = (BitSet) shards.clone();
     calls.forEach(call -> unplaced.andNot(call.shards));
-    CompletableFuture<Gathered> all = completedFuture(new Gathered(List.of(), unplaced, obstacle));
-    Siblings siblings = new Siblings(calls.size());
-    for (Call call : calls) {
-      all = all.thenCombine(call.start(siblings), Gathered::plus);
+    Gathered none = new Gathered(List.of(), unplaced, obstacle);
+    if (calls.isEmpty()) {
+      return completedFuture(none);
     }
-    return all;
+    Siblings siblings = new Siblings(calls.size());
+    if (calls.size() == 1 && unplaced.isEmpty()) {
+      return calls.getFirst().start(siblings).copy();
+    }
+    List<CompletableFuture<Gathered>> parts = calls.stream().map(call -> call.start(siblings)).toList();
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> none.plus(Lists.transform(parts, CompletableFuture::join)));
   }
 
   private Duration remaining() {

@@ -28,7 +28,7 @@ class HubsTest {
   @Test
   void hubsLeadNoShardShareNoneAndAreNotSlow() {
     List<Integer> hubs = hubs(node -> node < 30, _ -> false);
-    assertThat(hubs).hasSize(16).allMatch(node -> node >= 30 && node % 3 != 0);
+    assertThat(hubs).hasSize(6).allMatch(node -> node >= 30 && node % 3 != 0);
     assertThat(hubs.stream().map(node -> node / 3)).doesNotHaveDuplicates();
   }
 
@@ -40,26 +40,9 @@ class HubsTest {
   @Test
   void aDeadHubIsReplacedAndTheOthersStay() {
     List<Integer> before = hubs(_ -> false, _ -> false);
-    assertThat(hubs(_ -> false, before.getFirst()::equals).subList(0, 8))
+    assertThat(hubs(_ -> false, before.getFirst()::equals))
         .doesNotContain(before.getFirst())
-        .containsAll(before.subList(1, 8));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"100, 2", "1200, 2", "2800, 4", "5500, 8", "50000, 16"})
-  void theirNumberFollowsTheLoadUpAndDown(double searchesASecond, int usual) {
-    HubCount count = new HubCount(0);
-    long now = 0;
-    for (int i = 0; i < 1000; i++) {
-      now += 1_000_000;
-      count.searched(now, NODES, NODES / 3, 16);
-    }
-    int asUsual = 0;
-    for (int i = 0; i < 10_000; i++) {
-      now += (long) (random.nextExponential() * 1e9 * NODES / searchesASecond);
-      asUsual += count.searched(now, NODES, NODES / 3, 16) == usual ? 1 : 0;
-    }
-    assertThat(asUsual).isGreaterThan(6000);
+        .containsAll(before.subList(1, 6));
   }
 
   /** Speeds are drawn anew each time. */
