@@ -1,5 +1,8 @@
 package io.freshet.search.index;
 
+import io.freshet.model.Cell;
+import io.freshet.search.index.records.StoredRecord;
+import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import io.freshet.model.Fields;
@@ -190,8 +193,26 @@ final class ColumnarView implements SearchView {
 
   @Override
   public @Nullable ItemRecord get(ItemId id, IntPredicate groups) {
+    return request(id, groups).get();
+  }
+
+  @Override
+  public Supplier<@Nullable ItemRecord> request(ItemId id, IntPredicate groups) {
     int ordinal = ordinalOf(id);
-    return ordinal < 0 ? null : read(() -> records.at(ordinal, snapshot).record(id, groups));
+    if (ordinal < 0) {
+      return () -> null;
+    }
+    StoredRecord stored = read(() -> records.at(ordinal, snapshot));
+    return () -> read(() -> stored.record(id, groups));
+  }
+
+  @Override
+  public Supplier<Fields> requestValue(int ordinal, int group, int leastBytes) {
+    if (leastBytes <= Cell.MAX_INLINE_BYTES) {
+      return () -> requireNonNull(value(ordinal, group));
+    }
+    Supplier<Fields> value = read(() -> records.requestLarge(ordinal, group, snapshot));
+    return () -> read(value);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import java.util.function.Supplier;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -89,6 +90,16 @@ public interface SearchView extends IndexView {
 
   /** One group's value of a visible item. It is cheaper than the whole record. */
   @Nullable Fields value(int ordinal, int group);
+
+  /**
+   * Has the disk start to read a {@link #value}, so that several cost one wait.
+   *
+   * @param leastBytes the item is known to have a value of this size or more
+   */
+  Supplier<Fields> requestValue(int ordinal, int group, int leastBytes);
+
+  /** The same for {@link #get(ItemId, IntPredicate)}. */
+  Supplier<@Nullable ItemRecord> request(ItemId id, IntPredicate groups);
 
   /** The vector index, as it was when this view was opened. */
   VectorIndex.View vectors();

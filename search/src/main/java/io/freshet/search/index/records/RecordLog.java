@@ -104,11 +104,17 @@ final class RecordLog implements Closeable {
   /** Has the kernel start to read all of the item's entries. Any thread may call. */
   void request(int ordinal, Snapshot snapshot) {
     for (int slot = 0; slot < addresses.length; slot++) {
-      long address = addressOf(slot, ordinal, snapshot);
-      if (address != 0) {
-        coldReads.request(file(address).content(), offset(address), shortLength(address));
-      }
+      request(slot, ordinal, snapshot);
     }
+  }
+
+  /** The same for one slot. False if the item has no entry there. */
+  boolean request(int slot, int ordinal, Snapshot snapshot) {
+    long address = addressOf(slot, ordinal, snapshot);
+    if (address != 0) {
+      coldReads.request(file(address).content(), offset(address), shortLength(address));
+    }
+    return address != 0;
   }
 
   /** The item's latest address, or 0. It changes whenever the item's entry does. */

@@ -1,5 +1,6 @@
 package io.freshet.search.index.records;
 
+import java.util.function.Supplier;
 import static io.freshet.search.index.records.RecordLogs.ONLY_SLOT;
 import static java.util.Objects.requireNonNull;
 
@@ -377,6 +378,14 @@ public final class RecordStore implements Closeable {
       logs.all().forEach(log -> log.request(ordinal, snapshot));
     }
     return new StoredRecord(logs, ordinal, snapshot, StoredRecord.UNKNOWN_MARKS);
+  }
+
+  /** A value that is known to be large. It lies in one entry, so no amendment is read. */
+  public Supplier<Fields> requestLarge(int ordinal, int group, Snapshot snapshot) {
+    if (coldReads.areLikely() && !values.request(group, ordinal, snapshot)) {
+      packed.request(ordinal, snapshot);
+    }
+    return () -> new StoredRecord(logs, ordinal, snapshot, Amendment.markOf(group)).largeValue(group);
   }
 
   /** An item's record, for the writer. */

@@ -66,7 +66,12 @@ public final class StoredRecord {
     return large != null ? logs.packing().unpack(large) : cell(group).fields();
   }
 
-  /** The same with its words coded, for the writer. */
+  /** The same if it is known to be large. */
+  Fields largeValue(int group) {
+    return logs.packing().unpack(leftOut(group));
+  }
+
+  /** A value with its words coded, for the writer. */
   public @Nullable Fields codedValue(int group) {
     Packed large = large(group);
     if (large != null) {

@@ -1,5 +1,8 @@
 package io.freshet.search.query.execute;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -28,7 +31,10 @@ public final class RecordFetcher {
   /** What a reply may carry unless the gateway has reserved more. */
   private static final int UNRESERVED_BYTES = 128 << 10;
 
-  private final Fetch fetch;
+  /** So many records are asked of the disk together, which costs a fifth of the CPU for each. */
+ static final int MOST_READS_AHEAD = 32;
+
+private final Fetch fetch;
   private final Deadline deadline;
   private final @Nullable Highlighter highlighter;
   private final Map<Integer, BitSet> chosen = new HashMap<>();
@@ -70,10 +76,13 @@ public final class RecordFetcher {
       QueryReply.Builder reply, List<ShardItem> items, Map<Integer, IndexView> views) {
     long room = Math.max(UNRESERVED_BYTES, fetch.getMaxBytes());
     long bytes = 0;
+    Queue<Supplier<@Nullable ItemRecord>> requested = new ArrayDeque<>();
     for (int i = 0; i < items.size(); i++) {
-      ShardItem wanted = items.get(i);
-      FetchedItem item =
-          fetch(requireNonNull(views.get(wanted.getShard())), wanted.getId()).orElse(null);
+      while (requested.size() < Math.min(MOST_READS_AHEAD, items.size() - i)) {
+        ShardItem next = items.get(i + requested.size());
+        requested.add(request(requireNonNull(views.get(next.getShard())), next.getId()));
+      }
+      FetchedItem item = toWire(items.get(i).getId(), requested.remove().get()).orElse(null);
       if (item == null) {
         continue;
       }
@@ -93,12 +102,19 @@ public final class RecordFetcher {
    * @throws RefusedException if the time is up
    */
   public Optional<FetchedItem> fetch(IndexView view, ByteString id) {
-    deadline.check();
+    return toWire(id, request(view, id).get());
+  }
+
+  private Supplier<@Nullable ItemRecord> request(IndexView view, ByteString id) {
     ItemId wanted = ItemId.fromUtf8(id.toByteArray());
-    ItemRecord record =
-        fetch.hasChosen() && view instanceof SearchView search
-            ? search.get(wanted, neededGroups::get)
-            : view.get(wanted);
+    if (view instanceof SearchView search) {
+      return search.request(wanted, fetch.hasChosen() ? neededGroups::get : _ -> true);
+    }
+    return () -> view.get(wanted);
+  }
+
+  private Optional<FetchedItem> toWire(ByteString id, @Nullable ItemRecord record) {
+    deadline.check();
     if (record == null
         || (record.visibility() != ItemRecord.Visibility.VISIBLE && !fetch.getUnserved())) {
       return Optional.empty();
