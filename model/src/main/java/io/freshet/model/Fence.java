@@ -6,7 +6,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * A sequence for each of some shards: a write's token, a bulk job's as-of fence, or the cut. As
@@ -111,7 +110,12 @@ public record Fence(SortedMap<Integer, Long> sequences) {
   public String toString(long epoch) {
     String prefix = prefix(epoch);
     StringBuilder text = new StringBuilder();
-    sequences.forEach((shard, sequence) -> text.append(text.isEmpty() ? "" : "_").append(prefix).append(shard.intValue()).append('.').append(sequence.longValue()));
+    sequences.forEach((shard, sequence) ->
+        text.append(text.isEmpty() ? "" : "_")
+            .append(prefix)
+            .append(shard.intValue())
+            .append('.')
+            .append(sequence.longValue()));
     return text.toString();
   }
 }

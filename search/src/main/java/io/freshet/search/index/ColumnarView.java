@@ -1,10 +1,10 @@
 package io.freshet.search.index;
 
-import io.freshet.model.Cell;
-import io.freshet.search.index.records.StoredRecord;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
+import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
@@ -13,6 +13,7 @@ import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.records.RecordStore;
+import io.freshet.search.index.records.StoredRecord;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.vector.VectorIndex;
@@ -250,6 +251,8 @@ final class ColumnarView implements SearchView {
 
   @Override
   public long vectorSections(ItemFilter filter) {
-    return filter.test(this) instanceof ColumnTest.AnyBit test && vectors.isDividedBy(test.masks()) ? test.bits() : -1;
+    return filter.test(this) instanceof ColumnTest.AnyBit test && vectors.isDividedBy(test.masks())
+        ? test.bits()
+        : -1;
   }
 }

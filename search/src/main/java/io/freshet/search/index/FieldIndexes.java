@@ -118,13 +118,8 @@ final class FieldIndexes implements Closeable {
     pending = new PendingGroups(space.columns());
     hidden = space.columns().column("hidden");
     filters = new FilterCache(space.columns());
- sections = new Sections(space.columns(), keywords.values(), filters);
-    text =
-        new TermIndex(
-            space,
-            "text",
-            filters::rewritten,
-            sections::choose);
+    sections = new Sections(space.columns(), keywords.values(), filters);
+    text = new TermIndex(space, "text", filters::rewritten, sections::choose);
     termIndexes.add(text);
   }
 
@@ -204,7 +199,8 @@ final class FieldIndexes implements Closeable {
         KeywordIndex keyword = new KeywordIndex(space, overlays, field.name());
         keywords.put(ref, keyword);
         termIndexes.add(keyword.rare);
-        group.others.add(new Other(id, (item, value) -> setKeywords(keyword, item, value.strings(id))));
+        group.others.add(
+            new Other(id, (item, value) -> setKeywords(keyword, item, value.strings(id))));
         group.writes(keyword.masks);
         group.writes(keyword.rare.locations());
         return keyword.open(saved);
@@ -223,7 +219,8 @@ final class FieldIndexes implements Closeable {
     return new BitSet();
   }
 
-  private void setKeywords(KeywordIndex field, int ordinal, Fields.Strings values) throws IOException {
+  private void setKeywords(KeywordIndex field, int ordinal, Fields.Strings values)
+      throws IOException {
     long before = field.masks.get(ordinal);
     field.set(ordinal, values);
     if (field.masks.get(ordinal) != before) {

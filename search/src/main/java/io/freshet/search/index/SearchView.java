@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import java.util.function.Supplier;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -13,6 +12,7 @@ import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.vector.VectorIndex;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

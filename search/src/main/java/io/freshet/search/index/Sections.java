@@ -8,9 +8,9 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the keyword field by which a shard's text segments are ordered and its vectors divided: of those that searches
- * filter on, or of all until they do, the one whose common values divide the items most finely.
- * Only the writer calls it.
+ * Chooses the keyword field by which a shard's text segments are ordered and its vectors divided:
+ * of those that searches filter on, or of all until they do, the one whose common values divide the
+ * items most finely. Only the writer calls it.
  */
 final class Sections {
   private static final int SAMPLES = 1024;

@@ -1,12 +1,10 @@
 package io.freshet.search.query;
 
-import io.freshet.search.query.wire.FetchBatch;
-import com.google.common.collect.Iterables;
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Iterables;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.model.Fence;
@@ -18,11 +16,13 @@ import io.freshet.search.query.route.Gathered;
 import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.FetchBatch;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RelayedReplies;
 import io.freshet.search.query.wire.ShardCut;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
@@ -36,9 +36,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class QueryRelay {
   /** The gateway fetches what is beyond this from the nodes themselves. */
- private static final int MOST_BYTES_OF_RECORDS = 1 << 20;
+  private static final int MOST_BYTES_OF_RECORDS = 1 << 20;
 
-private final Loop loop;
+  private final Loop loop;
   private final ClusterView cluster;
   private final ReplicaChooser replicas;
 
@@ -85,8 +85,14 @@ private final Loop loop;
     if (!request.hasFetchBatch()) {
       return call;
     }
-    return call.setFetchBatch(FetchBatch.newBuilder().addAllMembers(
-        Iterables.filter(request.getFetchBatch().getMembersList(), member -> Iterables.any(member.getItemsList(), item -> shards.get(item.getShard())))));
+    return call.setFetchBatch(
+        FetchBatch.newBuilder()
+            .addAllMembers(
+                Iterables.filter(
+                    request.getFetchBatch().getMembersList(),
+                    member ->
+                        Iterables.any(
+                            member.getItemsList(), item -> shards.get(item.getShard())))));
   }
 
   private static RelayedReplies pack(Gathered gathered, QueryRequest request) {

@@ -10,6 +10,7 @@ import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.Search;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -52,6 +53,26 @@ final class Rankings {
       passed++;
     }
     return Math.min(merged.size(), passed + request.offset());
+  }
+
+  /**
+   * The search for the other nodes, once some have replied. If those have a whole page between
+   * them, no hit that is worse than its last can be shown.
+   */
+  static Search withBar(Search search, List<QueryReply> replies, int depth) {
+    if (depth == 0 || replies.isEmpty() || search.hasCollapse()) {
+      return search;
+    }
+    Search.Builder barred = search.toBuilder();
+    List<RankedItem> byWords = merge(replies, QueryReply::getHitsList, depth);
+    if (byWords.size() == depth) {
+      barred.setBar(byWords.getLast().getKey());
+    }
+    List<RankedItem> byVector = merge(replies, QueryReply::getNeighboursList, depth);
+    if (byVector.size() == depth) {
+      barred.getVectorBuilder().setBar(byVector.getLast().getScore());
+    }
+    return barred.build();
   }
 
   /** The same replies, without the hits that are not among the best of them all. */

@@ -127,9 +127,7 @@ final class SearchBatches {
       members.removeIf(member -> member.answer().isDone());
       if (members.size() == 1) {
         Member only = members.getFirst();
-        Futures.forward(
-             alone(only).askThroughRelays(only.shards()),
-            only.answer());
+        Futures.forward(alone(only).askThroughRelays(only.shards()), only.answer());
       } else if (!members.isEmpty()) {
         sendTogether();
       }
@@ -163,21 +161,42 @@ final class SearchBatches {
       }
     }
 
-    /** Each search is encoded once, for all nodes. */
+    /** In a large cluster a few shards rank first, and their hits set a bar for all others. */
     private CompletableFuture<Gathered> rank(Attempt attempt, BitSet shards) {
-      List<ByteString> searches =
-          members.stream().map(member -> requireNonNull(member.search()).toByteString()).toList();
+      ViewLeases.Lease lease = leases.new Lease(attempt, shards);
+      Scatter unbarred = ranking(attempt, lease, List.of());
+      BitSet first = unbarred.firstGroup();
+      BitSet rest = (BitSet) shards.clone();
+      rest.andNot(first);
+      return (first.isEmpty()
+              ? unbarred.askThroughRelays(shards)
+              : unbarred
+                  .askThroughRelays(first)
+                  .thenCompose(early ->
+                      ranking(attempt, lease, early.replies())
+                          .askThroughRelays(rest)
+                          .thenApply(early::plus)))
+          .whenComplete((_, _) -> lease.end());
+    }
+
+    /** Each search is encoded once, for all nodes. */
+    private Scatter ranking(Attempt attempt, ViewLeases.Lease lease, List<QueryReply> earlier) {
+      List<List<QueryReply>> found = byMember(earlier);
+      List<ByteString> searches = new ArrayList<>();
+      for (Member member : members) {
+        Search search = requireNonNull(member.search());
+        searches.add(
+            Rankings.withBar(search, found.get(searches.size()), member.mergedDepth())
+                .toByteString());
+      }
       QueryRequest call =
           QueryRequest.newBuilder()
               .setRankBatch(RankBatch.newBuilder().addAllSearches(searches))
               .setMergedDepth(members.stream().mapToInt(Member::mergedDepth).max().orElseThrow())
               .setLot(SearchRun.lot(attempt))
               .build();
-      ViewLeases.Lease lease = leases.new Lease(attempt, shards);
       return new Scatter(
-              replicas, attempt, _ -> call.toBuilder().setHoldMillis(lease.millisForCall()))
-          .askThroughRelays(shards)
-          .whenComplete((_, _) -> lease.end());
+          replicas, attempt, _ -> call.toBuilder().setHoldMillis(lease.millisForCall()));
     }
 
     private CompletableFuture<Gathered> fetch(Attempt attempt, BitSet shards) {
@@ -195,12 +214,17 @@ final class SearchBatches {
       return QueryRequest.newBuilder().setFetchBatch(batch);
     }
 
-    private void deal(Gathered all) {
+    private List<List<QueryReply>> byMember(List<QueryReply> ofNodes) {
       List<List<QueryReply>> replies = new ArrayList<>();
       members.forEach(_ -> replies.add(new ArrayList<>()));
-      for (QueryReply node : all.replies()) {
+      for (QueryReply node : ofNodes) {
         node.getMembersList().forEach(reply -> replies.get(reply.getMember()).add(reply));
       }
+      return replies;
+    }
+
+    private void deal(Gathered all) {
+      List<List<QueryReply>> replies = byMember(all.replies());
       for (int number = 0; number < members.size(); number++) {
         give(members.get(number), replies.get(number), all);
       }

@@ -1,6 +1,7 @@
 package io.freshet.search.vector;
 
 import org.jspecify.annotations.Nullable;
+
 /** One search's progress through a run, a sorted log or a block. It visits a cluster only once. */
 final class Part {
   /** A cluster's few outliers come first, so the first read is short: it may be the only one. */
@@ -29,7 +30,13 @@ final class Part {
   private final int inSections;
   private final float costOfASlot;
 
-  Part(int number, ShardScan shard, Slots slots, Probe probe, @Nullable SlotSections sections, long wantedSections) {
+  Part(
+      int number,
+      ShardScan shard,
+      Slots slots,
+      Probe probe,
+      @Nullable SlotSections sections,
+      long wantedSections) {
     int wanted = sections == null ? slots.size() : sections.count(wantedSections);
     boolean picks = (long) SLOTS_PER_PICK * wanted < slots.size();
     this.sections = picks ? sections : null;
@@ -146,13 +153,15 @@ final class Part {
     return count;
   }
 
-  private void keepHopeful(int cluster, float wanted, long[] sketches, int[] picked, int count, Pool hopeful) {
+  private void keepHopeful(
+      int cluster, float wanted, long[] sketches, int[] picked, int count, Pool hopeful) {
     float base = probe.base(cluster);
     float agreeing = probe.agreeing(cluster);
     long[] accepted = shard.accepted();
     hopeful.reserve(count);
     for (int i = 0; i < count; i++) {
-      if (accepted == null || ShardScan.has(accepted, Sketch.ordinal(sketches[(i + 1) * words - 1]))) {
+      if (accepted == null
+          || ShardScan.has(accepted, Sketch.ordinal(sketches[(i + 1) * words - 1]))) {
         float highest = probe.highest(sketches, i * words, base, agreeing);
         hopeful.addIf(highest >= wanted, highest, number, picked[i]);
       }

@@ -14,6 +14,9 @@ final class Probe {
   /** The target's distances from the origin are rounded to three bits and a sign. */
   private static final int LEVELS = 7;
 
+  /** Without this margin, one in 64 targets that are like the stored vectors would skip nothing. */
+  private static final float SHARE_OF_USUAL_CLOSENESS = 0.9f;
+
   private final Code target;
   private final CentreTable centres;
   private final Leeways leeways;
@@ -57,7 +60,10 @@ final class Probe {
     bases = new float[count];
     agreeing = new float[count];
     cosines = highestOf(clusters.origin());
-    leeways = isWithin(clusters.leeways().usualCloseness()) ? clusters.leeways() : Leeways.UNKNOWN;
+    leeways =
+        isWithin(SHARE_OF_USUAL_CLOSENESS * clusters.leeways().usualCloseness())
+            ? clusters.leeways()
+            : Leeways.UNKNOWN;
   }
 
   /** Whether the target has at least this cosine with some centre. */

@@ -148,7 +148,10 @@ final class Run implements Slots, Retired.Stored {
     }
   }
 
-  /** Copies the sketches of scattered slots. The first loop is short, so that its cache misses overlap. */
+  /**
+   * Copies the sketches of scattered slots. The first loop is short, so that its cache misses
+   * overlap.
+   */
   void sketches(int[] slots, int count, long[] into) {
     for (int word = words - 1; word >= 0; word--) {
       for (int i = 0; i < count; i++) {

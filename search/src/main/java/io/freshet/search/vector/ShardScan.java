@@ -1,6 +1,5 @@
 package io.freshet.search.vector;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.column.Column;
@@ -8,6 +7,7 @@ import io.freshet.search.vector.VectorScan.Sieve;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardScan {
   final int source;
 
- /** Room for the slots of one read. */
- final int[] picked = new int[Part.LONGEST_READ];
+  /** Room for the slots of one read. */
+  final int[] picked = new int[Part.LONGEST_READ];
 
   private final VectorStore.View store;
   private final Column.Reader locations;
@@ -39,7 +39,10 @@ final class ShardScan {
       Column.Reader locations,
       int dimensions,
       Sieve sieve,
-      Code target, Map<Slots, SlotSections> sections, long wantedSections, List<Part> all) {
+      Code target,
+      Map<Slots, SlotSections> sections,
+      long wantedSections,
+      List<Part> all) {
     this.source = source;
     this.store = store;
     this.locations = locations;

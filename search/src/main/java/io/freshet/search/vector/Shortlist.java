@@ -40,6 +40,10 @@ final class Shortlist {
     this.best = new FloatHeap(wanted);
   }
 
+  void startFrom(float cosine) {
+    threshold = cosine;
+  }
+
   void stayWithin(int slots) {
     reach = slots;
     nearest = new FloatHeap(slots);

@@ -66,7 +66,7 @@ public final class VectorIndex implements Closeable {
   private final Map<Kind, VectorStore> stores = new LinkedHashMap<>();
 
   private final RunSections sections = new RunSections();
-private long nextFile;
+  private long nextFile;
 
   public VectorIndex(Workspace space) {
     this.space = space;
@@ -147,7 +147,9 @@ private long nextFile;
     if (sections.follow(masks)) {
       stores.forEach((kind, store) -> {
         long location = locations(kind.field()).get(ordinal);
-        if (location != Location.NONE && Location.width(location) == kind.width() && store.isDurable(Location.position(location))) {
+        if (location != Location.NONE
+            && Location.width(location) == kind.width()
+            && store.isDurable(Location.position(location))) {
           sections.noteMoved(store.runOf(Location.position(location)), ordinal);
         }
       });

@@ -110,7 +110,7 @@ public final class VectorScan {
   public void add(int source, VectorIndex.View view, long sections, Sieve sieve) {
     VectorIndex.Held held = view.kinds.get(kind);
     if (held != null) {
- int known = parts.size();
+      int known = parts.size();
       shards.add(
           new ShardScan(
               source,
@@ -118,7 +118,10 @@ public final class VectorScan {
               held.locations().at(view.snapshot),
               dimensions,
               sieve,
-              target, view.sections.ofRuns(), sections, parts));
+              target,
+              view.sections.ofRuns(),
+              sections,
+              parts));
       for (Part part : parts.subList(known, parts.size())) {
         inSections += part.inSections();
         costOfAll += part.costOf(part.slots.size());
@@ -129,8 +132,8 @@ public final class VectorScan {
   }
 
   /** How many slots it chooses from. Some hold vectors that have been replaced. */
- public long size() {
- return inSections;
+  public long size() {
+    return inSections;
   }
 
   /**
@@ -148,6 +151,11 @@ public final class VectorScan {
     }
   }
 
+  /** Lets it ignore the vectors that have a lower cosine. */
+  public void startFrom(float cosine) {
+    shortlist.startFrom(cosine);
+  }
+
   /** After the search, the cosine below which it has ignored vectors for being out of its reach. */
   public float floor() {
     return shortlist.floor();
@@ -161,7 +169,8 @@ public final class VectorScan {
   /** Ends the search. */
   public List<Candidate> bestFirst() throws IOException {
     boolean few = isExhaustive();
-    Funnel funnel = new Funnel(parts, shortlist, Math.min(1, (mostAccepted + 1.0) / inSections), !few);
+    Funnel funnel =
+        new Funnel(parts, shortlist, Math.min(1, (mostAccepted + 1.0) / inSections), !few);
     if (size > FEW_SLOTS && !isFilterTooNarrow(funnel)) {
       offerNearest();
       visitClusters(funnel, () -> isFilterTooNarrow(funnel));
@@ -170,7 +179,9 @@ public final class VectorScan {
     // Without a threshold no cluster can be ruled out, so none is looked at until it must be.
     boolean rulesOut = funnel.threshold() > 0;
     long throughClusters = rulesOut ? offerRest(funnel) : costOfAll;
-    if (2 * likelyAccepted(funnel) < inSections && costOfSievingAll(funnel) < throughClusters && sieveAll(funnel) < throughClusters) {
+    if (2 * likelyAccepted(funnel) < inSections
+        && costOfSievingAll(funnel) < throughClusters
+        && sieveAll(funnel) < throughClusters) {
       visitAccepted(funnel);
     } else {
       if (!rulesOut) {

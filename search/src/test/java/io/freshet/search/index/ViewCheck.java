@@ -229,7 +229,7 @@ record ViewCheck(SearchView view, ModelShard.State state) {
           }
         });
     VectorScan scan = new VectorScan(ModelShard.VECTOR, target, expected.size() + 1);
-    scan.add(0, view.vectors(), new Only(((ColumnarView) view).snapshot.items(), _ -> true));
+    scan.add(0, view.vectors(), -1, new Only(((ColumnarView) view).snapshot.items(), _ -> true));
     for (VectorScan.Candidate found : scan.bestFirst()) {
       assertThat(found.highestCosine() - expected.remove(view.id(found.ordinal())))
           .isBetween(-0.002f, 0.01f);

@@ -4,7 +4,9 @@ import static io.freshet.search.query.TestCluster.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,6 +106,53 @@ class SpreadNeighboursTest {
       }
 
       assertThat(recalled).isGreaterThanOrEqualTo(285);
+    }
+  }
+
+  @Test
+  void anItemIsFoundInItsNewCategoryThoughItsVectorStaysWhereItWas(@TempDir Path folder) {
+    try (TestCluster cluster = new TestCluster(3, folder, 1, 1, 1, 16 << 20)) {
+      Map<String, String> categories = new HashMap<>();
+      for (int item = 0; item < ITEMS; item++) {
+        vectors.put("i" + item, near(new float[32], 1));
+        categories.put("i" + item, "c" + item % 20);
+      }
+      cluster.commit(
+          vectors.keySet().stream()
+              .map(id ->
+                  cluster.record(
+                      id,
+                      Map.of(
+                          "embedding.vector",
+                          vectors.get(id),
+                          "catalog.category",
+                          categories.get(id))))
+              .toList());
+
+      long recalled = 0;
+      for (int item = 0; item < 60; item++) {
+        String id = "i" + item;
+        categories.put(id, "c7");
+        Cell catalog =
+            cluster
+                .record(id, Map.of("catalog.category", "c7"))
+                .row()
+                .cell(TestCluster.CONFIGURATION.groups().getFirst().id());
+        ItemRecord old = cluster.records.get(ItemId.of(id));
+        cluster.commit(
+            List.of(new ItemRecord(old.id(), old.visibility(), old.row().with(catalog))));
+        String filter = "{'catalog.category':['c7','c8']}";
+        assertThat(
+                ids(
+                    cluster.search(
+                        "{'limit':1,'filter':%s,'vector':{'field':'embedding.vector','values':%s}}"
+                            .formatted(filter, Arrays.toString(vectors.get(id))))))
+            .containsExactly(id);
+        recalled +=
+            recalled(
+                cluster, vectors.get(id), filter, other -> categories.get(other).matches("c[78]"));
+      }
+      assertThat(recalled).isGreaterThanOrEqualTo(570);
     }
   }
 

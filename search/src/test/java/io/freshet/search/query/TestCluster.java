@@ -92,6 +92,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
   final NavigableMap<ItemId, ItemRecord> records = new TreeMap<>();
   final SharedTables tables = new SharedTables();
   boolean cutUnreadable;
+  int barredRankings;
 
   private final SortedMap<Integer, Long> cut = new TreeMap<>();
   private final long indexHeapBytes;
@@ -138,6 +139,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
                   rankingsToFail--;
                   throw new IllegalStateException("a planted failure");
                 }
+                barredRankings += search.getBar().isEmpty() && !search.getVector().hasBar() ? 0 : 1;
                 ranker.rank(search, asked, held, deadline, reply);
               });
     }

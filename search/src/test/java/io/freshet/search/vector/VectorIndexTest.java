@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.upkeep.Buffers;
 import io.freshet.search.index.upkeep.Lanes;
@@ -201,6 +202,38 @@ class VectorIndexTest {
     assertThat(runs.stream().mapToInt(run -> run.current).sum()).isEqualTo(model.size());
     for (int oneIn : new int[] {1, 20, 300}) {
       assertThat(recall(Shape.CLUSTERED, item -> item % oneIn == 0)).isGreaterThanOrEqualTo(0.95);
+    }
+  }
+
+  @Test
+  void aSearchOfSomeSectionsReadsLittleAndMissesNoItemThatItsViewHasThere() throws IOException {
+    Column masks = columns.column("category");
+    Map<VectorIndex.View, List<Integer>> views = new LinkedHashMap<>();
+    long wanted = 1L << 3 | 1L << 62;
+    for (int round = 0; round < 12; round++) {
+      for (int i = 0; i < (round == 0 ? 10 * ITEMS : 300); i++) {
+        int ordinal = random.nextInt(ITEMS);
+        masks.set(ordinal, 1L << random.nextInt(64) | (i % 50 == 0 ? 1L << 3 : 0));
+        index.noteChanged(masks, ordinal);
+      }
+      churn(Shape.UNSTRUCTURED, ITEMS, round == 0 ? 30_000 : 200);
+      index.upkeep(Duration.ofMinutes(round + 1).toNanos());
+      index.upkeep(Duration.ofMinutes(round + 1).toNanos());
+      index.divideBy(masks);
+      views.put(
+          index.view(columns.snapshot()),
+          model.keySet().stream()
+              .filter(item -> (masks.get(item) & wanted) != 0)
+              .sorted()
+              .toList());
+    }
+
+    for (Map.Entry<VectorIndex.View, List<Integer>> view : views.entrySet()) {
+      VectorScan scan = new VectorScan(FIELD, Shape.UNSTRUCTURED.draw(random), ITEMS);
+      scan.add(0, view.getKey(), wanted, new Only(ITEMS, _ -> true));
+      assertThat(scan.bestFirst().stream().map(VectorScan.Candidate::ordinal))
+          .hasSizeLessThan(ITEMS / 4)
+          .containsAll(view.getValue());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.freshet.search.index.records;
 
-import java.util.function.Supplier;
 import static io.freshet.search.index.records.RecordLogs.ONLY_SLOT;
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +23,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -385,7 +385,8 @@ public final class RecordStore implements Closeable {
     if (coldReads.areLikely() && !values.request(group, ordinal, snapshot)) {
       packed.request(ordinal, snapshot);
     }
-    return () -> new StoredRecord(logs, ordinal, snapshot, Amendment.markOf(group)).largeValue(group);
+    return () ->
+        new StoredRecord(logs, ordinal, snapshot, Amendment.markOf(group)).largeValue(group);
   }
 
   /** An item's record, for the writer. */

@@ -82,6 +82,10 @@ public final class ListPostings extends Postings {
   @Override
   int read(int first, int previousDoc, int[] entries) {
     int read = Math.min(entries.length, count - first);
+    if (file != null) {
+      MemorySegment.copy(file, INT, offset + (long) Integer.BYTES * first, entries, 0, read);
+      return read;
+    }
     for (int i = 0; i < read; i++) {
       entries[i] = entry(first + i);
     }

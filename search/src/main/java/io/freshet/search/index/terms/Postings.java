@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /** One term's docs in a segment or an overlay, with its positions in each. */
@@ -104,12 +105,19 @@ public abstract class Postings extends WeightedDocs {
   }
 
   final void forEachEntry(IntConsumer each) {
-    int[] entries = new int[Math.min(count, 256)];
-    for (int first = 0, previous = -1; first < count; ) {
-      int read = read(first, previous, entries);
+    inBatches((entries, read) -> {
       for (int i = 0; i < read; i++) {
         each.accept(entries[i]);
       }
+    });
+  }
+
+  /** Gives the entries as the first so many of an array, which it uses again. */
+  final void inBatches(ObjIntConsumer<int[]> each) {
+    int[] entries = new int[Math.min(count, 256)];
+    for (int first = 0, previous = -1; first < count; ) {
+      int read = read(first, previous, entries);
+      each.accept(entries, read);
       first += read;
       previous = entries[read - 1] >>> CODE_BITS;
     }

@@ -38,10 +38,13 @@ public final class WholeFields {
   /** Those of the marker's docs that have the rest of the print too. */
   public DocSet candidates(Postings marked) {
     IntsRefBuilder found = new IntsRefBuilder();
-    marked.forEachEntry(entry -> {
-      int held = entry & Postings.CODE_MASK;
-      if (held == code || held == ANY_PRINT) {
-        found.append(entry);
+    int wanted = code;
+    marked.inBatches((entries, count) -> {
+      for (int i = 0; i < count; i++) {
+        int held = entries[i] & Postings.CODE_MASK;
+        if (held == wanted || held == ANY_PRINT) {
+          found.append(entries[i]);
+        }
       }
     });
     return found.length() == 0

@@ -116,8 +116,7 @@ final class HitRanking {
   }
 
   private TopHits rank(Search stage, Matcher matcher) throws IOException {
-    Supplier<TopHits> rankings =
-        () -> new TopHits(stage.getDepth(), stage.getAfter(), shards.memory()).within(quotas);
+    Supplier<TopHits> rankings = () -> newRanking(stage);
     TopHits top = rankings.get();
     if (hasWords && search.getSortCount() == 0) {
       new WordRanking(shards, words, matcher, boosts, new Contenders(top, stage.getDepth())).run();
@@ -139,6 +138,17 @@ final class HitRanking {
       matcher.search(shards.segments(), segment -> collector(segment, top));
     }
     return top;
+  }
+
+  private TopHits newRanking(Search stage) {
+    TopHits top = new TopHits(stage.getDepth(), stage.getAfter(), shards.memory()).within(quotas);
+    if (stage.getBar().isEmpty()) {
+      return top;
+    }
+    byte[] bar = stage.getBar().toByteArray();
+    return search.getSortCount() == 0
+        ? top.noWorseThan(Longs.fromByteArray(bar), /* isByScore= */ true)
+        : top.noWorseThan(SortCollector.leadOfKey(bar, search.getSort(0)), /* isByScore= */ false);
   }
 
   private MatchCollector collector(Segment segment, TopHits top) {

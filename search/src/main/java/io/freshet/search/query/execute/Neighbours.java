@@ -1,12 +1,12 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.query.wire.Filter;
-import io.freshet.search.index.ItemFilter;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Fields;
 import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.SearchView;
+import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.NearVector;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.QueryReply;
@@ -14,11 +14,13 @@ import io.freshet.search.query.wire.Search;
 import io.freshet.search.vector.VectorScan;
 import io.freshet.search.vector.VectorScan.Candidate;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /** Finds the visible items nearest to a vector, and ranks them by their exact cosines. */
 final class Neighbours {
@@ -38,7 +40,7 @@ final class Neighbours {
 
   Neighbours(Search search, ShardSet shards, Matcher filter) {
     this.filter = filter;
- this.conditions = search.getFilter();
+    this.conditions = search.getFilter();
     this.shards = shards;
     this.deadline = shards.deadline();
     this.near = search.getVector();
@@ -57,25 +59,38 @@ final class Neighbours {
         .views()
         .forEach((shard, view) -> {
           deadline.check();
-          scan.add(shard, view.vectors(), sections(conditions, view), new Passing(filter, view, shards.segmentsOf(shard)));
+          scan.add(
+              shard,
+              view.vectors(),
+              sections(conditions, view),
+              new Passing(filter, view, shards.segmentsOf(shard)));
         });
     if (isFused) {
       // One missed neighbour would shift every later rank, so that pages repeat and skip items.
       scan.missNone();
     }
-    if (near.getShown() > 0 && filter.isListed(shards.segments())) {
+    if (near.hasBar()) {
+      scan.startFrom(near.getBar());
+    } else if (near.getShown() > 0 && filter.isListed(shards.segments())) {
       scan.stayWithin(reach(filter.estimate(shards.segments()) / scan.size()));
     }
     TopHits top = new TopHits(wanted, PageCursor.getDefaultInstance(), shards.memory());
-    for (Candidate candidate : scan.bestFirst()) {
-      // An exact value is in a record, which may be on the disk.
-      if (candidate.highestCosine() < top.worstScore()) {
-        break;
+    List<Candidate> candidates = scan.bestFirst();
+    // An exact value is in a record, which may be on the disk. The likely ones are read together.
+    float likely = candidates.size() < wanted ? -1 : candidates.get(wanted - 1).cosine();
+    List<Supplier<Fields>> values = new ArrayList<>();
+    for (int at = 0;
+        at < candidates.size() && candidates.get(at).highestCosine() >= top.worstScore();
+        at++) {
+      while (values.size() < Math.min(candidates.size(), at + RecordFetcher.MOST_READS_AHEAD)
+          && (values.size() == at || candidates.get(values.size()).highestCosine() >= likely)) {
+        values.add(request(candidates.get(values.size())));
       }
       deadline.check();
+      Candidate candidate = candidates.get(at);
       SearchView view = requireNonNull(shards.views().get(candidate.source()));
       int ordinal = candidate.ordinal();
-      float score = cosine(requireNonNull(view.value(ordinal, field.group())));
+      float score = cosine(values.get(at).get());
       top.offerScored(score, (int) view.hashes().get(ordinal), candidate.source(), view, ordinal);
     }
     reply.addAllNeighbours(top.inOrder());
@@ -84,12 +99,27 @@ final class Neighbours {
     }
   }
 
+  private Supplier<Fields> request(Candidate candidate) {
+    return requireNonNull(shards.views().get(candidate.source()))
+        .requestValue(candidate.ordinal(), field.group(), Float.BYTES * target.length);
+  }
+
   /** The sections of a view's vectors outside which no item passes a filter. */
   private static long sections(Filter filter, SearchView view) {
     return switch (filter.getKindCase()) {
-      case ALL -> filter.getAll().getFiltersList().stream().mapToLong(part -> sections(part, view)).reduce(-1, (one, other) -> one & other);
-      case ANY -> filter.getAny().getFiltersList().stream().mapToLong(part -> sections(part, view)).reduce(0, (one, other) -> one | other);
-      case KEYWORDS -> view.vectorSections(ItemFilter.keywordIn(Segment.ref(filter.getKeywords().getField()), filter.getKeywords().getValuesList()));
+      case ALL ->
+          filter.getAll().getFiltersList().stream()
+              .mapToLong(part -> sections(part, view))
+              .reduce(-1, (one, other) -> one & other);
+      case ANY ->
+          filter.getAny().getFiltersList().stream()
+              .mapToLong(part -> sections(part, view))
+              .reduce(0, (one, other) -> one | other);
+      case KEYWORDS ->
+          view.vectorSections(
+              ItemFilter.keywordIn(
+                  Segment.ref(filter.getKeywords().getField()),
+                  filter.getKeywords().getValuesList()));
       default -> -1;
     };
   }

@@ -1,8 +1,5 @@
 package io.freshet.search.query.execute;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -19,11 +16,14 @@ import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.ShardItem;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of one reply, cut down to the chosen fields, with their highlights. */
@@ -32,9 +32,9 @@ public final class RecordFetcher {
   private static final int UNRESERVED_BYTES = 128 << 10;
 
   /** So many records are asked of the disk together, which costs a fifth of the CPU for each. */
- static final int MOST_READS_AHEAD = 32;
+  static final int MOST_READS_AHEAD = 32;
 
-private final Fetch fetch;
+  private final Fetch fetch;
   private final Deadline deadline;
   private final @Nullable Highlighter highlighter;
   private final Map<Integer, BitSet> chosen = new HashMap<>();

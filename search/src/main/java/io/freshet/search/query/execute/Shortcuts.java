@@ -78,10 +78,12 @@ final class Shortcuts {
       return search.hasAfter() ? null : rankByKeyword(search.getSort(0), matches);
     }
     for (int rarity : RARITIES) {
-      if (kind != SortKey.Kind.SCORE && matches / rarity >= MARGIN * search.getDepth()) {
+      boolean fills = matches / rarity >= MARGIN * search.getDepth();
+      if (kind != SortKey.Kind.SCORE && (fills || !search.getBar().isEmpty())) {
         Leaders leaders = kind == null ? byBoost(rarity) : byNumber(search.getSort(0), rarity);
         Condition leading = passing(leaders.filter);
-        if (shards.segments().stream().allMatch(segment -> leading.in(segment).isListed())) {
+        if ((fills || !rankings.get().admits(leaders.nextLead))
+            && shards.segments().stream().allMatch(segment -> leading.in(segment).isListed())) {
           TopHits top = rankAmong(leading);
           if (!top.admits(leaders.nextLead)) {
             return top;

@@ -107,6 +107,13 @@ final class SortCollector implements MatchCollector {
     return number ^ flip(by);
   }
 
+  /** The lead of a hit that has this key, or a worse one. */
+  static long leadOfKey(byte[] key, SortKey by) {
+    return key[0] == ABSENT || by.getKind() == SortKey.Kind.KEYWORD
+        ? LAST_LEAD
+        : Longs.fromByteArray(Arrays.copyOfRange(key, 1, key.length));
+  }
+
   /** The keyword with which a hit's key starts; null if the item has none. */
   static @Nullable String firstKeyword(byte[] key, SortKey by) {
     if (key[0] == ABSENT) {

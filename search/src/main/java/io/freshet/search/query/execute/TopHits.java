@@ -81,6 +81,9 @@ final class TopHits {
   }
 
   void offer(Candidate hit) {
+    if (!admits(hit.lead())) {
+      return;
+    }
     int againstCursor = Arrays.compareUnsigned(hit.key(), afterKey);
     if (againstCursor < 0
         || (againstCursor == 0 && Arrays.compareUnsigned(hit.id(), afterId) <= 0)) {
@@ -134,6 +137,16 @@ final class TopHits {
   /** From the start, it keeps no more hits of a value than these allow. */
   TopHits within(@Nullable Quotas limits) {
     quotas = limits;
+    return this;
+  }
+
+  /** From the start, it admits no worse lead. */
+  TopHits noWorseThan(long lead, boolean isByScore) {
+    worstLead = lead;
+    if (isByScore) {
+      worstScore =
+          NumericUtils.sortableIntToFloat((int) (lead >>> Integer.SIZE) ^ Integer.MAX_VALUE);
+    }
     return this;
   }
 

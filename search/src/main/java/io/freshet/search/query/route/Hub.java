@@ -1,6 +1,5 @@
 package io.freshet.search.query.route;
 
-import io.freshet.search.query.admission.RecentRate;
 import com.google.common.collect.Lists;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
@@ -9,6 +8,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.search.query.admission.RecentRate;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;
 import java.util.ArrayList;
@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * A gateway's way to its hub: one of the few gateways that run the wide searches of them all.
  * Alone, each would have too few at a time to batch their calls.
  *
- * <p>A hub holds no state. What one fails to answer goes to another, which has its
- * connections and its compiled code. Only then does the gateway run it itself. On the loop only.
+ * <p>A hub holds no state. What one fails to answer goes to another, which has its connections and
+ * its compiled code. Only then does the gateway run it itself. On the loop only.
  */
 public final class Hub {
   public static final Rpc.Method<HandedSearch, Page> SEARCH =
@@ -36,8 +36,8 @@ public final class Hub {
 
   private static final int MOST_HUBS_TRIED = 3;
 
- /** With so many searches a second, a gateway has enough for batches of its own. */
- private static final double BUSY_RATE = 400;
+  /** With so many searches a second, a gateway has enough for batches of its own. */
+  private static final double BUSY_RATE = 400;
 
   private final Environment environment;
   private final Loop loop;
@@ -46,8 +46,6 @@ public final class Hub {
   private final RecentRate searches = new RecentRate();
   private final Map<NodeId, HubLink> links = new HashMap<>();
   private long mapVersion = Long.MIN_VALUE;
-  
-  
 
   /** The hubs, this gateway's own first. */
   private List<NodeId> order = List.of();
@@ -64,14 +62,14 @@ public final class Hub {
     this.environment = environment;
     this.loop = environment.loop();
     this.hubsInUse = hubsInUse;
-    
   }
 
   /** A hub's page; empty if this gateway must run the search. Cancelling it stops the hub. */
   public CompletableFuture<Optional<Page>> offer(ClusterMap map, HandedSearch search) {
     follow(map);
     searches.add(loop.nanoTime());
-    Offer offer = new Offer(search, searches.perSecond(loop.nanoTime()) > BUSY_RATE ? List.of() : order);
+    Offer offer =
+        new Offer(search, searches.perSecond(loop.nanoTime()) > BUSY_RATE ? List.of() : order);
     offer.tryNext();
     return offer.page;
   }
@@ -152,7 +150,7 @@ public final class Hub {
       ordered.add(environment.self());
     }
     // The gateways of one hub have different second choices, so that its loss is shared.
-for (int rest = seat; !left.isEmpty(); rest /= left.size() + 1) {
+    for (int rest = seat; !left.isEmpty(); rest /= left.size() + 1) {
       ordered.add(left.remove(rest % left.size()));
     }
     order = ordered;

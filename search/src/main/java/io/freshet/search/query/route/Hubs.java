@@ -16,9 +16,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Works out from the map which gateways are hubs, so that all nodes agree without a message. A
- * hub that moves must connect to every search node anew, so the order rests on nothing that is
- * measured but the mark of a slow machine.
+ * Works out from the map which gateways are hubs, so that all nodes agree without a message. A hub
+ * that moves must connect to every search node anew, so the order rests on nothing that is measured
+ * but the mark of a slow machine.
  */
 final class Hubs {
   /** One stands in for the other. */

@@ -1,15 +1,12 @@
 package io.freshet.search.query.route;
 
-import com.google.common.collect.Multimaps;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.math.IntMath;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
@@ -26,6 +23,9 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -49,6 +49,8 @@ public final class Scatter {
 
   /** Up to here, sending every call costs a gateway less time than a second hop takes. */
   private static final int MOST_DIRECT_CALLS = 24;
+
+  private static final int LEAST_RELAYED_CALLS = 3;
 
   private static final Duration HEDGE_CHECK = Duration.ofMillis(20);
 
@@ -88,27 +90,63 @@ public final class Scatter {
   }
 
   /**
-   * As {@link #ask}, for a search or a batch. If that takes n calls and n is large, about √n relays make √n
-   * each. What a relay fails to get is asked for directly, and so is all of a later attempt.
+   * As {@link #ask}, for a search or a batch. If that takes n calls and n is large, about √n relays
+   * make √n each. What a relay fails to get is asked for directly, and so is all of a later
+   * attempt.
    */
   public CompletableFuture<Gathered> askThroughRelays(BitSet shards) {
     List<Call> calls = plan(shards, List.of());
-    if (calls.size() > MOST_DIRECT_CALLS && attempt.earlierFailures() == 0) {
-      int width = IntMath.sqrt(attempt.map().shards().size(), RoundingMode.CEILING);
-      calls = Multimaps.index(calls, call -> call.shards.nextSetBit(0) / width).asMap().values().stream().map(group -> relayOf(group, width)).toList();
+    if (usesRelays()) {
+      int width = shardsInAGroup();
+      calls =
+          Multimaps.index(calls, call -> call.shards.nextSetBit(0) / width)
+              .asMap()
+              .values()
+              .stream()
+              .flatMap(group ->
+                  group.size() < LEAST_RELAYED_CALLS
+                      ? group.stream()
+                      : Stream.of(relayOf(group, width)))
+              .toList();
     }
     return gather(shards, calls, Obstacle.NO_REPLICA);
   }
 
-  /** Groups are fixed ranges of shards, so rankings and fetches use the same few links. Each hub has its own place in a group, which spreads the relays' work. */
-  private Call relayOf(Collection<Call> group, int width) {
-    Call relay = Collections.min(group, Comparator.comparingInt(call -> Math.floorMod(call.shards.nextSetBit(0) - replicas.seat(), width)));
-    if (group.size() == 1) {
-      return relay;
+  /** The shards of one relay, which differ from hub to hub. None if no relays are used. */
+  public BitSet firstGroup() {
+    BitSet group = new BitSet();
+    if (usesRelays()) {
+      int width = shardsInAGroup();
+      int first =
+          width * Math.floorMod(replicas.seat() / width, attempt.map().shards().size() / width);
+      group.set(first, first + width);
     }
+    return group;
+  }
+
+  private boolean usesRelays() {
+    return replicas.largestShare(attempt.map()) * MOST_DIRECT_CALLS < 1
+        && attempt.earlierFailures() == 0;
+  }
+
+  private int shardsInAGroup() {
+    return IntMath.sqrt(attempt.map().shards().size(), RoundingMode.CEILING);
+  }
+
+  /**
+   * Groups are fixed ranges of shards, so rankings and fetches use the same few links. Each hub has
+   * its own place in a group, which spreads the relays' work.
+   */
+  private Call relayOf(Collection<Call> group, int width) {
+    Call relay =
+        Collections.min(
+            group,
+            Comparator.comparingInt(
+                call -> Math.floorMod(call.shards.nextSetBit(0) - replicas.seat(), width)));
+
     BitSet shards = new BitSet();
     group.forEach(call -> shards.or(call.shards));
-    
+
     return new Call(relay.node, shards, List.of(), Kind.RELAYED);
   }
 
@@ -137,7 +175,8 @@ public final class Scatter {
     if (calls.size() == 1 && unplaced.isEmpty()) {
       return calls.getFirst().start(siblings).copy();
     }
-    List<CompletableFuture<Gathered>> parts = calls.stream().map(call -> call.start(siblings)).toList();
+    List<CompletableFuture<Gathered>> parts =
+        calls.stream().map(call -> call.start(siblings)).toList();
     return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
         .thenApply(_ -> none.plus(Lists.transform(parts, CompletableFuture::join)));
   }

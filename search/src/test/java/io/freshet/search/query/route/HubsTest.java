@@ -16,8 +16,6 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** 96 nodes. Node n holds a copy of shard n / 3, and the first of each three leads it. */
 class HubsTest {

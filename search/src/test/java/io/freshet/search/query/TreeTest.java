@@ -1,0 +1,124 @@
+package io.freshet.search.query;
+
+import static io.freshet.search.query.TestCluster.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.ItemRecord;
+import io.freshet.search.query.route.Scatter;
+import io.freshet.simulation.Network;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Batches that go from a hub through relays, where the first shards set a bar for the others. */
+class TreeTest {
+  private static final int NODES = 36;
+  private static final int RELAYS = 6;
+  private static final int ITEMS = 3000;
+
+  private final RandomSearches random = new RandomSearches(9, ITEMS);
+  private final List<Network.Message> sent = new ArrayList<>();
+  private TestCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    cluster = new TestCluster(9, folder, NODES, NODES, 1);
+    List<ItemRecord> records = new ArrayList<>();
+    while (records.size() < ITEMS) {
+      records.add(random.change(cluster));
+      cluster.records.put(records.getLast().id(), records.getLast());
+    }
+    cluster.commit(records);
+    cluster.search("{'q':'abc'}");
+    cluster.world.network().observe(sent::add);
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @Test
+  void membersGetTheAnswersThatTheyGetAloneOnEveryPage() {
+    List<ObjectNode> requests = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      requests.add(random.request().put("limit", 1 + i % 12).put("count", i % 2 == 0));
+      JsonNode next = cluster.search(cluster.gateway(), requests.getLast()).get("next");
+      if (next != null && i % 3 == 0) {
+        requests.add(requests.getLast().deepCopy().set("after", next));
+      }
+    }
+
+    assertSameTogether(requests);
+  }
+
+  @Test
+  void neighboursAreTheSameInABatch() {
+    Random dice = new Random(9);
+    cluster.commit(
+        IntStream.range(0, 1000)
+            .mapToObj(i ->
+                cluster.record(
+                    "v" + i,
+                    Map.of("embedding.vector", vector(dice), "catalog.title", "tea" + i % 3)))
+            .toList());
+
+    assertSameTogether(
+        IntStream.range(0, 40)
+            .mapToObj(i ->
+                (ObjectNode)
+                    json(
+                        "{%s'limit':5,'vector':{'field':'embedding.vector','values':%s}}"
+                            .formatted(
+                                i % 4 == 0 ? "'q':'tea1'," : "", Arrays.toString(vector(dice)))))
+            .toList());
+  }
+
+  @Test
+  void aHubMakesTwoCallsToEachRelayHoweverManyHitsItFetches() {
+    together(
+        IntStream.range(0, 20)
+            .mapToObj(
+                i -> (ObjectNode) json("{'sort':['counts.rank:desc'],'offset':" + 5 * i + "}"))
+            .toList());
+
+    assertThat(sent)
+        .filteredOn(message -> message.from().equals(cluster.gateway().process.id()))
+        .hasSize(2 * RELAYS)
+        .allMatch(message -> message.header().name().equals(Scatter.RELAY.name()));
+  }
+
+  private static float[] vector(Random dice) {
+    float[] vector = new float[40];
+    IntStream.range(0, vector.length).forEach(i -> vector[i] = (float) dice.nextGaussian());
+    return vector;
+  }
+
+  private void assertSameTogether(List<ObjectNode> requests) {
+    List<JsonNode> alone =
+        requests.stream().map(request -> cluster.search(cluster.gateway(), request)).toList();
+    assertThat(cluster.barredRankings).isZero();
+    List<JsonNode> together = together(requests);
+    for (int i = 0; i < alone.size(); i++) {
+      assertThat(together.get(i)).as("%s", requests.get(i)).isEqualTo(alone.get(i));
+    }
+    assertThat(cluster.barredRankings).isGreaterThan(requests.size() * NODES / 4);
+  }
+
+  private List<JsonNode> together(List<ObjectNode> requests) {
+    List<CompletableFuture<SearchResult>> results =
+        requests.stream().map(cluster.gateway().queries::search).toList();
+    return results.stream().map(cluster.world::await).map(TestCluster::render).toList();
+  }
+}
