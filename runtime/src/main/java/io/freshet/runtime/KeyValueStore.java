@@ -59,6 +59,9 @@ public interface KeyValueStore extends AutoCloseable {
   /** Makes every earlier batch survive a power cut. */
   void sync();
 
+  /** Frees the room of what was replaced or removed in [from, to). It may take minutes. */
+  void compact(byte[] from, byte[] to);
+
   Snapshot snapshot();
 
   /**

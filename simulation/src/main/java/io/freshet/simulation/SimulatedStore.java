@@ -107,6 +107,10 @@ final class SimulatedStore implements KeyValueStore {
     disk.checkStoresWork();
   }
 
+  /** It keeps nothing that was replaced. */
+  @Override
+  public void compact(byte[] from, byte[] to) {}
+
   @Override
   public long scrub() {
     checkIntact();

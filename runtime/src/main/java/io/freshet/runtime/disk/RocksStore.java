@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -37,6 +38,8 @@ final class RocksStore implements KeyValueStore {
   private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
   private final NativeGuard guard = new NativeGuard();
   private final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
+  private final CompactRangeOptions onRequest =
+      new CompactRangeOptions().setExclusiveManualCompaction(false);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
   RocksStore(Path folder, RocksDB database, Options options, Consumer<RocksStore> onClose) {
@@ -70,6 +73,16 @@ final class RocksStore implements KeyValueStore {
           try (FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
             database.flush(flush);
           }
+          return true;
+        });
+  }
+
+  @Override
+  public void compact(byte[] from, byte[] to) {
+    use(
+        "compact",
+        () -> {
+          database.compactRange(null, from, to, onRequest);
           return true;
         });
   }
@@ -119,10 +132,15 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public synchronized void close() {
+    if (onRequest.isOwningHandle()) {
+      // At its low priority a compaction could keep a close waiting for a long time.
+      onRequest.setCanceled(true);
+    }
     guard.close(() -> {
       snapshots.forEach(RocksSnapshot::close);
       database.close();
       withoutLog.close();
+      onRequest.close();
       onClose.accept(this);
     });
   }

@@ -54,6 +54,22 @@ class FileDiskTest {
   }
 
   @Test
+  void compactingARangeFreesWhatWasReplacedInIt() {
+    KeyValueStore store = disk.openStore("rows");
+    store.write(List.of(put(0, 0), new Write(bytes(1), new byte[1 << 20]), put(2, 0)));
+    store.sync();
+    store.write(List.of(put(1, 2)));
+
+    store.compact(bytes(0), bytes(2));
+    // The old tables are deleted a moment later, and a close waits for that.
+    store.close();
+
+    assertThat(folder.resolve("rows").toFile().listFiles())
+        .allMatch(file -> file.length() < 1 << 20);
+    assertThat(disk.openStore("rows").get(bytes(1))).containsExactly(2);
+  }
+
+  @Test
   @EnabledOnOs(OS.LINUX)
   void noteOutlivesTheNodeAndIsNoPartOfItsFolder(@TempDir Path other) {
     Disk.Note note = disk.note("FileDiskTest");

@@ -2,9 +2,9 @@ package io.freshet.search.index;
 
 import static java.nio.file.FileVisitResult.CONTINUE;
 
+import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.index.upkeep.Job;
-import io.freshet.runtime.disk.PageCache;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

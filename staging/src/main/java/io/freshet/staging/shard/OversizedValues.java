@@ -85,7 +85,7 @@ public final class OversizedValues {
         new ValueWalk.Work<>(
             PAUSE,
             OversizedValues::suspectsIn,
-            suspects -> shard.readAhead(suspects).thenRun(() -> take(shard, suspects))));
+            (suspects, _) -> shard.readAhead(suspects).thenRun(() -> take(shard, suspects))));
   }
 
   /** Values of such a size are stored plain. */

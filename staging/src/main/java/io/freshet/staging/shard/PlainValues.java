@@ -5,14 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.model.Fields;
-import io.freshet.runtime.Disk;
+import io.freshet.model.RowKeys;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.wire.ShardState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -20,16 +22,24 @@ import java.util.concurrent.Executor;
  * form, so this may be cut short anywhere.
  */
 final class PlainValues {
-  /** Until compactions have caught up, a value takes room in both forms. */
+  /** A value takes room in both forms until its range is compacted. */
+  private static final int PAGES_PER_COMPACTION = 64;
+
   private static final long FREE_BYTES_NEEDED = 1L << 30;
 
   /** It then takes about a third of a core. */
   private static final Duration PAUSE = Duration.ofMillis(60);
 
+  private final Shard shard;
+  private final Environment env;
   private final ValueWalk walk;
+  private byte[] uncompactedFrom = RowKeys.firstLargeValue();
+  private int pages;
 
-  PlainValues(ShardState state) {
-    walk =
+  PlainValues(Shard shard, Environment env, ShardState state) {
+    this.shard = shard;
+    this.env = env;
+    this.walk =
         new ValueWalk(
             state.getFormat() < ShardFormat.FIRST_WITH_PACKED_VALUES, state.getUnpackedFrom());
   }
@@ -38,22 +48,13 @@ final class PlainValues {
     state.setUnpackedFrom(walk.place());
   }
 
-  void pack(Shard shard, Environment env, Executor worker) {
+  void pack(Executor writeBack) {
     walk.start(
-        shard,
-        env.loop(),
-        worker,
-        new ValueWalk.Work<>(
-            PAUSE,
-            page -> packPage(shard, env.disk(), page),
-            packed ->
-                packed
-                    ? completedFuture(true)
-                    : failedFuture(new UnavailableException("the disk is nearly full"))));
+        shard, env.loop(), writeBack, new ValueWalk.Work<>(PAUSE, this::packPage, this::endPage));
   }
 
-  private static boolean packPage(Shard shard, Disk disk, List<KeyValueStore.Write> page) {
-    if (disk.freeBytes() < FREE_BYTES_NEEDED) {
+  private boolean packPage(List<KeyValueStore.Write> page) {
+    if (env.disk().freeBytes() < FREE_BYTES_NEEDED) {
       return false;
     }
     List<KeyValueStore.Write> writes = new ArrayList<>();
@@ -69,5 +70,23 @@ final class PlainValues {
     shard.store.write(writes);
     shard.values.markStored(lessons);
     return true;
+  }
+
+  private CompletableFuture<?> endPage(boolean isPacked, byte[] next) {
+    if (!isPacked) {
+      return failedFuture(new UnavailableException("the disk is nearly full"));
+    }
+    if (next.length > 0 && ++pages % PAGES_PER_COMPACTION != 0) {
+      return completedFuture(true);
+    }
+    byte[] to = next.length > 0 ? next : RowKeys.pastLastLargeValue();
+    return Futures.supply(
+        env.loop(),
+        env.workers().serial("staging-compact"),
+        () -> {
+          shard.store.compact(uncompactedFrom, to);
+          uncompactedFrom = to;
+          return true;
+        });
   }
 }

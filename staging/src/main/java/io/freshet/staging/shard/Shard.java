@@ -120,8 +120,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.writeBack = new WriteBack(env.loop(), worker, store, this::takeChanges);
     this.oversized = new OversizedValues(state);
     oversized.measure(this, env.loop(), worker);
-    this.plainValues = new PlainValues(state);
-    plainValues.pack(this, env, worker);
+    this.plainValues = new PlainValues(this, env, state);
+    plainValues.pack(worker);
     if (state.getFormat() < ShardFormat.FIRST_WITH_SOUND_DEBTS && mayHaveLostAGroup()) {
       debts.mend(store);
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -23,12 +24,12 @@ final class ValueWalk {
 
   /**
    * @param onWorker sees a page in the task that read it, so no write-back falls between the two
-   * @param onLoop finishes with what that gave
+   * @param onLoop finishes with what that gave, and the next page's key, which is empty at the end
    */
   record Work<T>(
       Duration pause,
       Function<List<KeyValueStore.Write>, T> onWorker,
-      Function<T, CompletableFuture<?>> onLoop) {}
+      BiFunction<T, byte[], CompletableFuture<?>> onLoop) {}
 
   private record Page<T>(T result, ByteString next) {}
 
@@ -69,7 +70,10 @@ final class ValueWalk {
     Futures.guard(
         loop,
         Futures.supply(loop, worker, () -> read(shard.store, first, work))
-            .thenCompose(page -> work.onLoop.apply(page.result).thenRun(() -> from = page.next))
+            .thenCompose(page ->
+                work.onLoop
+                    .apply(page.result, page.next.toByteArray())
+                    .thenRun(() -> from = page.next))
             .handle((_, failure) -> {
               goOnAfter(failure == null ? work.pause : RETRY, shard, loop, worker, work);
               return failure == null;

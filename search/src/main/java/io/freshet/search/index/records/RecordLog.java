@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
+import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.upkeep.Job;
-import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
