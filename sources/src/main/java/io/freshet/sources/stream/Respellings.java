@@ -23,8 +23,9 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * One row can come twice in two spellings, and is then a duplicate and no conflict. MySQL spaces
- * its JSON in a snapshot, and not in its log. Releases up to 0.4.0 stored JSON columns unparsed and
- * keywords padded, and those up to 0.3.0 rounded the fractions in JSON to doubles.
+ * its JSON in a snapshot, and not in its log. Releases up to 0.4.0 stored JSON columns unparsed,
+ * arrays in text without breaks, and keywords padded, and those up to 0.3.0 rounded the fractions
+ * in JSON to doubles.
  */
 final class Respellings {
   private Respellings() {}
@@ -56,6 +57,8 @@ final class Respellings {
                 || Objects.equals(sent, parsed(held, field));
         case TEXT ->
             TextLists.join(Splitter.on(',').splitToList(held)).equals(sent)
+                || (sent instanceof String list
+                    && list.replace(String.valueOf(TextLists.BREAK), "").equals(held))
                 || Objects.equals(sent, parsed(held, field))
                 || (sent instanceof String text
                     && tree(held).isContainer()

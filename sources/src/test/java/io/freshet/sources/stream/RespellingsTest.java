@@ -3,6 +3,7 @@ package io.freshet.sources.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Fields;
+import io.freshet.model.TextLists;
 import io.freshet.model.config.Configuration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ class RespellingsTest {
     assertThat(explains("text", "{\"a\":\"b\"}", "{\"a\": \"b\"}")).isTrue();
     assertThat(explains("json", "\"[1, 2]\"", "[1,2]")).isTrue();
     assertThat(explains("json", "[1E-8]", "[0.00000001]")).isTrue();
+    assertThat(explains("text", "a, b", TextLists.join(List.of("a", "b")))).isTrue();
     assertThat(explains("keyword", "us  ", "us")).isTrue();
     assertThat(explains("keyword", List.of("us  "), List.of("us"))).isTrue();
     assertThat(explains("keyword", "a,b", List.of("a", "b"))).isTrue();

@@ -95,6 +95,7 @@ final class QueryKinds {
             boosted(words(1 + dice.nextInt(3)))
                 .setAll(with("{'count':true,'facets':['catalog.category','tags.tags']}"));
     kinds.put("plain-page", plainPage);
+    kinds.put("page-of-any", () -> plainPage.get().put("match", "any"));
     kinds.put("results-page", () -> shaped(plainPage.get(), items));
     kinds.put("vector", vector);
     kinds.put("vector-unfiltered", () -> vector.get().without("filter"));

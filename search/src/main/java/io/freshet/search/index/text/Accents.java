@@ -38,6 +38,17 @@ final class Accents {
     return spellings;
   }
 
+  /** Takes them off again, which is far quicker than folding. */
+  String takeOff(StringBuilder word) {
+    for (int at = 0; at < word.length(); at++) {
+      int letter = accented.indexOf(word.charAt(at));
+      if (letter >= 0) {
+        word.setCharAt(at, plain.charAt(letter));
+      }
+    }
+    return word.toString();
+  }
+
   /** The other languages' stemmers take accents off first, or have none in their endings. */
   private static String inEndingsOf(Language language) {
     return switch (language) {

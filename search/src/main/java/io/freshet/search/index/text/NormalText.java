@@ -1,5 +1,6 @@
 package io.freshet.search.index.text;
 
+import com.google.common.base.CharMatcher;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -27,8 +28,10 @@ public final class NormalText {
   private final IntsRefBuilder ends = new IntsRefBuilder();
 
   public NormalText(String original) {
-    written = StackedMarks.limit(original);
-    text = NFKC.isNormalized(written) && REWRITTEN.containsNone(written) ? written : normalize();
+    boolean isAscii = CharMatcher.ascii().matchesAllOf(original);
+    written = isAscii ? original : StackedMarks.limit(original);
+    boolean isNormal = isAscii || (NFKC.isNormalized(written) && REWRITTEN.containsNone(written));
+    text = isNormal ? written : normalize();
   }
 
   public String text() {

@@ -132,7 +132,7 @@ public final class Stemmer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    String folded = Folding.fold(stem.toString());
+    String folded = Folding.fold(accents.takeOff(stem));
     // Words of which nothing is left must not all share the empty stem.
     String term = folded.isEmpty() ? Folding.fold(word) : folded;
     return MARK + language.code() + term;

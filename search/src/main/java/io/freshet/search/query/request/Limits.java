@@ -29,5 +29,8 @@ final class Limits {
   /** Words times languages. Fields do not count, since they all share a word's postings. */
   static final int STEMMED_WORDS = 640;
 
+  /** Words times languages again. Each way to cut such a word is stemmed. */
+  static final int RESPACED_WORDS = 48;
+
   private Limits() {}
 }

@@ -1,9 +1,10 @@
 package io.freshet.search.query.request;
 
+import com.google.common.base.CharMatcher;
 import io.freshet.search.index.text.NormalText;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /**
@@ -14,6 +15,8 @@ import java.util.regex.Pattern;
 record Stretch(TypedText text, boolean quoted, boolean last) {
   /** Which of them opens differs by language and by keyboard, so any two make a pair. */
   private static final String QUOTES = "\"“”„‟⹂«»〝〞〟❝❞";
+
+  private static final CharMatcher ANY_QUOTE = CharMatcher.anyOf(QUOTES);
 
   /** A quote after a digit means inches, and opens nothing. */
   private static final Pattern PHRASE =
@@ -28,16 +31,23 @@ record Stretch(TypedText text, boolean quoted, boolean last) {
     String typed = new NormalText(input.text(Limits.QUERY_CHARS)).text();
     List<Stretch> all = new ArrayList<>();
     int from = 0;
-    for (Matcher phrase = PHRASE.matcher(typed); phrase.find(); from = phrase.end()) {
+    List<MatchResult> phrases =
+        ANY_QUOTE.matchesAnyOf(typed) ? PHRASE.matcher(typed).results().toList() : List.of();
+    for (MatchResult phrase : phrases) {
       TypedText before = new TypedText(typed.substring(from, phrase.start()), languages);
       all.add(new Stretch(before, /* quoted= */ false, /* last= */ false));
       TypedText inside = new TypedText(phrase.group(1), languages);
       all.add(new Stretch(inside, /* quoted= */ true, /* last= */ false));
+      from = phrase.end();
     }
     TypedText rest = new TypedText(typed.substring(from), languages);
     all.add(new Stretch(rest, /* quoted= */ false, /* last= */ true));
     all.removeIf(stretch -> stretch.text.size() == 0);
-    refuseTooMany(all.stream().mapToInt(stretch -> stretch.text.size()).sum(), languages, input);
+    int words = 0;
+    for (Stretch stretch : all) {
+      words += stretch.text.size();
+    }
+    refuseTooMany(words, languages, input);
     return all;
   }
 

@@ -2,9 +2,7 @@ package io.freshet.search.query.request;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.freshet.model.config.Synonyms;
 import io.freshet.search.index.text.NormalText;
@@ -14,20 +12,22 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** A configuration's synonyms, ready to be found in queries. No index holds any of them. */
 final class Thesaurus {
+  // A stem begins as its word does, but a stemmer may have rewritten its end.
+  private static final int LEAST_LETTERS_KEPT = 3;
+  private static final int MOST_LETTERS_CHANGED = 2;
+
   private static final LoadingCache<Synonyms, Thesaurus> PREPARED =
       Caffeine.newBuilder().maximumSize(4).executor(Runnable::run).build(Thesaurus::new);
 
   private record Entry(String text, List<Token> words, List<String> set) {}
 
-  private final List<Entry> entries = new ArrayList<>();
-
-  /** For a language, the entries by the stems of their first words; for "", by those words. */
-  private final LoadingCache<String, ListMultimap<String, Entry>> byFirstWord =
-      Caffeine.newBuilder().build(this::listFor);
+  private final NavigableMap<String, List<Entry>> byFirstWord = new TreeMap<>();
 
   private Thesaurus(Synonyms synonyms) {
     for (List<String> set : synonyms.sets()) {
@@ -36,7 +36,9 @@ final class Thesaurus {
         // As wi-fi, and as wifi.
         for (List<Token> words : new LinkedHashSet<>(List.of(read.tokens(), read.joinedTokens()))) {
           if (!words.isEmpty()) {
-            entries.add(new Entry(text, words, set));
+            byFirstWord
+                .computeIfAbsent(words.getFirst().term(), _ -> new ArrayList<>())
+                .add(new Entry(text, words, set));
           }
         }
       }
@@ -51,12 +53,15 @@ final class Thesaurus {
     return new TypedText(new NormalText(text).text(), languages);
   }
 
-  private ListMultimap<String, Entry> listFor(String language) {
-    ListMultimap<String, Entry> list = ArrayListMultimap.create();
-    for (Entry entry : entries) {
-      keysOf(entry.words.getFirst(), language).forEach(key -> list.put(key, entry));
+  /** Only these are stemmed. It runs on the loop, and stemming all entries can take seconds. */
+  private Iterable<Entry> entriesThatBeginLike(String key) {
+    String letters = Token.readable(key);
+    if (letters.equals(key) || letters.length() == 1) {
+      return byFirstWord.getOrDefault(letters, List.of());
     }
-    return list;
+    int kept = Math.max(LEAST_LETTERS_KEPT, letters.length() - MOST_LETTERS_CHANGED);
+    String start = letters.substring(0, Math.min(letters.length(), kept));
+    return Iterables.concat(byFirstWord.subMap(start, start + Character.MAX_VALUE).values());
   }
 
   /** The stem of "C++" is that of "C", so a word with a symbol stays as it is. */
@@ -74,7 +79,7 @@ final class Thesaurus {
   int addTo(List<Clause.Builder> clauses, TypedText text, List<String> languages, int room) {
     List<Token> words = text.tokens();
     int left = room;
-    for (int first = 0; first < words.size() && !entries.isEmpty(); first++) {
+    for (int first = 0; first < words.size(); first++) {
       for (Entry entry : entriesThatStart(words.subList(first, words.size()), languages)) {
         left -= (entry.set.size() - 1) * entry.words.size();
         for (String other : entry.set) {
@@ -95,7 +100,7 @@ final class Thesaurus {
     Set<Entry> found = new LinkedHashSet<>();
     for (String language : Iterables.concat(List.of(""), languages)) {
       for (String key : keysOf(words.getFirst(), language)) {
-        for (Entry entry : byFirstWord.get(language).get(key)) {
+        for (Entry entry : entriesThatBeginLike(key)) {
           if (starts(entry.words, words, language)) {
             found.add(entry);
           }
@@ -107,7 +112,7 @@ final class Thesaurus {
 
   private static boolean starts(List<Token> start, List<Token> words, String language) {
     boolean isSame = start.size() <= words.size();
-    for (int i = 1; isSame && i < start.size(); i++) {
+    for (int i = 0; isSame && i < start.size(); i++) {
       isSame =
           !Collections.disjoint(keysOf(start.get(i), language), keysOf(words.get(i), language));
     }

@@ -130,6 +130,9 @@ final class TypedText {
   }
 
   private Clause.Builder withAccents(Clause.Builder clause, List<Token> run) {
+    if (accented.isEmpty()) {
+      return clause;
+    }
     List<Token> written =
         Lists.transform(run, word -> accented.getOrDefault(word.position(), word));
     return written.equals(run)

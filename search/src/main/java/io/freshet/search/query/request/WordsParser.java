@@ -168,11 +168,13 @@ final class WordsParser {
   }
 
   private static List<String> languagesOf(WordsOrBuilder words) {
-    return words.getFieldsList().stream()
-        .map(TextField::getLanguage)
-        .filter(language -> !language.isEmpty())
-        .distinct()
-        .toList();
+    List<String> languages = new ArrayList<>();
+    for (TextField field : words.getFieldsList()) {
+      if (!field.getLanguage().isEmpty() && !languages.contains(field.getLanguage())) {
+        languages.add(field.getLanguage());
+      }
+    }
+    return languages;
   }
 
   private void addWanted(Input q, Words.Builder words, Leniency leniency) {
@@ -180,6 +182,8 @@ final class WordsParser {
     // By the clause as it was typed, before its neighbours gave it further variants.
     Map<Clause, Clause.Builder> clauses = new LinkedHashMap<>();
     List<String> typed = new ArrayList<>();
+    int respaced =
+        Math.min(Limits.LOOSE_WORDS, Limits.RESPACED_WORDS / Math.max(1, languages.size()));
     int roomForSynonyms = Limits.SYNONYMS;
     for (Stretch stretch : Stretch.allOf(q, languages)) {
       TypedText text = stretch.text();
@@ -189,11 +193,15 @@ final class WordsParser {
         List<Clause.Builder> own = new ArrayList<>();
         for (Clause word : text.words(leniency.prefix && stretch.last())) {
           int typos = leniency.typos ? Typos.allowedIn(word.getTerms(0)) : 0;
-          own.add(count(word.toBuilder().setTypos(typos).build(), clauses));
+          own.add(count(typos == 0 ? word : word.toBuilder().setTypos(typos).build(), clauses));
         }
-        Spacing.addTo(own, text, leniency.spacing ? Limits.LOOSE_WORDS - typed.size() : 0);
-        roomForSynonyms =
-            Thesaurus.of(configuration.synonyms()).addTo(own, text, languages, roomForSynonyms);
+        if (leniency.spacing) {
+          Spacing.addTo(own, text, respaced - typed.size());
+        }
+        if (!configuration.synonyms().sets().isEmpty()) {
+          roomForSynonyms =
+              Thesaurus.of(configuration.synonyms()).addTo(own, text, languages, roomForSynonyms);
+        }
       }
       typed.addAll(text.plainWords());
     }

@@ -48,7 +48,7 @@ class TokenTest {
       int[] run = random.ints(1 + random.nextInt(6), 0, letters).map(at -> alphabet[at]).toArray();
       String text = new String(run, 0, run.length);
       List<Token> tokens = Token.allOf(" é\r\n" + text);
-      assertThat(tokens.subList(1, tokens.size()))
+      assertThat(tokens.stream().filter(at -> at.position() > 0))
           .map(at ->
               new RunAnalyzer.Term(
                   at.term(), at.kind(), at.start() - 4, at.end() - 4, at.spelling()))
