@@ -70,6 +70,7 @@ public final class StagingMethods {
   public static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
   public static final Rpc.Method<ReadRequest, ReadReply> SPREAD = read("staging.spread", false);
   public static final Rpc.Method<ReadRequest, ReadReply> LINKED = read("staging.linked", false);
+  public static final Rpc.Method<ReadRequest, ReadReply> CUT = read("staging.cut", false);
   public static final Rpc.Method<ReadRequest, ReadReply> LATE_COPIES =
       read("staging.late-copies", false);
   public static final Rpc.Method<ReadRequest, ReadReply> LINKS_BUILT =

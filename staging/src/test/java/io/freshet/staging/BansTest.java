@@ -131,6 +131,38 @@ class BansTest {
   }
 
   @Test
+  void aSlowFanOutCountsAsLagThoughEveryCutIsPrompt() {
+    link("ada", 3 * ITEMS_OF_ADA);
+    cluster.world.runFor(Duration.ofSeconds(5));
+    cluster.indexAt(150);
+
+    cluster.write(List.of(creator("ada", 1, "Ada", "ok")));
+    cluster.world.runFor(Duration.ofSeconds(8));
+
+    assertThat(cluster.provenLag()).isGreaterThanOrEqualTo(Duration.ofSeconds(8));
+    cluster.eventually(() -> cluster.provenLag().toSeconds() < 3);
+  }
+
+  @Test
+  void lateCopiesCountFromTheirParentsChangeUntilTheyAreInTheCut() {
+    link("ada", ITEMS_OF_ADA);
+    cluster.world.runFor(Duration.ofSeconds(5));
+    cluster.indexAt(100);
+    Fence token = cluster.write(List.of(creator("ada", 1, "Ada", "ok")));
+    int home = token.sequences().firstKey();
+    Duration changedAt = cluster.world.now();
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.eventually(() -> cluster.world.await(cluster.service(0).client().spreadThrough(home)) >= token.sequences().firstEntry().getValue());
+
+    cluster.index = notice -> notice.getShard() == home ? notice.getSequence() : 0;
+    cluster.world.runFor(Duration.ofSeconds(4));
+
+    assertThat(cluster.provenLag()).isGreaterThanOrEqualTo(cluster.world.now().minus(changedAt));
+    cluster.index = null;
+    cluster.eventually(() -> cluster.provenLag().toSeconds() < 3);
+  }
+
+  @Test
   void aBanThatHasSpreadLeavesNoKey() {
     link("ada", 300);
 

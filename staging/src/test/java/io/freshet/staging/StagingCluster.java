@@ -32,6 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import io.freshet.control.node.WatermarkExchange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +132,12 @@ final class StagingCluster {
           steps[shard] = step;
           return indexed[shard];
         };
+  }
+
+  /** How far behind a reply of node 0 would say that the shards may be. */
+  Duration provenLag() {
+    WatermarkExchange watermarks = controls[0].watermarks();
+    return Duration.ofMillis(watermarks.now() - watermarks.known().oldestShard());
   }
 
   StagingService service(int node) {

@@ -316,10 +316,19 @@ public final class StagingClient implements Staging {
     return call(StagingMethods.SPREAD, about(shard, null)).thenApply(ReadReply::getSequence);
   }
 
-  /** Tells a shard how old a parent's change is that it has taken. Only its status needs that. */
-  public void dateCopies(int shard, int group, long ageNanos) {
-    var _ =
-        call(StagingMethods.LATE_COPIES, about(shard, null).setGroup(group).setAgeNanos(ageNanos));
+  /**
+   * Tells a shard how old a parent's change is that it has taken, which its status needs.
+   *
+   * @return a sequence of that shard which covers the copies
+   */
+  public CompletableFuture<Long> dateCopies(int shard, int group, long ageNanos) {
+    return call(StagingMethods.LATE_COPIES, about(shard, null).setGroup(group).setAgeNanos(ageNanos))
+        .thenApply(ReadReply::getSequence);
+  }
+
+  /** A shard's cut, as far as its leader has heard. */
+  public CompletableFuture<Long> cut(int shard) {
+    return call(StagingMethods.CUT, about(shard, null)).thenApply(ReadReply::getSequence);
   }
 
   /** Applies a batch that may be applied twice. The answer is absent if it must be sent again. */

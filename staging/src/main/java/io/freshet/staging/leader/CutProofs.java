@@ -6,11 +6,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Proves how current a shard's cut is. It notes the head now and then, and once the cut is there,
- * that is current as of the moment of asking. The head is read linearizably, so a leader that was
+ * Proves how current a shard's cut is. It notes the head now and then, and once the cut is there and
+ * its parents' changes are served with their items, that is current as of the moment of asking. The head is read linearizably, so a leader that was
  * deposed proves nothing, and a new one need not know the age of what it took over.
  */
 final class CutProofs {
@@ -25,9 +26,10 @@ final class CutProofs {
   private final Deque<Head> ahead = new ArrayDeque<>();
   private long askedAtNanos;
   private boolean asking;
-  private long cut;
+  private final LongSupplier servedThrough;
 
-  CutProofs(Loop loop, Supplier<CompletableFuture<Long>> head, LongConsumer currentAsOf) {
+  CutProofs(Loop loop, Supplier<CompletableFuture<Long>> head, LongSupplier servedThrough, LongConsumer currentAsOf) {
+ this.servedThrough = servedThrough;
     this.loop = loop;
     this.head = head;
     this.currentAsOf = currentAsOf;
@@ -49,12 +51,13 @@ final class CutProofs {
       ahead.removeLast();
     }
     ahead.add(new Head(sequence, askedAtNanos));
-    released(cut);
+    prove();
   }
 
-  void released(long sequence) {
-    cut = sequence;
-    while (!ahead.isEmpty() && ahead.getFirst().sequence() <= cut) {
+  /** Call it when more may be served. */
+  void prove() {
+    long served = ahead.isEmpty() ? 0 : servedThrough.getAsLong();
+    while (!ahead.isEmpty() && ahead.getFirst().sequence() <= served) {
       currentAsOf.accept(ahead.removeFirst().askedAtNanos());
     }
   }

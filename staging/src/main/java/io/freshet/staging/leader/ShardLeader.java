@@ -107,7 +107,7 @@ public final class ShardLeader {
         new CutProofs(
             env.loop(),
             () -> replica.readBarrier().thenApply(_ -> shard.sequence()),
-            cutCurrentAsOf);
+            this::servedThrough, cutCurrentAsOf);
     this.headWhenElected = shard.sequence();
     notifyAssembler(true);
   }
@@ -161,11 +161,20 @@ public final class ShardLeader {
     return released;
   }
 
+  /** Searches show the changes up to this sequence, and a parent's with all its items. */
+  private long servedThrough() {
+    long through = Math.min(released, links.copiesServedThrough());
+    for (long unspread : oldestUnspread.byGroup().values()) {
+      through = Math.min(through, unspread - 1);
+    }
+    return through;
+  }
+
   public void released(long cut) {
     assemblerChoice.heard(cut > released);
     released = Math.max(released, cut);
     lateCopies.released(released);
-    cutProofs.released(released);
+    cutProofs.prove();
     indexed(cut);
   }
 

@@ -25,6 +25,7 @@ public final class LinkWork {
   private final Shard shard;
   private final LongSupplier itemBytes;
   private final ParentSpreader spreader;
+  private final UnservedCopies unserved;
   private final Map<Integer, LinkResolver> resolvers = new HashMap<>();
   private final Map<Integer, LeftOutCopies> leftOut = new HashMap<>();
   private boolean stopped;
@@ -48,12 +49,14 @@ public final class LinkWork {
     this.here = new LinkedShard(loop, shard, number, staging, new ParentReads(staging, map));
     this.shard = shard;
     this.itemBytes = itemBytes;
+    this.unserved = new UnservedCopies(loop, staging);
     this.spreader =
         new ParentSpreader(
-            loop, shard, number, () -> map.get().shards().size(), staging, this::step);
+            loop, shard, number, () -> map.get().shards().size(), staging, unserved, this::step);
   }
 
   public void step() {
+    unserved.step();
     Configuration configuration = shard.configuration();
     resolvers.keySet().removeIf(id -> shard.linkedGroup(id) == null);
     leftOut.keySet().retainAll(resolvers.keySet());
@@ -86,6 +89,11 @@ public final class LinkWork {
    */
   public long linkedThrough(long sequence, boolean everyLink) {
     return sequence > shard.sequence() ? 0 : answeredThrough(this::isServed, sequence, everyLink);
+  }
+
+  /** Of the parents' changes that have spread, those up to this sequence are in every cut. */
+  public long copiesServedThrough() {
+    return unserved.servedThrough();
   }
 
   /** Whether every item has its cells, in the cut, of the linked groups that a new index adds. */

@@ -216,6 +216,7 @@ public final class ParentSpreader {
   private final int home;
   private final IntSupplier shardsInMap;
   private final StagingClient staging;
+  private final UnservedCopies unserved;
   private final Runnable wake;
   private final long startedAtNanos;
   private final Map<ItemId, Open> open = new LinkedHashMap<>();
@@ -245,7 +246,9 @@ public final class ParentSpreader {
       int home,
       IntSupplier shardsInMap,
       StagingClient staging,
+      UnservedCopies unserved,
       Runnable wake) {
+ this.unserved = unserved;
     this.loop = loop;
     this.shard = shard;
     this.home = home;
@@ -457,8 +460,8 @@ public final class ParentSpreader {
   /** Once it is finished here, only the items' shards can say that a change is not served yet. */
   private void dateIfLate(int group, long sequence) {
     long age = loop.nanoTime() - shard.changes().dateNanos(sequence, startedAtNanos);
-    for (int target = 0; target < shardCount && age > LATE.toNanos(); target++) {
-      staging.dateCopies(target, group, age);
+    if (age > LATE.toNanos()) {
+      unserved.add(group, sequence, age, shardCount);
     }
   }
 

@@ -28,6 +28,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import org.apache.lucene.util.IOUtils;
 import picocli.CommandLine.Command;
+import io.freshet.testbed.workload.Catalogue;
+import io.freshet.testbed.workload.Content;
 import picocli.CommandLine.Option;
 
 /** Loads a node's shards, applies live traffic to them at a set rate, and reopens them. */
@@ -104,7 +106,8 @@ public final class IndexBenchCommand implements Subcommand {
   }
 
   private DataInputStream record(Path file, Configuration configuration) throws IOException {
-    try (Recording recording = new Recording(file, configuration, seed, shardCount)) {
+    Catalogue catalogue = new Catalogue(seed, new Content(mix == Mix.LONG, false));
+    try (Recording recording = new Recording(file, configuration, catalogue, shardCount)) {
       for (int from = 0; from < items; from += ITEMS_PER_LOAD_ROUND) {
         recording.addLoad(from, Math.min(items, from + ITEMS_PER_LOAD_ROUND));
       }

@@ -46,9 +46,9 @@ final class Recording implements Closeable {
   private final Set<Integer> changed = new LinkedHashSet<>();
   private long sequence;
 
-  Recording(Path file, Configuration configuration, long seed, int shards) throws IOException {
+  Recording(Path file, Configuration configuration, Catalogue catalogue, int shards) throws IOException {
     this.out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
-    this.catalogue = new Catalogue(seed);
+    this.catalogue = catalogue;
     this.builder = new RecordBuilder(configuration);
     this.shards = shards;
   }

@@ -284,7 +284,7 @@ record ClusterStatus(
             "replies are marked as lagging: the cut of shard "
                 + shards.getFirst()
                 + (shards.size() > 1 ? " and " + (shards.size() - 1) + " more" : "")
-                + " is not known to be current");
+                + " is not known to be current, or a parent's change there has not reached all its items");
   }
 
   private static List<String> placementProblems(ClusterMap map, List<Shard> shards) {
