@@ -22,8 +22,10 @@ public final class WordCoder {
   private static final long LOW_BITS = 0x7F * ONES;
   private static final long GATHERS_TOP_BITS = 0x0002040810204081L;
 
-  /** Values are taken up to about this size at a time, and room for more is not kept. */
+  /** Values are taken up to about this size at a time. */
   private static final int USUAL_BYTES = 8 << 10;
+
+  private static final int MOST_BYTES_KEPT = 80 << 10;
 
   private final Vocabulary vocabulary;
 
@@ -76,7 +78,7 @@ public final class WordCoder {
         coded[i] = write(values.get(i), at);
       }
     }
-    if (plain.length > 2 * USUAL_BYTES) {
+    if (plain.length > MOST_BYTES_KEPT) {
       plain = new byte[0];
       codedString = new byte[0];
       starts = new int[0];
@@ -92,11 +94,6 @@ public final class WordCoder {
     byte[] bytes = value.bytes();
     plain = ArrayUtil.grow(plain, at + bytes.length + Long.SIZE);
     System.arraycopy(bytes, 0, plain, at, bytes.length);
-    if (words + bytes.length > ends.length) {
-      ends = ArrayUtil.grow(ends, words + bytes.length);
-      starts = ArrayUtil.growExact(starts, ends.length);
-      numbers = new int[ends.length];
-    }
     for (Fields.Strings string = value.strings(); string.next(); ) {
       int first = words;
       split(at + string.from(), at + string.to());
@@ -111,8 +108,8 @@ public final class WordCoder {
   /** It marks the spaces among 64 bytes at a time, so that no branch depends on a byte. */
   private void split(int from, int to) {
     byte[] text = plain;
-    int[] spaces = ends;
     int last = words;
+    int[] spaces = endsWithRoomAfter(last);
     for (int base = from; base < to; base += Long.SIZE) {
       long marks = 0;
       for (int at = 0; at < Long.SIZE; at += Long.BYTES) {
@@ -122,6 +119,7 @@ public final class WordCoder {
       for (; marks != 0; marks &= marks - 1) {
         spaces[last++] = base + Long.numberOfTrailingZeros(marks);
       }
+      spaces = endsWithRoomAfter(last);
     }
     spaces[last] = to;
     starts[words] = from;
@@ -129,6 +127,16 @@ public final class WordCoder {
       starts[word + 1] = spaces[word] + 1;
     }
     words = last + 1;
+  }
+
+  /** Makes room for the words of 64 more bytes. */
+  private int[] endsWithRoomAfter(int word) {
+    if (word + Long.SIZE >= ends.length) {
+      ends = ArrayUtil.growExact(ends, 2 * (word + Long.SIZE));
+      starts = ArrayUtil.growExact(starts, ends.length);
+      numbers = new int[ends.length];
+    }
+    return ends;
   }
 
   /** A bit for each of eight bytes. */

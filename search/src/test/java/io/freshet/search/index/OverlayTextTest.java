@@ -76,7 +76,7 @@ class OverlayTextTest {
         String id = "item-" + random.nextInt(150);
         String text =
             random
-                .ints(random.nextInt(200), 0, PIECES.size())
+                .ints(random.nextInt(sequence % 10 == 0 ? 3000 : 200), 0, PIECES.size())
                 .mapToObj(PIECES::get)
                 .collect(Collectors.joining());
         Cell cell = new Cell(0, sequence, Version.of(sequence), null, false, 0, Fields.of(text));

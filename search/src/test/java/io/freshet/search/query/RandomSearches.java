@@ -57,9 +57,9 @@ final class RandomSearches {
     }
     Map<String, Object> values = new LinkedHashMap<>();
     values.put("catalog.title", words(random.nextInt(1, 6)));
-    values.put("catalog.body", words(random.nextInt(20)));
+    values.put("catalog.body", words(random.nextInt(oneIn(50) ? 600 : 20)));
     values.put("tags.caption", words(random.nextInt(4)));
-    values.put("story.english", words(random.nextInt(5)));
+    values.put("story.english", words(random.nextInt(oneIn(50) ? 600 : 5)));
     values.put("story.french", words(random.nextInt(3)));
     FIELDS.forEach(field -> values.put(field, value(field)));
     values.put("tags.tags", Stream.generate(this::tag).limit(random.nextInt(4)).toList());

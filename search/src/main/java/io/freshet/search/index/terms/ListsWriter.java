@@ -9,12 +9,16 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /** Writes what {@link StoredLists} reads, any number of times. */
 final class ListsWriter {
   private static final int BUFFER_BYTES = 8192;
-  private static final int MOST_BYTES_PER_NUMBER = 6;
+  static final int MOST_BYTES_PER_NUMBER = 8;
+  private static final int DIGIT = MORE - 1;
+  private static final int MORE_IN_EACH_BYTE = MORE * 0x01010101;
+  private static final int BITS_IN_FOUR_DIGITS = 4 * DIGIT_BITS;
 
   /** Filled by the caller of {@link #addNumbers}. */
   final IntsRefBuilder numbers = new IntsRefBuilder();
@@ -49,17 +53,45 @@ final class ListsWriter {
     if (used > BUFFER_BYTES - MOST_BYTES_PER_NUMBER) {
       flush();
     }
-    int rest = number;
-    for (; rest >= MORE; rest >>>= DIGIT_BITS) {
-      buffer[used++] = (byte) ((rest & (MORE - 1)) | MORE);
+    used = encode(number, buffer, used);
+  }
+
+  /**
+   * Writes a number, and returns where it ends. Its length takes no branch, since none could be
+   * predicted, so up to {@link #MOST_BYTES_PER_NUMBER} are overwritten.
+   */
+  static int encode(int number, byte[] into, int at) {
+    int digits =
+        (number & DIGIT) | (number << 2 & DIGIT << 8) | (number << 4 & DIGIT << 16) | (number << 6 & DIGIT << 24);
+    if (number >>> BITS_IN_FOUR_DIGITS != 0) {
+      BitUtil.VH_LE_INT.set(into, at, digits | MORE_IN_EACH_BYTE);
+      return encode(number >>> BITS_IN_FOUR_DIGITS, into, at + Integer.BYTES);
     }
-    buffer[used++] = (byte) rest;
+    int last = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(digits | 1)) >>> 3;
+    BitUtil.VH_LE_INT.set(into, at, digits | (MORE_IN_EACH_BYTE & ((1 << (Byte.SIZE * last)) - 1)));
+    return at + last + 1;
+  }
+
+  /** Copies one whole list. */
+  void addEncoded(byte[] bytes, int from) throws IOException {
+    for (int at = from, next = 0; (next & END) == 0; at++) {
+      if (used == BUFFER_BYTES) {
+        flush();
+      }
+      next = bytes[at];
+      buffer[used++] = (byte) next;
+    }
+    countList();
   }
 
   /** Ends a list with this number. */
   void addOne(int number) throws IOException {
     append(number);
     buffer[used - 1] |= (byte) END;
+    countList();
+  }
+
+  private void countList() {
     if ((++lists & skipMask) == 0) {
       addSkip(used);
     }

@@ -14,9 +14,13 @@ final class PostingList extends NumberLists {
 
   private final int stride;
   private final int entryMask;
-  private final int[] repeats;
+  private final byte[] repeats;
 
-  private PostingList(int[] pool, int[] origins, int stride, int entryMask, int[] repeats) {
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
+
+  private PostingList(int[] pool, int[] origins, int stride, int entryMask, byte[] repeats) {
     this.pool = pool;
     this.origins = origins;
     this.stride = stride;
@@ -24,7 +28,7 @@ final class PostingList extends NumberLists {
     this.repeats = repeats;
   }
 
-  static PostingList of(int[] pool, int firstSlice, int stride, int count, int[] repeats) {
+  static PostingList of(int[] pool, int firstSlice, int stride, int count, byte[] repeats) {
     int[] origins = new int[sliceOf(count - 1) + 1];
     origins[0] = firstSlice;
     for (int slice = 1; slice < origins.length; slice++) {
@@ -36,7 +40,7 @@ final class PostingList extends NumberLists {
 
   /** Bare entries, in one array. */
   static PostingList ofEntries(int[] entries) {
-    return new PostingList(entries, new int[sliceOf(entries.length) + 1], 1, -1, new int[0]);
+    return new PostingList(entries, new int[sliceOf(entries.length) + 1], 1, -1, new byte[0]);
   }
 
   /**
@@ -81,6 +85,13 @@ final class PostingList extends NumberLists {
 
   @Override
   void copy(int first, int[] newDocs, int count, ListsWriter out) throws IOException {
+    int sum = 0;
+    for (int i = 0; i < count && repeats.length > 0; i++) {
+      // Without a branch, which would keep the cache misses from overlapping.
+      int held = pool[address(first + i) + 1];
+      sum += repeats[~held & (held >> 31)];
+    }
+    touched = sum;
     for (int i = 0; i < count; i++) {
       int held = pool[address(first + i) + 1];
       if (newDocs[i] < 0) {
@@ -88,6 +99,8 @@ final class PostingList extends NumberLists {
       }
       if (Positions.isOne(held)) {
         out.addOne(held);
+      } else if (held < 0 && Repeats.older(repeats, ~held) == Positions.NONE) {
+        out.addEncoded(repeats, Repeats.startOfGaps(repeats, ~held));
       } else {
         read(first + i, out.numbers);
         out.addNumbers();
@@ -103,19 +116,6 @@ final class PostingList extends NumberLists {
       into.append(newest);
       return;
     }
-    int count = 1;
-    for (int link = newest; !Positions.isOne(link); link = Positions.older(link, repeats)) {
-      count++;
-    }
-    into.grow(count);
-    into.setLength(count);
-    int[] gaps = into.ints();
-    int link = newest;
-    for (int at = count - 1; at > 0; at--) {
-      int position = Positions.newest(link, repeats);
-      link = Positions.older(link, repeats);
-      gaps[at] = position - Positions.newest(link, repeats);
-    }
-    gaps[0] = link;
+    Positions.readGaps(newest, repeats, into);
   }
 }

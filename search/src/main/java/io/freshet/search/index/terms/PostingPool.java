@@ -32,6 +32,9 @@ final class PostingPool {
   /** Postings in a term's first slice. Slice k starts at index {@code (FIRST << k) - FIRST}. */
   static final int FIRST = 4;
 
+  /** In a shorter text, few terms come twice. */
+  private static final int OCCURRENCES_OF_A_LONG_TEXT = 128;
+
   private static final int MOST_PREFETCHED = 64;
   private static final int COUNT_SHIFT = DOC_BITS;
   private static final int END_SHIFT = COUNT_SHIFT + DOC_BITS + 1;
@@ -51,7 +54,7 @@ final class PostingPool {
    *
    * @param termIds the first {@code termCount} are the terms of the docs below {@code maxDoc}
    */
-  record Extent(int maxDoc, int[] termIds, int termCount, int[] repeats, int ceiling) {}
+  record Extent(int maxDoc, int[] termIds, int termCount, byte[] repeats, int ceiling) {}
 
   /** Ints in a posting. */
   final int stride;
@@ -69,10 +72,8 @@ final class PostingPool {
   private int terms;
   private int ceiling;
 
-  /** See {@link Positions}. */
-  private int[] repeats = {};
-
-  private int repeatsUsed;
+  private final Repeats repeats = new Repeats();
+  private final TextTerms longText = new TextTerms();
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -86,7 +87,12 @@ final class PostingPool {
     pool = new int[64 + room + room / 16];
   }
 
-  /** Call it with the terms that are about to be added. Every id is below {@code termLimit}. */
+  static boolean isLong(int occurrences) {
+    return occurrences >= OCCURRENCES_OF_A_LONG_TEXT;
+  }
+
+  /**
+   * Call it with the terms that are about to be added, which need not include a long text's. Every id is below {@code termLimit}. */
   void prepare(int[] ids, int count, int termLimit) {
     if (termLimit > states.length) {
       firstSlices = ArrayUtil.grow(firstSlices, termLimit);
@@ -115,6 +121,10 @@ final class PostingPool {
 
   /** Adds the occurrences in [from, to). Texts come in their order. */
   void addText(Text text, int[] ids, int[] positions, int from, int to) {
+    if (isLong(to - from)) {
+      addByTerm(text, positions, longText.chain(ids, from, to, states.length));
+      return;
+    }
     long[] known = states;
     int first = posting(text.doc, text.gains[0], 1);
     for (int i = from; i < to; i++) {
@@ -125,6 +135,46 @@ final class PostingPool {
         append(known, ids[i], text.doc, first, positions[i]);
       }
     }
+  }
+
+  private void addByTerm(Text text, int[] positions, int termCount) {
+    int[] ids = longText.ids();
+    prepare(ids, termCount, 0);
+    long[] known = states;
+    int once = posting(text.doc, text.gains[0], 1);
+    for (int i = 0; i < termCount; i++) {
+      int first = longText.takeFirst(ids[i]);
+      if (longText.after(first) == TextTerms.NONE && !isLast(known[ids[i]], text.doc)) {
+        append(known, ids[i], text.doc, once, positions[first]);
+      } else {
+        addRun(text, ids[i], positions, first);
+      }
+    }
+  }
+
+  /** Adds all of a term's occurrences in a long text. An earlier field may have had it too. */
+  private void addRun(Text text, int id, int[] positions, int first) {
+    long[] known = states;
+    if (!isLast(known[id], text.doc)) {
+      append(known, id, text.doc, text.doc << CODE_BITS, Positions.NONE);
+    }
+    int[] ints = pool;
+    int address = endOf(known[id]) - stride;
+    int eighths = eighthsOf(ints[address]);
+    int counted = 0;
+    repeats.start(ints[address + 1]);
+    for (int at = first; at != TextTerms.NONE; at = longText.after(at)) {
+      repeats.add(positions[at]);
+      if (counted < MOST_OCCURRENCES) {
+        eighths += text.gains[counted++];
+      }
+    }
+    ints[address] = posting(text.doc, eighths, counted);
+    ints[address + 1] = repeats.finish();
+  }
+
+  private static int eighthsOf(int posting) {
+    return EIGHTHS * (posting & CODE_MASK) - (posting >>> EXCESS_SHIFT & (EIGHTHS - 1));
   }
 
   void addMarker(int id, Text text, int code) {
@@ -171,12 +221,11 @@ final class PostingPool {
     int[] ints = pool;
     int posting = ints[address];
     int before =
-        Positions.newest(ints[address + 1], repeats) < text.start
+        Positions.newest(ints[address + 1], repeats.bytes()) < text.start
             ? 0
             : posting >>> OCCURRENCES_SHIFT;
     if (before < MOST_OCCURRENCES) {
-      int eighths = EIGHTHS * (posting & CODE_MASK) - (posting >>> EXCESS_SHIFT & (EIGHTHS - 1));
-      ints[address] = posting(text.doc, eighths + text.gains[before], before + 1);
+      ints[address] = posting(text.doc, eighthsOf(posting) + text.gains[before], before + 1);
     }
     addPosition(ints, address, position);
   }
@@ -187,11 +236,9 @@ final class PostingPool {
       ints[address + 1] = packed;
       return;
     }
-    repeats = ArrayUtil.grow(repeats, repeatsUsed + 2);
-    repeats[repeatsUsed] = position;
-    repeats[repeatsUsed + 1] = ints[address + 1];
-    ints[address + 1] = ~repeatsUsed;
-    repeatsUsed += 2;
+    repeats.start(ints[address + 1]);
+    repeats.add(position);
+    ints[address + 1] = repeats.finish();
   }
 
   private int addSlice(int id, int link, int held) {
@@ -212,7 +259,7 @@ final class PostingPool {
   }
 
   Extent extent(int maxDoc) {
-    return new Extent(maxDoc, listing, terms, repeats, ceiling);
+    return new Extent(maxDoc, listing, terms, repeats.bytes(), ceiling);
   }
 
   /** The term's postings as they were, for any thread; null if it had none. */
@@ -278,6 +325,6 @@ final class PostingPool {
   }
 
   long bytes() {
-    return (long) Integer.BYTES * (used + repeatsUsed + 2L * terms + 3L * states.length);
+    return (long) Integer.BYTES * (used + 2L * terms + 3L * states.length) + repeats.bytes().length + longText.bytes();
   }
 }

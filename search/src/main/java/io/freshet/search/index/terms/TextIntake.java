@@ -34,7 +34,9 @@ final class TextIntake extends Intake {
   private static final int LENGTH = 2;
   private static final int TEXT_INTS = 3;
 
-  /** Occurrences are kept for as long as a field lasts, but not the room for a long one. */
+  /** Occurrences are kept for as long as a field lasts, but not the room for a huge one. */
+  private static final int MOST_OCCURRENCES_KEPT = 2 * BATCH;
+
   private static final int USUAL_OCCURRENCES = 2 * POSTED_TOGETHER;
 
   /**
@@ -227,7 +229,8 @@ final class TextIntake extends Intake {
 
   private void post() {
     findMarkers();
-    postings.prepare(ids, found, lexicon.size());
+    int beforeLast = ended.size() < 2 ? 0 : ended.get(ended.size() - 2).end;
+    postings.prepare(ids, PostingPool.isLong(found - beforeLast) ? beforeLast : found, lexicon.size());
     int from = 0;
     for (Ended next : ended) {
       postings.addText(next.text, ids, positions, from, next.end);
@@ -238,7 +241,7 @@ final class TextIntake extends Intake {
     }
     ended.clear();
     found = 0;
-    if (ids.length > USUAL_OCCURRENCES) {
+    if (ids.length > MOST_OCCURRENCES_KEPT) {
       ids = new int[USUAL_OCCURRENCES];
       positions = new int[USUAL_OCCURRENCES];
     }

@@ -25,6 +25,9 @@ final class WordCounter {
   /** In a segment this small, replaced and hidden docs are told from the others. */
   private static final int MOST_DOCS_COUNTED_EXACTLY = 4096;
 
+  /** A few long texts have as many postings as a large segment. */
+  private static final int MOST_WORDS_COUNTED_EXACTLY = 40_000;
+
   /** A rarer word would find no place in the table. */
   private static final int MOST_DOCS_PER_POSTING = 16_000;
 
@@ -119,7 +122,8 @@ final class WordCounter {
   }
 
   private static float holders(SegmentView segment, TermCursor cursor) {
-    if (segment.maxDoc() > MOST_DOCS_COUNTED_EXACTLY) {
+    if (segment.maxDoc() > MOST_DOCS_COUNTED_EXACTLY
+ || segment.dictionary().termCount() > MOST_WORDS_COUNTED_EXACTLY) {
       return (float) cursor.docFreq() * segment.docs().size() / segment.maxDoc();
     }
     int[] visible = {0};
