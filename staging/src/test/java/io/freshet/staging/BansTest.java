@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import io.freshet.model.Fence;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which changes of a parent are spread, and which of them go first. */

@@ -1,10 +1,13 @@
 package io.freshet.staging.leader;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.time.Duration;
 
 /**
  * Keeps a shard's backlog to what its index has shown that it can serve soon. A change costs
- * anything from microseconds to milliseconds, so no fixed backlog does that.
+ * anything from microseconds to milliseconds, so no fixed backlog does that. A long change counts as
+ * several, so that cheap ones do not widen the window for a flood of texts.
  *
  * <p>Past the window, live writes are only slowed, since the index may just not have been tried, or
  * be changing hands. They are held back once it has been late with many waiting.
@@ -23,6 +26,16 @@ final class LiveWindow {
   /** Well within the time after which a waiting write is throttled. */
   private static final Duration BETWEEN_SLOWED_ENTRIES = Duration.ofMillis(200);
 
+  /** Text of this size costs the index about what a change without any does. */
+  private static final int BYTES_PER_CHANGE = 256;
+
+  private record Surplus(long sequence, long changes) {}
+
+  private final Deque<Surplus> unreleased = new ArrayDeque<>();
+
+  /** How many more changes the backlog counts as, for its long ones. */
+  private long surplus;
+
   /** 0 until the first release. */
   private double window;
 
@@ -36,11 +49,16 @@ final class LiveWindow {
   }
 
   /**
-   * The cut has moved by so many changes of a backlog.
+   * The cut has moved from one sequence to another.
    *
-   * @param lagNanos the age of the oldest of them
+   * @param lagNanos the age of the oldest change between them
    */
-  void released(long changes, long backlog, long lagNanos, long nowNanos) {
+  void released(long from, long cut, long head, long lagNanos, long nowNanos) {
+    long backlog = head - from + surplus;
+    while (!unreleased.isEmpty() && unreleased.element().sequence() <= cut) {
+      surplus -= unreleased.remove().changes();
+    }
+    long changes = backlog - (head - cut + surplus);
     long workNanos = Math.max(1, Math.min(lagNanos, nowNanos - releasedAtNanos));
     releasedAtNanos = nowNanos;
     boolean prompt = lagNanos < PROMPT.toNanos();
@@ -49,6 +67,15 @@ final class LiveWindow {
     double shown =
         (double) changes * (double) SPAN.toNanos() / (double) Math.max(workNanos, lagNanos / 2);
     window = Math.max(LEAST, prompt ? Math.max(shown, KEPT * window) : shown);
+  }
+
+  /** An entry of so many changes and bytes has moved the head to this sequence. */
+  void applied(long head, long changes, long bytes) {
+    long more = bytes / BYTES_PER_CHANGE - changes;
+    if (more > 0) {
+      unreleased.add(new Surplus(head, more));
+      surplus += more;
+    }
   }
 
   void tookLive(long nowNanos) {
@@ -65,6 +92,6 @@ final class LiveWindow {
   }
 
   private boolean isFull(long backlog) {
-    return window > 0 && (double) backlog >= window;
+    return window > 0 && (double) (backlog + surplus) >= window;
   }
 }

@@ -185,7 +185,7 @@ public final class ShardLeader {
     if (sequence > indexed) {
       if (sequence > paced()) {
         liveWindow.released(
-            sequence - paced(), shard.sequence() - paced(), lagNanos(), env.loop().nanoTime());
+            paced(), sequence, shard.sequence(), lagNanos(), env.loop().nanoTime());
       }
       indexed = sequence;
       boolean windowBinds =
@@ -393,6 +393,8 @@ public final class ShardLeader {
       long applied,
       long proposedAtNanos) {
     long bulkRows = 0;
+    long bytes = 0;
+    long changes = 0;
     boolean urgent = false;
     for (int i = 0; i < writes.size(); i++) {
       Admission.Write write = writes.get(i);
@@ -412,6 +414,8 @@ public final class ShardLeader {
                   .setSequence(shard.sequence())
                   .setDecisions(decisions.get(i))
                   .build());
+      bytes += write.batch().getChanges().size();
+      changes += write.batch().getCount();
       urgent |= write.request().getUrgent() > 0;
       if (write.batch().getBulk()) {
         bulkRows += write.batch().getCount();
@@ -422,6 +426,7 @@ public final class ShardLeader {
       }
     }
     if (applied > 0) {
+      liveWindow.applied(shard.sequence(), changes, bytes);
       // Rows that changed nothing give the index no work, and would never be released.
       pacer.took(shard.sequence(), Math.min(bulkRows, applied), proposedAtNanos);
       notifyAssembler(urgent);

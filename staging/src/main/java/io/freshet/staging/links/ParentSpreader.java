@@ -75,6 +75,10 @@ public final class ParentSpreader {
   private static final int MOST_CHANGES = 16_384;
   private static final int MOST_CHANGES_A_STEP = 1024;
   private static final int ITEMS_PER_ROUND = 1024;
+
+  /** A round is a commit, which a flood can slow to a tenth of a second even while it is refused. */
+  private static final int ITEMS_PER_ROUND_OF_BANS = 4096;
+
   private static final int FIRST_ITEMS = 128;
   private static final int PARENTS_PER_FIRST_ROUND = 8;
 
@@ -508,7 +512,8 @@ public final class ParentSpreader {
     busy.add(lane);
     rounds++;
 
-    int items = lane.paced() ? ITEMS_PER_ROUND / round.size() : FIRST_ITEMS;
+    int pacedRows = !lane.paced() ? 0 : lane.urgent() ? ITEMS_PER_ROUND_OF_BANS : ITEMS_PER_ROUND;
+    int items = lane.paced() ? pacedRows / round.size() : FIRST_ITEMS;
     LinkBatch.Builder batch = LinkBatch.newBuilder();
     round.forEach((lap, parent) -> {
       lap.sending = true;
@@ -528,7 +533,6 @@ public final class ParentSpreader {
     });
 
     List<Lap> laps = List.copyOf(round.keySet());
-    int pacedRows = lane.paced() ? ITEMS_PER_ROUND : 0;
     whenAnswered(
         lane.urgent()
             ? staging.ban(lane.target(), batch.build(), pacedRows)
