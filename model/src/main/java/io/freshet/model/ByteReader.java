@@ -14,6 +14,8 @@ public final class ByteReader {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  static final long TOP_BITS = 0x8080808080808080L;
+
   private final byte[] bytes;
   private int position;
 
@@ -54,20 +56,47 @@ public final class ByteReader {
   /** Apart, so that the common case of one byte is small enough to be inlined everywhere. */
   private long longVarint() {
     int at = position;
-    position = pastVarint(bytes, at);
-    return varintAt(bytes, at);
+    long word = wordAt(bytes, at);
+    long ends = ~word & TOP_BITS;
+    if (ends == 0) {
+      position = pastVarintByBytes(bytes, at);
+      return varintByBytes(bytes, at);
+    }
+    position = at + lengthOf(ends);
+    return valueOf(word, ends);
   }
 
   static long varintAt(byte[] bytes, int offset) {
-    // Sequences differ in length, so a loop over their bytes would end on a mispredicted branch.
-    long word = offset <= bytes.length - Long.BYTES ? (long) LONGS.get(bytes, offset) : -1;
-    long ends = ~word & 0x8080808080808080L;
-    if (ends != 0) {
-      long bits = word & (ends ^ (ends - 1));
-      bits = (bits & 0x007F007F007F007FL) | ((bits & 0x7F007F007F007F00L) >>> 1);
-      bits = (bits & 0x00003FFF00003FFFL) | ((bits & 0x3FFF00003FFF0000L) >>> 2);
-      return (bits & 0x0FFFFFFFL) | ((bits & 0x0FFFFFFF00000000L) >>> 4);
-    }
+    long word = wordAt(bytes, offset);
+    long ends = ~word & TOP_BITS;
+    return ends != 0 ? valueOf(word, ends) : varintByBytes(bytes, offset);
+  }
+
+  static int pastVarint(byte[] bytes, int offset) {
+    long ends = ~wordAt(bytes, offset) & TOP_BITS;
+    return ends != 0 ? offset + lengthOf(ends) : pastVarintByBytes(bytes, offset);
+  }
+
+  /**
+   * Sequences differ in length, so a loop over their bytes would end on a mispredicted branch.
+   * Where there are no eight bytes left, no varint ends in the result.
+   */
+  private static long wordAt(byte[] bytes, int offset) {
+    return offset <= bytes.length - Long.BYTES ? (long) LONGS.get(bytes, offset) : -1;
+  }
+
+  private static int lengthOf(long ends) {
+    return (Long.numberOfTrailingZeros(ends) + 1) >>> 3;
+  }
+
+  private static long valueOf(long word, long ends) {
+    long bits = word & (ends ^ (ends - 1));
+    bits = (bits & 0x007F007F007F007FL) | ((bits & 0x7F007F007F007F00L) >>> 1);
+    bits = (bits & 0x00003FFF00003FFFL) | ((bits & 0x3FFF00003FFF0000L) >>> 2);
+    return (bits & 0x0FFFFFFFL) | ((bits & 0x0FFFFFFF00000000L) >>> 4);
+  }
+
+  private static long varintByBytes(byte[] bytes, int offset) {
     long value = 0;
     for (int at = offset, shift = 0; ; at++, shift += 7) {
       byte next = bytes[at];
@@ -78,7 +107,7 @@ public final class ByteReader {
     }
   }
 
-  static int pastVarint(byte[] bytes, int offset) {
+  private static int pastVarintByBytes(byte[] bytes, int offset) {
     int at = offset;
     while (bytes[at] < 0) {
       at++;

@@ -21,7 +21,26 @@ public final class ByteWriter {
   }
 
   public ByteWriter varint(long value) {
-    reserve(varintBytes(value));
+    if ((value & ~0x7FL) != 0 || size == bytes.length) {
+      return longVarint(value);
+    }
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  /** Apart, so that the common case of one byte is small enough to be inlined everywhere. */
+  private ByteWriter longVarint(long value) {
+    int length = varintBytes(value);
+    if (length <= Long.BYTES && size <= bytes.length - Long.BYTES) {
+      long bits = (value & 0x0FFFFFFFL) | ((value << 4) & 0x0FFFFFFF00000000L);
+      bits = (bits & 0x00003FFF00003FFFL) | ((bits << 2) & 0x3FFF00003FFF0000L);
+      bits = (bits & 0x007F007F007F007FL) | ((bits << 1) & 0x7F007F007F007F00L);
+      long goOn = ByteReader.TOP_BITS & ((1L << (Byte.SIZE * (length - 1))) - 1);
+      ByteReader.LONGS.set(bytes, size, bits | goOn);
+      size += length;
+      return this;
+    }
+    reserve(length);
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
       bytes[size++] = (byte) (rest | 0x80);

@@ -26,6 +26,10 @@ public final class Row {
 
   private final byte[] bytes;
 
+  // The rules ask again and again for a write's cell and the owner's. Threads may race for these.
+  private @Nullable Cell lastAsked;
+  private @Nullable Cell askedBefore;
+
   private Row(byte[] bytes) {
     this.bytes = bytes;
   }
@@ -84,9 +88,20 @@ public final class Row {
 
   /** The group's cell, or {@link Cell#absent}. */
   public Cell cell(int group) {
+    Cell known = lastAsked;
+    known = known != null && known.group() == group ? known : askedBefore;
+    return known != null && known.group() == group ? known : decodeCell(group);
+  }
+
+  private Cell decodeCell(int group) {
     for (Cursor at = new Cursor(); at.next() && at.group <= group; ) {
       if (at.group == group) {
-        return at.cell();
+        Cell cell = at.cell();
+        if (!cell.carriesLargeValue()) {
+          askedBefore = lastAsked;
+          lastAsked = cell;
+        }
+        return cell;
       }
     }
     return Cell.absent(group);

@@ -310,7 +310,7 @@ public final class StagingService {
       return completedFuture(
           WriteReply.newBuilder().setThrottled("a backup is being loaded into it").build());
     }
-    return leader.afterReading(request, () -> room.write(leader, request));
+    return leader.afterReading(request, changes -> room.write(leader, request, changes));
   }
 
   /** The first cell to arrive stays, and the sender may not have heard of the restore. */

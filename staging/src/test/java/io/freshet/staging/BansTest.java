@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import io.freshet.model.Fence;
+import io.freshet.staging.client.StagingClient;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which changes of a parent are spread, and which of them go first. */
@@ -153,7 +154,7 @@ class BansTest {
     int home = token.sequences().firstKey();
     Duration changedAt = cluster.world.now();
     cluster.world.runFor(Duration.ofSeconds(1));
-    cluster.eventually(() -> cluster.world.await(cluster.service(0).client().spreadThrough(home)) >= token.sequences().firstEntry().getValue());
+    cluster.eventually(() -> cluster.world.await(((StagingClient) cluster.staging()).spreadThrough(home)) >= token.sequences().firstEntry().getValue());
 
     cluster.index = notice -> notice.getShard() == home ? notice.getSequence() : 0;
     cluster.world.runFor(Duration.ofSeconds(4));

@@ -154,7 +154,7 @@ final class Allowances {
    * changes must be asked for.
    */
   static @Nullable Spending payFor(
-      @Nullable Spending spending, Batch batch, Configuration configuration) {
+      @Nullable Spending spending, Batch batch, List<Change> changes, Configuration configuration) {
     // An advance is never renewed, so it pays only for what is added.
     if (spending == null || spending.payers.stream().anyMatch(Grant::isAdvance)) {
       return spending;
@@ -167,7 +167,7 @@ final class Allowances {
     }
     spending.pay(most);
     spending.isPaid = true;
-    return batch.getChanges().size() > spending.ordinaryBytes() || Growth.anyMerges(batch)
+    return batch.getChanges().size() > spending.ordinaryBytes() || changes.stream().anyMatch(Growth::merges)
         ? spending
         : null;
   }

@@ -69,15 +69,6 @@ final class Growth {
     };
   }
 
-  static boolean anyMerges(Batch batch) {
-    for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
-      if (merges(ChangeCodec.read(in))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** The bytes of a group's value once the change is applied to the staged one. */
   static int bytesAfter(Change change, Rows.Held held) {
     Fields sent = valuesOf(change);

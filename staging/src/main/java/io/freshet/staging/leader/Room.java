@@ -110,7 +110,7 @@ public final class Room {
   }
 
   /** Hands the leader those changes that there is room for, and answers the others throttled. */
-  public CompletableFuture<WriteReply> write(ShardLeader leader, WriteRequest request) {
+  public CompletableFuture<WriteReply> write(ShardLeader leader, WriteRequest request, List<Change> changes) {
     Limit limit = limit(request.getShard());
     Batch batch = request.getBatch();
     if (limit != null && limit.live() && batch.getLetters().getKeepCount() > 0) {
@@ -135,13 +135,10 @@ public final class Room {
                     request.getShard(), leader.shard().livingRows(), configuration)
                 : allowances.spendingOf(request.getShard()),
             batch,
+            changes,
             configuration);
     if (noGrowth == null && spending == null) {
       return leader.write(request);
-    }
-    List<Change> changes = new ArrayList<>();
-    for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
-      changes.add(ChangeCodec.read(in));
     }
     Overtaking<String> order = new Overtaking<>(configuration, changes);
     String noEdits = spending == null ? null : spending.noEdits();

@@ -37,6 +37,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.Function;
+import io.freshet.model.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,9 +128,9 @@ public final class ShardLeader {
 
   /** Goes on with a write once its rows are in memory. */
   public CompletableFuture<WriteReply> afterReading(
-      WriteRequest request, Supplier<CompletableFuture<WriteReply>> next) {
+      WriteRequest request, Function<List<Change>, CompletableFuture<WriteReply>> next) {
     return unread.afterReading(
-        request, () -> resigned || !leads(replica) ? completedFuture(redirect()) : next.get());
+        request, changes -> resigned || !leads(replica) ? completedFuture(redirect()) : next.apply(changes));
   }
 
   public CompletableFuture<WriteReply> write(WriteRequest request) {

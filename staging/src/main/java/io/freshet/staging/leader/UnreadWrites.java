@@ -9,6 +9,10 @@ import io.freshet.staging.wire.WriteRequest;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.util.function.Function;
+import io.freshet.model.Change;
+import io.freshet.staging.rules.ChangeCodec;
 import java.util.function.Supplier;
 
 /**
@@ -34,7 +38,7 @@ final class UnreadWrites {
 
   /** Goes on with a write once its rows are in memory, or have failed to be read. */
   CompletableFuture<WriteReply> afterReading(
-      WriteRequest request, Supplier<CompletableFuture<WriteReply>> next) {
+      WriteRequest request, Function<List<Change>, CompletableFuture<WriteReply>> next) {
     Batch batch = request.getBatch();
     int bytes = batch.getSerializedSize();
     Kind kind = new Kind(request.getSource(), batch.getBulk(), Admission.isAllUrgent(request));
@@ -42,9 +46,10 @@ final class UnreadWrites {
     if (waiting != null && waiting.bytes + bytes > mostBytes / lines.size()) {
       return completedFuture(Admission.throttled("its disk is catching up"));
     }
-    CompletableFuture<?> read = shard.readAhead(batch);
+    List<Change> changes = ChangeCodec.readAll(batch.getChanges());
+    CompletableFuture<?> read = shard.readAhead(batch, changes);
     if (waiting == null && read.isDone()) {
-      return next.get();
+      return next.apply(changes);
     }
     Line line = lines.computeIfAbsent(kind, _ -> new Line());
     line.bytes += bytes;
@@ -55,7 +60,8 @@ final class UnreadWrites {
               if (line.bytes == 0) {
                 lines.remove(kind, line);
               }
-              return next.get();
+              // Decoded changes are not kept meanwhile, since only their bytes are bounded.
+              return next.apply(ChangeCodec.readAll(batch.getChanges()));
             });
     line.last = passed;
     return passed.thenCompose(reply -> reply);

@@ -17,6 +17,8 @@ import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.List;
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /** Changes as they travel and stand in the log, and the decisions that come back. */
@@ -123,6 +125,14 @@ public final class ChangeCodec {
       case Change.Rederive _ -> out.varint(REDERIVE);
       case Change.Seen _ -> out.varint(SEEN);
     }
+  }
+
+  public static List<Change> readAll(ByteString encoded) {
+    List<Change> changes = new ArrayList<>();
+    for (ByteReader in = new ByteReader(encoded); in.hasMore(); ) {
+      changes.add(read(in));
+    }
+    return changes;
   }
 
   public static Change read(ByteReader in) {

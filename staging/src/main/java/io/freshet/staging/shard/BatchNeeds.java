@@ -47,7 +47,11 @@ final class BatchNeeds {
     }
   }
 
-  CompletableFuture<?> read(List<Batch> batches) {
+  /**
+   * @param changes by batch
+   */
+  CompletableFuture<?> read(List<Batch> batches, List<List<Change>> changes) {
+    changes.forEach(some -> some.forEach(change -> add(change.unplaced())));
     batches.forEach(this::add);
     reads.add(reader.read(needs));
     if (!writers.isEmpty()) {
@@ -62,15 +66,15 @@ final class BatchNeeds {
     return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new));
   }
 
-  private void add(Batch batch) {
-    for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
-      Change change = ChangeCodec.read(in).unplaced();
+  private void add(Change change) {
       needs.add(needOf(change));
       Change.WriterSeq once = Shard.writerSeqOf(change);
       if (once != null && writers.size() < MOST_WRITERS && !shard.writers.isOpen(once.writer())) {
         writers.putIfAbsent(once.writer(), once);
       }
     }
+
+  private void add(Batch batch) {
     batch
         .getLinks()
         .getInheritancesList()

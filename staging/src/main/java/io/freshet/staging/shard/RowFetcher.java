@@ -86,11 +86,15 @@ public final class RowFetcher {
     ByteWriter out = new ByteWriter(Math.clamp(300 * (last - after), 64, maxReplyBytes));
     long through = after;
     int storeReads = 0;
+    @Nullable ItemId[] coming = new ItemId[Rows.WARMED_AT_ONCE];
     while (through < last && out.size() < maxReplyBytes && storeReads < MAX_STORE_READS) {
-      ChangeLog.Entry change = shard.changes.entry(++through);
-      // An item goes once, with the first of its changes.
-      ItemId id = change.previous() <= after ? change.id() : null;
-      if (id != null && !Parents.isParent(id)) {
+      int place = (int) ((through - after) % coming.length);
+      if (place == 0) {
+        listItems(shard, after, through, last, coming);
+      }
+      through++;
+      ItemId id = coming[place];
+      if (id != null) {
         Row row = shard.rows.cached(id);
         storeReads += row == null ? 1 : 0;
         if (row != null && !lacksAny(shard, row, sentWhole)) {
@@ -111,6 +115,25 @@ public final class RowFetcher {
       }
     }
     return reply.setThrough(through).setRows(out.toByteString()).build();
+  }
+
+  /**
+   * Names the item of each change after {@code through}, and has its row brought into the
+   * processor's cache. An item is named once, with the first of its changes after {@code after}.
+   */
+  private static void listItems(
+      Shard shard, long after, long through, long last, @Nullable ItemId[] into) {
+    List<ItemId> named = new ArrayList<>(into.length);
+    for (int i = 0; i < into.length && through + i < last; i++) {
+      ChangeLog.Entry change = shard.changes.entry(through + i + 1);
+      ItemId id = change.previous() <= after ? change.id() : null;
+      into[i] = null;
+      if (id != null && !Parents.isParent(id)) {
+        into[i] = id;
+        named.add(id);
+      }
+    }
+    shard.rows.warm(named, id -> id);
   }
 
   /**

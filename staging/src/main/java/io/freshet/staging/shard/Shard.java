@@ -40,6 +40,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import com.google.common.collect.Lists;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,10 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private final LongSupplier cacheBytes;
   private @Nullable Configuration configuration;
   private List<GroupSpec> linkedGroups = List.of();
+
+  /** The entry that was last read ahead for, until it is applied. */
+  private @Nullable DecodedEntry readFor;
+
   private boolean linksUpgraded;
   private long[] surplusByBatch = new long[0];
   private boolean closed;
@@ -256,12 +261,14 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   @Override
   public CompletableFuture<?> readAhead(ByteString entry) {
-    return new BatchNeeds(this, reader).read(ShardFormat.entryOf(entry).getBatchesList());
+    DecodedEntry decoded = DecodedEntry.of(entry);
+    readFor = decoded;
+    return new BatchNeeds(this, reader).read(decoded.entry().getBatchesList(), decoded.changes());
   }
 
   /** Reads what a batch needs, before it is proposed. */
-  public CompletableFuture<?> readAhead(Batch batch) {
-    return new BatchNeeds(this, batch.getBulk() ? bulkReader : reader).read(List.of(batch));
+  public CompletableFuture<?> readAhead(Batch batch, List<Change> changes) {
+    return new BatchNeeds(this, batch.getBulk() ? bulkReader : reader).read(List.of(batch), List.of(changes));
   }
 
   /** Reads what an answer needs. It fails if the replica has closed meanwhile. */
@@ -278,7 +285,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
   /** Gives each batch's decisions, encoded. */
   @Override
   public List<ByteString> apply(long index, ByteString encoded) {
-    LogEntry entry = ShardFormat.entryOf(encoded);
+    DecodedEntry decoded = decode(encoded);
+    LogEntry entry = decoded.entry();
     logHash.add(entry, encoded, sequence() + 1);
     long now = env.loop().nanoTime();
     long budget = cacheBytes.getAsLong();
@@ -305,11 +313,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
       ByteWriter out = new ByteWriter(8 * batch.getCount());
       LinesBeforeCreations named = LinesBeforeCreations.notedIn(batch);
       boolean cut = false;
-      for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
-        List<Change> next = new ArrayList<>(Rows.WARMED_AT_ONCE);
-        while (in.hasMore() && next.size() < Rows.WARMED_AT_ONCE) {
-          next.add(ChangeCodec.read(in));
-        }
+      for (List<Change> next : Lists.partition(decoded.changes().get(decisions.size()), Rows.WARMED_AT_ONCE)) {
         rows.warm(next, Change::id);
         for (Change change : next) {
           Decision decision =
@@ -346,6 +350,15 @@ public final class Shard implements StateMachine<List<ByteString>> {
   public CompletableFuture<Void> close() {
     closed = true;
     return writeBack.close().thenRun(changes::close);
+  }
+
+  private DecodedEntry decode(ByteString encoded) {
+    DecodedEntry kept = readFor;
+    if (kept == null || !kept.encoded().equals(encoded)) {
+      return DecodedEntry.of(encoded);
+    }
+    readFor = null;
+    return kept;
   }
 
   private void configure(Configuration next, long now) {
