@@ -13,7 +13,8 @@ class VarintTest {
   void numbersOfEveryLengthAreProtobufsAnywhereInAnArray() throws IOException {
     Random random = new Random(1);
     for (int round = 0; round < 5000; round++) {
-      long[] numbers = random.longs(random.nextInt(1, 5)).map(n -> n >>> random.nextInt(64)).toArray();
+      long[] numbers =
+          random.longs(random.nextInt(1, 5)).map(n -> n >>> random.nextInt(64)).toArray();
       ByteWriter out = new ByteWriter(random.nextInt(24));
       ByteArrayOutputStream expected = new ByteArrayOutputStream();
       CodedOutputStream reference = CodedOutputStream.newInstance(expected, 64);

@@ -125,9 +125,13 @@ public final class StagingService {
         StagingMethods.LATE_COPIES,
         (leader, request) -> {
           leader.tookLateCopies(request.getGroup(), request.getAgeNanos());
-          return completedFuture(ReadReply.newBuilder().setSequence(leader.shard().sequence()).build());
+          return completedFuture(
+              ReadReply.newBuilder().setSequence(leader.shard().sequence()).build());
         });
-    serveRead(StagingMethods.CUT, (leader, _) -> completedFuture(ReadReply.newBuilder().setSequence(leader.released()).build()));
+    serveRead(
+        StagingMethods.CUT,
+        (leader, _) ->
+            completedFuture(ReadReply.newBuilder().setSequence(leader.released()).build()));
     serveRead(StagingMethods.HEAD, (leader, _) -> LeaderReads.head(leader));
     serveRead(
         StagingMethods.SCAN,

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.staging.client.StagingClient;
+import io.freshet.staging.rules.Parents;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -15,8 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import io.freshet.model.Fence;
-import io.freshet.staging.client.StagingClient;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which changes of a parent are spread, and which of them go first. */
@@ -30,6 +31,7 @@ class BansTest {
           link: catalog.creator_id
           fields: {name: text, state: keyword}
           hide_when: {state: [banned]}
+        transcript: {fields: {words: text}}
       """;
   private static final int CREATOR = 1;
   private static final int ITEMS_OF_ADA = 15_000;
@@ -133,6 +135,26 @@ class BansTest {
   }
 
   @Test
+  void aFloodThatWasRefusedWaitsForALargeBanThoughTheShardWasNeverLate() {
+    link("ada", ITEMS_OF_ADA);
+    cluster.world.runFor(Duration.ofSeconds(6));
+    cluster.releaseTime = Duration.ofMillis(600);
+    Fields text = Fields.of("x".repeat(600_000));
+    for (int version = 1; version < 10; version++) {
+      Change edit = new Change.Put(ItemId.of("other-0"), 2, Version.of(version), text);
+      var _ = cluster.staging().write(cluster.configuration(), Origin.live("busy"), List.of(edit));
+    }
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.releaseTime = Duration.ZERO;
+    cluster.settle(cluster.write(List.of(creator("ada", 1, "Ada", "banned"))));
+
+    Duration before = cluster.world.now();
+    write(3000, n -> item("other-" + n, 2, "c"));
+
+    assertThat(cluster.world.now().minus(before).toMillis()).isBetween(150L, 500L);
+  }
+
+  @Test
   void aSlowFanOutCountsAsLagThoughEveryCutIsPrompt() {
     link("ada", 3 * ITEMS_OF_ADA);
     cluster.world.runFor(Duration.ofSeconds(5));
@@ -151,10 +173,12 @@ class BansTest {
     cluster.world.runFor(Duration.ofSeconds(5));
     cluster.indexAt(100);
     Fence token = cluster.write(List.of(creator("ada", 1, "Ada", "ok")));
-    int home = token.sequences().firstKey();
+    int home = token.sequences().firstKey() - Parents.SPREAD_TOKEN;
     Duration changedAt = cluster.world.now();
     cluster.world.runFor(Duration.ofSeconds(1));
-    cluster.eventually(() -> cluster.world.await(((StagingClient) cluster.staging()).spreadThrough(home)) >= token.sequences().firstEntry().getValue());
+    cluster.eventually(() ->
+        cluster.world.await(((StagingClient) cluster.staging()).spreadThrough(home))
+            >= token.sequences().firstEntry().getValue());
 
     cluster.index = notice -> notice.getShard() == home ? notice.getSequence() : 0;
     cluster.world.runFor(Duration.ofSeconds(4));

@@ -10,6 +10,7 @@ import io.freshet.control.Control;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
 import io.freshet.control.node.ShardHost;
+import io.freshet.control.node.WatermarkExchange;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
@@ -32,7 +33,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.freshet.control.node.WatermarkExchange;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -94,7 +94,11 @@ class OverlayTextTest {
 
   /** Two forms of a word that are one term count once. */
   private static List<String> analyzed(String text) {
-    return Token.allOf(text).stream().map(at -> at.term() + "@" + at.position()).distinct().sorted().toList();
+    return Token.allOf(text).stream()
+        .map(at -> at.term() + "@" + at.position())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private static Map<String, List<String>> indexed(SearchView view) {

@@ -322,7 +322,8 @@ public final class StagingClient implements Staging {
    * @return a sequence of that shard which covers the copies
    */
   public CompletableFuture<Long> dateCopies(int shard, int group, long ageNanos) {
-    return call(StagingMethods.LATE_COPIES, about(shard, null).setGroup(group).setAgeNanos(ageNanos))
+    return call(
+            StagingMethods.LATE_COPIES, about(shard, null).setGroup(group).setAgeNanos(ageNanos))
         .thenApply(ReadReply::getSequence);
   }
 

@@ -167,7 +167,8 @@ final class Allowances {
     }
     spending.pay(most);
     spending.isPaid = true;
-    return batch.getChanges().size() > spending.ordinaryBytes() || changes.stream().anyMatch(Growth::merges)
+    return batch.getChanges().size() > spending.ordinaryBytes()
+            || changes.stream().anyMatch(Growth::merges)
         ? spending
         : null;
   }

@@ -10,9 +10,10 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Proves how current a shard's cut is. It notes the head now and then, and once the cut is there and
- * its parents' changes are served with their items, that is current as of the moment of asking. The head is read linearizably, so a leader that was
- * deposed proves nothing, and a new one need not know the age of what it took over.
+ * Proves how current a shard's cut is. It notes the head now and then, and once the cut is there
+ * and its parents' changes are served with their items, that is current as of the moment of asking.
+ * The head is read linearizably, so a leader that was deposed proves nothing, and a new one need
+ * not know the age of what it took over.
  */
 final class CutProofs {
   private static final long PERIOD_NANOS = Duration.ofMillis(400).toNanos();
@@ -28,8 +29,12 @@ final class CutProofs {
   private boolean asking;
   private final LongSupplier servedThrough;
 
-  CutProofs(Loop loop, Supplier<CompletableFuture<Long>> head, LongSupplier servedThrough, LongConsumer currentAsOf) {
- this.servedThrough = servedThrough;
+  CutProofs(
+      Loop loop,
+      Supplier<CompletableFuture<Long>> head,
+      LongSupplier servedThrough,
+      LongConsumer currentAsOf) {
+    this.servedThrough = servedThrough;
     this.loop = loop;
     this.head = head;
     this.currentAsOf = currentAsOf;

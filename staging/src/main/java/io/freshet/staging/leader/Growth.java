@@ -1,11 +1,9 @@
 package io.freshet.staging.leader;
 
-import io.freshet.model.ByteReader;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.config.Configuration;
-import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.FieldEdits;
 import io.freshet.staging.rules.Overtaking;
 import io.freshet.staging.shard.Rows;

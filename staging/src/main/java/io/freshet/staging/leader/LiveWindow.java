@@ -1,13 +1,13 @@
 package io.freshet.staging.leader;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Keeps a shard's backlog to what its index has shown that it can serve soon. A change costs
- * anything from microseconds to milliseconds, so no fixed backlog does that. A long change counts as
- * several, so that cheap ones do not widen the window for a flood of texts.
+ * anything from microseconds to milliseconds, so no fixed backlog does that. A long change counts
+ * as several, so that cheap ones do not widen the window for a flood of texts.
  *
  * <p>Past the window, live writes are only slowed, since the index may just not have been tried, or
  * be changing hands. They are held back once it has been late with many waiting.

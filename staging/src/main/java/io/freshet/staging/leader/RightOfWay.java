@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Says when ordinary live writes give way to a large ban. A ban moves on only as the cut does, so
- * on a shard that is late it would crawl behind the flood that keeps refilling the backlog.
+ * on a shard that is overloaded it would crawl behind the flood that keeps refilling the backlog.
  */
 final class RightOfWay {
   private static final Duration LATE = Duration.ofSeconds(1);
@@ -22,7 +22,15 @@ final class RightOfWay {
     banningUntilNanos = nowNanos;
   }
 
+  /** An ordinary write was throttled. Unless a ban caused that, the shard is overloaded. */
+  void refused(long nowNanos) {
+    if (nowNanos - banningUntilNanos >= 0) {
+      lateUntilNanos = nowNanos + REMEMBERED.toNanos();
+    }
+  }
+
   /**
+   * @param banWaits for the log, or for the cut
    * @param lagNanos the age of the oldest change that is not in the cut
    */
   void note(boolean banWaits, long lagNanos, long nowNanos) {

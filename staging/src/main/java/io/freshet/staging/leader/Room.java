@@ -29,7 +29,6 @@ import io.freshet.staging.wire.Shortage;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +109,8 @@ public final class Room {
   }
 
   /** Hands the leader those changes that there is room for, and answers the others throttled. */
-  public CompletableFuture<WriteReply> write(ShardLeader leader, WriteRequest request, List<Change> changes) {
+  public CompletableFuture<WriteReply> write(
+      ShardLeader leader, WriteRequest request, List<Change> changes) {
     Limit limit = limit(request.getShard());
     Batch batch = request.getBatch();
     if (limit != null && limit.live() && batch.getLetters().getKeepCount() > 0) {

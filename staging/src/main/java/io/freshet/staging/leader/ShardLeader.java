@@ -8,6 +8,7 @@ import io.freshet.consensus.Replica;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.wire.Split;
+import io.freshet.model.Change;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Defence;
@@ -34,11 +35,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.function.Function;
-import io.freshet.model.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +71,7 @@ public final class ShardLeader {
   private final long electedAtNanos;
   private long released;
   private long indexed;
+  private long largeBanThrough;
   private long noticedAtNanos;
   private boolean proposing;
   private Loop.@Nullable Timer wake;
@@ -109,7 +109,8 @@ public final class ShardLeader {
         new CutProofs(
             env.loop(),
             () -> replica.readBarrier().thenApply(_ -> shard.sequence()),
-            this::servedThrough, cutCurrentAsOf);
+            this::servedThrough,
+            cutCurrentAsOf);
     this.headWhenElected = shard.sequence();
     notifyAssembler(true);
   }
@@ -130,13 +131,22 @@ public final class ShardLeader {
   public CompletableFuture<WriteReply> afterReading(
       WriteRequest request, Function<List<Change>, CompletableFuture<WriteReply>> next) {
     return unread.afterReading(
-        request, changes -> resigned || !leads(replica) ? completedFuture(redirect()) : next.apply(changes));
+        request,
+        changes -> resigned || !leads(replica) ? completedFuture(redirect()) : next.apply(changes));
   }
 
   public CompletableFuture<WriteReply> write(WriteRequest request) {
     CompletableFuture<WriteReply> reply = admission.offer(request, env.loop().nanoTime());
     if (!reply.isDone() && (!request.getBatch().getBulk() || request.getUrgent() > 0)) {
       commitTick.arrived(request, env.loop().nanoTime());
+    }
+    if (isOrdinary(request)) {
+      var _ =
+          reply.thenAccept(answer -> {
+            if (!answer.getThrottled().isEmpty()) {
+              rightOfWay.refused(env.loop().nanoTime());
+            }
+          });
     }
     proposeNext();
     return reply;
@@ -186,8 +196,7 @@ public final class ShardLeader {
   public void indexed(long sequence) {
     if (sequence > indexed) {
       if (sequence > paced()) {
-        liveWindow.released(
-            paced(), sequence, shard.sequence(), lagNanos(), env.loop().nanoTime());
+        liveWindow.released(paced(), sequence, shard.sequence(), lagNanos(), env.loop().nanoTime());
       }
       indexed = sequence;
       boolean windowBinds =
@@ -292,7 +301,10 @@ public final class ShardLeader {
       return;
     }
     long backlog = shard.sequence() - paced();
-    rightOfWay.note(admission.hasLargeBanWaiting(), lagNanos(), env.loop().nanoTime());
+    rightOfWay.note(
+        admission.hasLargeBanWaiting() || largeBanThrough > paced(),
+        lagNanos(),
+        env.loop().nanoTime());
     boolean open =
         Pacer.admitsLive(backlog, lagNanos())
             && !rightOfWay.belongsToBan(env.loop().nanoTime())
@@ -420,6 +432,7 @@ public final class ShardLeader {
       changes += write.batch().getCount();
       urgent |= write.request().getUrgent() > 0;
       if (write.batch().getBulk()) {
+        largeBanThrough = write.request().getUrgent() > 0 ? shard.sequence() : largeBanThrough;
         bulkRows += write.batch().getCount();
         bulkRate.took(write.batch().hasLinks() ? 0 : write.batch().getCount());
       } else {

@@ -2,18 +2,17 @@ package io.freshet.staging.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.freshet.model.Change;
+import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import java.util.function.Function;
-import io.freshet.model.Change;
-import io.freshet.staging.rules.ChangeCodec;
-import java.util.function.Supplier;
 
 /**
  * The writes whose rows are being read ahead, in front of {@link Admission}. Those of one source

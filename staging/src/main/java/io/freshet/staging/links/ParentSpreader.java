@@ -76,7 +76,9 @@ public final class ParentSpreader {
   private static final int MOST_CHANGES_A_STEP = 1024;
   private static final int ITEMS_PER_ROUND = 1024;
 
-  /** A round is a commit, which a flood can slow to a tenth of a second even while it is refused. */
+  /**
+   * A round is a commit, which a flood can slow to a tenth of a second even while it is refused.
+   */
   private static final int ITEMS_PER_ROUND_OF_BANS = 4096;
 
   private static final int FIRST_ITEMS = 128;
@@ -252,7 +254,7 @@ public final class ParentSpreader {
       StagingClient staging,
       UnservedCopies unserved,
       Runnable wake) {
- this.unserved = unserved;
+    this.unserved = unserved;
     this.loop = loop;
     this.shard = shard;
     this.home = home;

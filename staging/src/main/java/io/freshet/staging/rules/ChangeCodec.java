@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
+import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
@@ -16,9 +17,8 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.staging.rules.WriteRules.Decision;
-import java.util.List;
 import java.util.ArrayList;
-import com.google.protobuf.ByteString;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Changes as they travel and stand in the log, and the decisions that come back. */

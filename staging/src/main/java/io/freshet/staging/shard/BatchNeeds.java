@@ -7,7 +7,6 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.MovedRows;
 import io.freshet.staging.wire.Spread;
@@ -67,12 +66,12 @@ final class BatchNeeds {
   }
 
   private void add(Change change) {
-      needs.add(needOf(change));
-      Change.WriterSeq once = Shard.writerSeqOf(change);
-      if (once != null && writers.size() < MOST_WRITERS && !shard.writers.isOpen(once.writer())) {
-        writers.putIfAbsent(once.writer(), once);
-      }
+    needs.add(needOf(change));
+    Change.WriterSeq once = Shard.writerSeqOf(change);
+    if (once != null && writers.size() < MOST_WRITERS && !shard.writers.isOpen(once.writer())) {
+      writers.putIfAbsent(once.writer(), once);
     }
+  }
 
   private void add(Batch batch) {
     batch

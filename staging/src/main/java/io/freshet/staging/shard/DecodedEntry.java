@@ -17,6 +17,8 @@ record DecodedEntry(ByteString encoded, LogEntry entry, List<List<Change>> chang
     return new DecodedEntry(
         encoded,
         entry,
-        entry.getBatchesList().stream().map(batch -> ChangeCodec.readAll(batch.getChanges())).toList());
+        entry.getBatchesList().stream()
+            .map(batch -> ChangeCodec.readAll(batch.getChanges()))
+            .toList());
   }
 }

@@ -2,10 +2,10 @@ package io.freshet.staging.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.StateMachine;
-import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -40,7 +40,6 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import com.google.common.collect.Lists;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -268,7 +267,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   /** Reads what a batch needs, before it is proposed. */
   public CompletableFuture<?> readAhead(Batch batch, List<Change> changes) {
-    return new BatchNeeds(this, batch.getBulk() ? bulkReader : reader).read(List.of(batch), List.of(changes));
+    return new BatchNeeds(this, batch.getBulk() ? bulkReader : reader)
+        .read(List.of(batch), List.of(changes));
   }
 
   /** Reads what an answer needs. It fails if the replica has closed meanwhile. */
@@ -313,7 +313,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
       ByteWriter out = new ByteWriter(8 * batch.getCount());
       LinesBeforeCreations named = LinesBeforeCreations.notedIn(batch);
       boolean cut = false;
-      for (List<Change> next : Lists.partition(decoded.changes().get(decisions.size()), Rows.WARMED_AT_ONCE)) {
+      for (List<Change> next :
+          Lists.partition(decoded.changes().get(decisions.size()), Rows.WARMED_AT_ONCE)) {
         rows.warm(next, Change::id);
         for (Change change : next) {
           Decision decision =

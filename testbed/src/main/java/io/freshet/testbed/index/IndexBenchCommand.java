@@ -10,7 +10,9 @@ import io.freshet.search.IndexView;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.ShardIndexes;
 import io.freshet.testbed.index.Recording.Generation;
+import io.freshet.testbed.workload.Catalogue;
 import io.freshet.testbed.workload.ChangeStream;
+import io.freshet.testbed.workload.Content;
 import io.freshet.testbed.workload.Mix;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -28,8 +30,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import org.apache.lucene.util.IOUtils;
 import picocli.CommandLine.Command;
-import io.freshet.testbed.workload.Catalogue;
-import io.freshet.testbed.workload.Content;
 import picocli.CommandLine.Option;
 
 /** Loads a node's shards, applies live traffic to them at a set rate, and reopens them. */

@@ -46,7 +46,8 @@ final class Recording implements Closeable {
   private final Set<Integer> changed = new LinkedHashSet<>();
   private long sequence;
 
-  Recording(Path file, Configuration configuration, Catalogue catalogue, int shards) throws IOException {
+  Recording(Path file, Configuration configuration, Catalogue catalogue, int shards)
+      throws IOException {
     this.out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
     this.catalogue = catalogue;
     this.builder = new RecordBuilder(configuration);

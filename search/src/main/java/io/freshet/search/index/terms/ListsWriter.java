@@ -62,7 +62,10 @@ final class ListsWriter {
    */
   static int encode(int number, byte[] into, int at) {
     int digits =
-        (number & DIGIT) | (number << 2 & DIGIT << 8) | (number << 4 & DIGIT << 16) | (number << 6 & DIGIT << 24);
+        (number & DIGIT)
+            | (number << 2 & DIGIT << 8)
+            | (number << 4 & DIGIT << 16)
+            | (number << 6 & DIGIT << 24);
     if (number >>> BITS_IN_FOUR_DIGITS != 0) {
       BitUtil.VH_LE_INT.set(into, at, digits | MORE_IN_EACH_BYTE);
       return encode(number >>> BITS_IN_FOUR_DIGITS, into, at + Integer.BYTES);

@@ -1,4 +1,5 @@
 package io.freshet.search.index.terms;
+
 import org.apache.lucene.util.IntsRefBuilder;
 
 /**
@@ -35,7 +36,9 @@ final class Positions {
     return held < 0 ? Repeats.newest(repeats, ~held) : isOne(held) ? held : (held & MASK) - 1;
   }
 
-  /** Those before the newest position, or before the newest run; {@link #NONE} if there are none. */
+  /**
+   * Those before the newest position, or before the newest run; {@link #NONE} if there are none.
+   */
   static int older(int held, byte[] repeats) {
     if (held < 0) {
       return Repeats.older(repeats, ~held);

@@ -92,7 +92,9 @@ final class PostingPool {
   }
 
   /**
-   * Call it with the terms that are about to be added, which need not include a long text's. Every id is below {@code termLimit}. */
+   * Call it with the terms that are about to be added, which need not include a long text's. Every
+   * id is below {@code termLimit}.
+   */
   void prepare(int[] ids, int count, int termLimit) {
     if (termLimit > states.length) {
       firstSlices = ArrayUtil.grow(firstSlices, termLimit);
@@ -325,6 +327,8 @@ final class PostingPool {
   }
 
   long bytes() {
-    return (long) Integer.BYTES * (used + 2L * terms + 3L * states.length) + repeats.bytes().length + longText.bytes();
+    return (long) Integer.BYTES * (used + 2L * terms + 3L * states.length)
+        + repeats.bytes().length
+        + longText.bytes();
   }
 }

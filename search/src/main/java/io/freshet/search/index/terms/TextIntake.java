@@ -230,7 +230,8 @@ final class TextIntake extends Intake {
   private void post() {
     findMarkers();
     int beforeLast = ended.size() < 2 ? 0 : ended.get(ended.size() - 2).end;
-    postings.prepare(ids, PostingPool.isLong(found - beforeLast) ? beforeLast : found, lexicon.size());
+    postings.prepare(
+        ids, PostingPool.isLong(found - beforeLast) ? beforeLast : found, lexicon.size());
     int from = 0;
     for (Ended next : ended) {
       postings.addText(next.text, ids, positions, from, next.end);

@@ -123,7 +123,7 @@ final class WordCounter {
 
   private static float holders(SegmentView segment, TermCursor cursor) {
     if (segment.maxDoc() > MOST_DOCS_COUNTED_EXACTLY
- || segment.dictionary().termCount() > MOST_WORDS_COUNTED_EXACTLY) {
+        || segment.dictionary().termCount() > MOST_WORDS_COUNTED_EXACTLY) {
       return (float) cursor.docFreq() * segment.docs().size() / segment.maxDoc();
     }
     int[] visible = {0};
