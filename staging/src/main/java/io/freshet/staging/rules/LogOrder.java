@@ -328,12 +328,12 @@ public final class LogOrder {
   }
 
   /**
-   * Where a rounded time cannot order a snapshot's row against another table, its position does.
+   * Within one second, only its position orders a snapshot's row against another table's change.
    */
   Place placeInLog() {
     Place dated = place();
-    return event.isOfSnapshot() && dated.hasRoundedTime()
-        ? dated.madeAt(dated.sourceMillis(), event.position())
+    return event.isOfSnapshot() && event.position() != 0
+        ? dated.madeAt(dated.sourceMillis() / 1000 * 1000, event.position())
         : dated;
   }
 

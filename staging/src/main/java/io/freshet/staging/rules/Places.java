@@ -157,12 +157,10 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
   private boolean isOvertakenInLog(Change change) {
     return order != null
         && (order.isOvertaken(versionOf(change))
-            || EarlyRows.wentWithItsItem(
-                step.configuration(),
-                step.row(),
-                change.group(),
-                order.placeInLog(),
-                change.stated()));
+            || Stream.of(place, order.placeInLog())
+                .anyMatch(made ->
+                    EarlyRows.wentWithItsItem(
+                        step.configuration(), step.row(), change.group(), made, change.stated())));
   }
 
   /** Whether a snapshot repeats what the stream has brought, or the other way round. */

@@ -14,25 +14,31 @@ import io.freshet.model.config.Configuration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** MySQL gives a snapshot's time in whole seconds. */
+/** MySQL gives a snapshot's time in whole seconds, and MariaDB a change's too. */
 class RoundedSnapshotTest {
   private static final int STATS = 1;
 
   @ParameterizedTest
-  @CsvSource({"10, false", "40, true"})
-  void rowFromTheSecondOfItsItemsDeleteGoesByItsPosition(long position, boolean isTheNewItems) {
+  @CsvSource({
+    "5200, 5000, 10, false",
+    "5200, 5000, 40, true",
+    "5000, 5200, 10, false",
+    "5000, 6200, 10, true"
+  })
+  void rowFromTheSecondOfItsItemsDeleteGoesByItsPosition(
+      long deletedAt, long readAt, long position, boolean isTheNewItems) {
     Item item = new Item();
     item.configuration =
         Configuration.parse(
             "{owner: catalog, groups: {catalog: {fields: {a: text}}, stats: {fields: {b: text}}}}");
     Change delete = new Change.Delete(A, CATALOG, Version.of(2));
     Change create = new Change.Create(A, CATALOG, Version.of(3), Fields.EMPTY);
-    item.decide(Item.event(delete, new Place(1, 1, 5200, 20)), false);
-    item.decide(Item.event(create, new Place(1, 2, 5200, 30)), false);
+    item.decide(Item.event(delete, new Place(1, 1, deletedAt, 20)), false);
+    item.decide(Item.event(create, new Place(1, 2, deletedAt, 30)), false);
 
     LogEvent row =
         new LogEvent(LogEvent.Kind.INITIAL_ROW, LogEvent.Numbering.POSITION, position, 0, false, 0);
-    item.decide(new Change.Placed(put(STATS, position), new Place(2, 1, 5000, 0), row), false);
+    item.decide(new Change.Placed(put(STATS, position), new Place(2, 1, readAt, 0), row), false);
 
     assertThat(item.row.cell(STATS).hasRow()).isEqualTo(isTheNewItems);
   }
