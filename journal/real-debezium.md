@@ -1,0 +1,53 @@
+# Testing with real Debezium
+
+## The problem
+
+Until 0.5.0 the tests wrote Debezium's events themselves, so they held only what their author expected. A real one resends changes after a crash,
+takes snapshots beside its stream, and with its defaults drops truncations. Each of those gave wrong answers in 0.4.0.
+
+## What it sends
+
+These were seen with Debezium 3.7.1 on PostgreSQL 15, MySQL and MariaDB, and compared with its source.
+
+| Event | What it holds |
+|---|---|
+| A resent change | The original's position and time. Signals are read again too, so their snapshots are taken again |
+| A blocking snapshot's row | The position at which the stream paused, and later content. Older changes of the row follow it |
+| An initial snapshot's row | The true position. After a crash before the first stored offset there is a second snapshot, and the changes between the two are never sent. PostgreSQL's second one may hold changes from after its position and its time |
+| An incremental snapshot's row | The stream's position (PostgreSQL only in `sequence`), and Connect's time. There is no first row and no last |
+| A snapshot of one row | Only the marker `last`. An empty table has no event at all |
+| A changed key | A delete, a tombstone and an insert, at one position |
+| A truncation | No key, so it lands in any one partition, and its copy in another |
+| Times | MySQL and MariaDB round a snapshot's time down to a second. MariaDB dates a change by its statement's start, so its times go back |
+
+## The check of its settings
+
+No event shows that an operation was skipped, or that a NULL was replaced. So `sources check` asks Kafka Connect (`ConnectCheck`, `DebeziumSettings`).
+Connect's API does not show the worker's settings, so the check wants the converter named on the connector.
+
+A wrong guess: the check first asked for `event.converting.failure.handling.mode=fail`, since the default sends NULL for a value that it cannot convert.
+With `fail`, one NaN in a `numeric` stops the connector, which Freshet cannot see, and Freshet takes NaN for NULL anyway. The rule went.
+
+## The random workload
+
+`DebeziumRandomTest` changes three tables in overlapping transactions, through eleven faults in a seeded order. The seed fixes the faults, but not how the processes interleave.
+Every read is judged against the rows' histories, and the index must end equal to them, with no dead letter, and no 503 except around a move or a node's crash.
+
+| Choice | Why |
+|---|---|
+| A second reader judges staging after every single change | Searches alone passed a build whose rules let values go back behind a blocking snapshot. The wrong value lasted less than one cut |
+| An id is excused from "no read goes back" if a snapshot's row held a change that was dated after the row | No event then says which of the following changes are older. That is 5 to 52 of the 300 ids in a run. They must still end equal |
+| It does not require that a new item never shows an old one's row | Without a `life`, a snapshot does not show that an item is new. The old row goes when its own delete is read |
+
+It found these, all in the new code for 0.5.0:
+
+| Bug | Test |
+|---|---|
+| An old item's approval in a `required` group served the new item | One run of the workload with that group required; the suite does not repeat it |
+| With `life`, the delete of an old life's takedown lost, and the new item stayed hidden | One run of the workload with a `life` ended equal; the suite does not repeat it |
+| A resent truncation withdrew a later snapshot's rows, or paused the source | `KafkaTruncationTest.resentTruncationSparesTheRowsOfALaterSnapshot` |
+| A sweep kept a value for good, because its item's delete had changed its cell | `KafkaReloadTest.valueThatOutlivesItsItemDuringTheSweepIsStillWithdrawn` |
+| A MySQL snapshot's row landed on a new item that was made in the same second | `RoundedSnapshotTest` |
+
+One case is left. An incremental snapshot's row has Connect's time. If Debezium is over a second behind, the row looks later than its item's delete, and shows on the next item until its own delete is read.
+Its position would tell, but positions of two groups may be of different databases, and a wrong guess would lose the row for good. A `life` settles it.
