@@ -35,6 +35,13 @@ final class Overdue {
     staleSources = reply.path("stale_sources").valueStream().map(JsonNode::asString).toList();
   }
 
+  /** A table's row that is deleted by now may have left no trace, as in {@link Ledger#isFinal}. */
+  boolean isLackedBy(Lane lane, long shown) {
+    long due = of(lane).position();
+    boolean emptied = lane.group() == Group.TABLE && Lane.version(due) == Group.EMPTIED;
+    return shown < due && !(emptied && shown == 0);
+  }
+
   /** What that reply must show of a lane. */
   Floors.Floor of(Lane lane) {
     if (lagging) {

@@ -72,7 +72,7 @@ final class QueryCheck {
     if (position < floor.position()) {
       report(read, lane, "shows " + lane.describe(position), floor);
     }
-    if (position < overdue.of(lane).position()) {
+    if (overdue.isLackedBy(lane, position)) {
       reportSilence(read, lane, "shows " + lane.describe(position));
     }
     served.raise(lane, position, read);
