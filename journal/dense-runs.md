@@ -23,3 +23,8 @@ sampled four times a second, beside the collector's log and the kernel's counter
 
 So the cause of the stalls is not known yet. The earlier run had one shard, whose merges and checkpoints are three times as large. What
 limits this one is plain: the heap ends the load, and the page cache the searches.
+
+## Do 7.1 million items fit now?
+
+Staging packs its values, and the index's columns have left the heap. Whether ranking's pages then stay in memory beside a live load
+depends on a real machine's page cache, so this again takes three small machines and one for the load.
