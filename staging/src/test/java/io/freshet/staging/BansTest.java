@@ -138,14 +138,20 @@ class BansTest {
   void aFloodThatWasRefusedWaitsForALargeBanThoughTheShardWasNeverLate() {
     link("ada", ITEMS_OF_ADA);
     cluster.world.runFor(Duration.ofSeconds(6));
-    cluster.releaseTime = Duration.ofMillis(600);
-    Fields text = Fields.of("x".repeat(600_000));
-    for (int version = 1; version < 10; version++) {
-      Change edit = new Change.Put(ItemId.of("other-0"), 2, Version.of(version), text);
-      var _ = cluster.staging().write(cluster.configuration(), Origin.live("busy"), List.of(edit));
-    }
-    cluster.world.runFor(Duration.ofSeconds(1));
-    cluster.releaseTime = Duration.ZERO;
+    cluster.releases = false;
+    Fields text = Fields.of("x".repeat(100_000));
+    List<Change.Put> flood =
+        IntStream.range(0, 90)
+            .mapToObj(n -> new Change.Put(ItemId.of("other-" + n), 2, Version.of(1), text))
+            .toList();
+    Duration floodedAt = cluster.world.now();
+    assertThat(
+            cluster.world.await(
+                cluster.staging().write(cluster.configuration(), Origin.live("busy"), flood)))
+        .anyMatch(result -> result.outcome().asksForResend());
+    assertThat(cluster.world.now().minus(floodedAt)).isLessThan(Duration.ofMillis(700));
+    cluster.releases = true;
+    cluster.world.runFor(Duration.ofMillis(500));
     cluster.settle(cluster.write(List.of(creator("ada", 1, "Ada", "banned"))));
 
     Duration before = cluster.world.now();
