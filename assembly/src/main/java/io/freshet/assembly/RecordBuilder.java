@@ -178,7 +178,7 @@ public final class RecordBuilder {
         return "it is withdrawn: the source of " + group.name() + " was found to lack it";
       }
       if ((group.canHide() || isNeeded(group)) && lacksCopy(group, cell)) {
-        return "the copy of its parent in %s did not fit: the item would pass its limit of size, or a node is short of heap"
+        return "the copy of its parent in %s did not fit: the item would pass its limit of size, or a node is short of memory"
             .formatted(group.name());
       }
       if (cell.version() == null && isNeeded(group)) {

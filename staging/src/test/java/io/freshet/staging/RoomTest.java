@@ -276,19 +276,16 @@ class RoomTest {
   }
 
   @Test
-  void takedownsOfItemsThatExistOutlastTheReserve() {
+  void takedownsOutlastTheReserve() {
     Allowance.Builder spent = Allowance.newBuilder().setItemBytes(1 << 20).setReserveIsSpent(true);
     grant(spent);
-    assertThat(write(LIVE, takedown("old"))).containsExactly(THROTTLED);
-
-    grant(spent.setTakedownBytes(1 << 20));
     assertThat(
             write(
                 LIVE,
                 takedown("old"),
                 takedown("unknown"),
                 put("doomed", "moderation", 1, Fields.of("ok"))))
-        .containsExactly(APPLIED, THROTTLED, THROTTLED);
+        .containsExactly(APPLIED, APPLIED, THROTTLED);
   }
 
   @Test
@@ -296,11 +293,7 @@ class RoomTest {
     Fields title = Fields.of("title");
     write(LIVE, specs("old", 1, 1L), put("doomed", "catalog", 2, title));
     write(LIVE, put("old", "moderation", 1, Fields.of("ok")));
-    Allowance.Builder spent =
-        Allowance.newBuilder()
-            .setItemBytes(1 << 20)
-            .setReserveIsSpent(true)
-            .setTakedownBytes(1 << 20);
+    Allowance.Builder spent = Allowance.newBuilder().setItemBytes(1 << 20).setReserveIsSpent(true);
     grant(spent);
     assertThat(write(LIVE, specs("old", 2, 2L))).containsExactly(APPLIED);
 

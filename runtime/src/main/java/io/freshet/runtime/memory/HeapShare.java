@@ -5,12 +5,10 @@ package io.freshet.runtime.memory;
  * parts are bounds on bursts.
  */
 public enum HeapShare {
-  /** Columns and overlays of all search replicas. */
+  /**
+   * Overlays and segments' lists of items, of all search replicas. Columns have {@link ItemRoom}.
+   */
   INDEX(0.35),
-  /** The most that search replicas hold for their items. Their overlays give way to it. */
-  INDEXED_ITEMS(0.44),
-  /** The same, with what takedowns of unknown items and a second index may add. */
-  INDEXED_ITEMS_AND_RESERVE(0.52),
   /** The values of one item, which take up to twenty times as much while they are indexed. */
   ONE_ITEM(1.0 / 128),
   /** Rows and recent changes of all staging replicas. */

@@ -83,6 +83,10 @@ final class ColumnarIndex implements ShardIndex {
   private long changesSinceCheckpoint;
   private long undoBytesAtCheckpoint;
   private long accountedBytes;
+
+  /** What its items took of the heap at the last upkeep. */
+  private long heapBytes;
+
   private long upkeepNanos;
   private long bytesSinceUpkeep;
 
@@ -97,13 +101,16 @@ final class ColumnarIndex implements ShardIndex {
     Workspace space =
         new Workspace(folder, columns, node.lanes, retired, node.logBuffers, node::cachedLogBytes);
     columnFiles = new ColumnFiles(space);
-    columnFiles.open(description);
+    try {
+      columnFiles.open(description);
+    } catch (IOException | RuntimeException | InternalError e) {
+      columns.close();
+      throw e;
+    }
     records = new RecordStore(space);
     vectors = new VectorIndex(space);
     node.openIndexes.incrementAndGet();
-    fields =
-        new FieldIndexes(
-            space, vectors, records.words().vocabulary(), node.overlayBudget(columns.bytes()));
+    fields = new FieldIndexes(space, vectors, records.words().vocabulary(), node.overlayBudget(0));
     writer = new RecordIndexer(records, fields);
     try {
       vectors.open(description == null ? null : description.sized());
@@ -122,7 +129,7 @@ final class ColumnarIndex implements ShardIndex {
     }
     checkpointedAt = node.nanoTime.getAsLong();
     upkeepNanos = checkpointedAt - BETWEEN_UPKEEP.toNanos();
-    account(columns.bytes() + records.bytes());
+    account(columns.bytes() + fields.bytes() + records.bytes());
   }
 
   @Override
@@ -189,11 +196,9 @@ final class ColumnarIndex implements ShardIndex {
 
   private void upkeep() throws IOException {
     bytesSinceUpkeep = 0;
+    heapBytes = fields.bytes() + records.bytes();
     records.upkeep(node.nanoTime.getAsLong());
-    fields.upkeep(
-        node.nanoTime.getAsLong(),
-        node.overlayBudget(columns.bytes() + records.bytes()),
-        records::latest);
+    fields.upkeep(node.nanoTime.getAsLong(), node.overlayBudget(heapBytes), records::latest);
     if (checkpoint != null
         && (checkpoint.isDone()
             || columns.undoBytes() - undoBytesAtCheckpoint
@@ -209,7 +214,7 @@ final class ColumnarIndex implements ShardIndex {
     if (offers.get() == 0) {
       retired.removeBefore(Math.min(oldestSnapshot, durableSnapshot));
     }
-    account(columns.bytes() + columns.undoBytes() + records.bytes());
+    account(columns.bytes() + columns.undoBytes() + heapBytes);
   }
 
   private void account(long bytes) {
@@ -321,6 +326,6 @@ final class ColumnarIndex implements ShardIndex {
   private void closeParts() throws IOException {
     node.openIndexes.decrementAndGet();
     account(0);
-    IOUtils.close(fields, records, retired, vectors);
+    IOUtils.close(fields, records, retired, vectors, columns::close);
   }
 }

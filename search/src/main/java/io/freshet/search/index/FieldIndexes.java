@@ -374,6 +374,11 @@ final class FieldIndexes implements Closeable {
     vectors.divideBy(sections.filtered());
   }
 
+  /** The heap that it takes for its items, beside the overlays. */
+  long bytes() {
+    return termIndexes.stream().mapToLong(TermIndex::bytes).sum();
+  }
+
   long rewrites() {
     return termIndexes.stream().mapToLong(TermIndex::rewrites).sum()
         + vectors.rewrites()

@@ -54,10 +54,10 @@ final class NodeResources {
     return heapBytes / 2 / Math.max(1, openIndexes.get());
   }
 
-  /** How much the open overlays of one index may hold. They give way as its columns grow. */
-  long overlayBudget(long columnBytes) {
+  /** How much the open overlays of one index may hold. They give way as its items take heap. */
+  long overlayBudget(long itemBytes) {
     double heap = (double) heapBytes / Math.max(1, openIndexes.get());
-    double left = (HeapShare.INDEX.of((long) heap) - columnBytes) / OVERLAY_OVERHEAD;
+    double left = (HeapShare.INDEX.of((long) heap) - itemBytes) / OVERLAY_OVERHEAD;
     return (long) Math.clamp(left, LEAST_OVERLAY_SHARE * heap, MOST_OVERLAY_SHARE * heap);
   }
 }

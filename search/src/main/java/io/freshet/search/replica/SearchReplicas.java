@@ -13,7 +13,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.IndexView;
 import io.freshet.search.ShardIndex;
@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * index that the configuration names. Made on the loop.
  */
 public final class SearchReplicas implements Views {
+  /** Of the room for items. A second index is given up before it could stop edits. */
+  private static final double LAST_SHARE_FOR_SECOND_INDEX = 0.95;
+
   private static final Logger LOG = LoggerFactory.getLogger(SearchReplicas.class);
 
   /** Hears when a replica has caught up with the cut, and when it has lost its index. */
@@ -243,7 +246,7 @@ public final class SearchReplicas implements Views {
           new UnavailableException(env.self() + " is copying the index of shard " + shard));
     }
     if (key.index() > present.index()
-        && indexes.heldBytes() > env.bytesFor(HeapShare.INDEXED_ITEMS_AND_RESERVE)) {
+        && indexes.heldBytes() > ItemRoom.bytes(env.heapBytes()) * LAST_SHARE_FOR_SECOND_INDEX) {
       return completedFuture(ReplicaState.newBuilder().setOutOfHeap(true).build());
     }
     CompletableFuture<ReplicaState> answer = replica.receive(publication, configuration);

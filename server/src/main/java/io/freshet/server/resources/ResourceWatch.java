@@ -3,6 +3,8 @@ package io.freshet.server.resources;
 import com.google.common.collect.Comparators;
 import io.freshet.control.wire.Usage;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.search.index.ShardIndexes;
 import io.freshet.search.replica.Loading;
 import io.freshet.staging.leader.Room;
@@ -25,19 +27,27 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Samples the heap and the disk, grants the shards room to grow, and reports a shortage for as long
- * as it lasts.
+ * Samples the items' memory and the disk, grants the shards room to grow, and reports a shortage
+ * for as long as it lasts.
  */
 public final class ResourceWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ResourceWatch.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int SAMPLES_PER_FOLDER_WALK = 15;
   private static final double MARGIN = 1.05;
+  private static final String MEMORY = "memory for items, whose limit follows its heap";
+
+  /** One group's values, and a little besides, always fit in an item. */
+  private static final long LEAST_ITEM_BYTES = 3 << 20;
+
+  /** Half of what a message between nodes may hold. */
+  private static final long MOST_ITEM_BYTES = 32 << 20;
 
   /** Twice what the log needs to go on. Compactions and merges need a share of the data besides. */
   private static final long DISK_RESERVE_BYTES = 256 << 20;
 
-  private static final int DATA_BYTES_PER_RESERVE_BYTE = 10;
+  /** A merge is bounded, so past this much that share is a twentieth and not a tenth. */
+  private static final long MERGE_BYTES = 1L << 30;
 
   /** The order is the metric's value. */
   enum Level {
@@ -47,19 +57,19 @@ public final class ResourceWatch implements AutoCloseable {
     /** Only the reserve is left. */
     OUT;
 
-    static Level ofHeap(double liveShare) {
-      return liveShare >= HeapRoom.OUT ? OUT : liveShare >= HeapRoom.SHORT ? SHORT : ENOUGH;
+    static Level ofItems(double share) {
+      return share >= ItemAccount.OUT ? OUT : share >= ItemAccount.SHORT ? SHORT : ENOUGH;
     }
 
     static Level ofDisk(long freeBytes, long dataBytes) {
-      long reserve = DISK_RESERVE_BYTES + dataBytes / DATA_BYTES_PER_RESERVE_BYTE;
+      long reserve = DISK_RESERVE_BYTES + Math.clamp(MERGE_BYTES, dataBytes / 20, dataBytes / 10);
       return freeBytes < reserve ? OUT : freeBytes < 2 * reserve ? SHORT : ENOUGH;
     }
 
     /** How much data makes a disk of this size {@link #SHORT}. */
     static long dataLimit(long diskBytes) {
-      double shareOfData = DATA_BYTES_PER_RESERVE_BYTE / (DATA_BYTES_PER_RESERVE_BYTE + 2.0);
-      return Math.max(1, (long) ((diskBytes - 2 * DISK_RESERVE_BYTES) * shareOfData));
+      long rest = Math.max(2, diskBytes - 2 * DISK_RESERVE_BYTES);
+      return Math.clamp(rest - 2 * MERGE_BYTES, (long) (rest / 1.2), (long) (rest / 1.1));
     }
 
     /**
@@ -85,7 +95,7 @@ public final class ResourceWatch implements AutoCloseable {
   private final LiveHeap liveHeap = new LiveHeap();
   private final Thread thread;
   private volatile double liveShare;
-  private volatile Level heap = Level.ENOUGH;
+  private volatile Level memory = Level.ENOUGH;
   private volatile Level disk = Level.ENOUGH;
 
   /**
@@ -110,7 +120,7 @@ public final class ResourceWatch implements AutoCloseable {
     Gauge.builder("freshet.heap.live.ratio", () -> liveShare)
         .description("The share of the heap that the collector cannot free")
         .register(environment.meters());
-    measure("heap", () -> heap);
+    measure("heap", () -> memory);
     measure("disk", () -> disk);
     thread = Thread.ofPlatform().daemon().name("resource-watch").start(this::run);
   }
@@ -128,20 +138,22 @@ public final class ResourceWatch implements AutoCloseable {
       for (long samples = 0; ; samples++) {
         // Asked first, so that an index that has loaded is in the count.
         Loading unfinished = loading.get();
-        HeapRoom now =
-            new HeapRoom(
-                Runtime.getRuntime().maxMemory(), liveHeap.sample(), indexedBytes.getAsLong());
+        long heapBytes = environment.heapBytes();
+        ItemAccount now = new ItemAccount(ItemRoom.bytes(heapBytes), indexedBytes.getAsLong());
         if (samples % SAMPLES_PER_FOLDER_WALK == 0) {
           dataBytes = sizeOf(data);
           planner.accept(usage(dataBytes, now));
         }
-        liveShare = (double) now.liveBytes() / now.heapBytes();
-        double pressure = now.pressure();
-        heap =
+        liveShare = (double) liveHeap.sample() / heapBytes;
+        memory =
             logged(
-                "heap", heap, heap.next(Level.ofHeap(pressure), Level.ofHeap(pressure * MARGIN)));
+                MEMORY,
+                memory,
+                memory.next(Level.ofItems(now.share()), Level.ofItems(now.share() * MARGIN)));
         room.grant(
-            now.allowance(heap == Level.OUT).toBuilder()
+            now.allowance(memory == Level.OUT)
+                .setItemBytes(
+                    Math.clamp(HeapShare.ONE_ITEM.of(heapBytes), LEAST_ITEM_BYTES, MOST_ITEM_BYTES))
                 .setIsOpening(unfinished.isOpening())
                 .addAllShardsBehind(unfinished.behind())
                 .build());
@@ -153,12 +165,14 @@ public final class ResourceWatch implements AutoCloseable {
                 disk.next(
                     Level.ofDisk(free, dataBytes),
                     Level.ofDisk((long) (free / MARGIN), dataBytes)));
-        if (heap != Level.ENOUGH || disk != Level.ENOUGH) {
+        if (memory != Level.ENOUGH || disk != Level.ENOUGH) {
           room.report(
               Shortage.newBuilder()
                   .setResource(
-                      heap == disk ? "heap and disk" : heap.compareTo(disk) > 0 ? "heap" : "disk")
-                  .setOutOfHeap(heap == Level.OUT)
+                      memory == disk
+                          ? "disk and " + MEMORY
+                          : memory.compareTo(disk) > 0 ? MEMORY : "disk")
+                  .setOutOfHeap(memory == Level.OUT)
                   .setOutOfDisk(disk == Level.OUT)
                   .build());
         }
@@ -169,14 +183,14 @@ public final class ResourceWatch implements AutoCloseable {
     }
   }
 
-  private Usage usage(long dataBytes, HeapRoom heapRoom) {
+  private Usage usage(long dataBytes, ItemAccount items) {
     long searchBytes = sizeOf(data.resolve(ShardIndexes.FOLDER));
     return Usage.newBuilder()
         .setStagingDisk(Math.max(0, dataBytes - searchBytes))
         .setSearchDisk(searchBytes)
         .setDiskLimit(Level.dataLimit(dataBytes + environment.disk().freeBytes()))
-        .setSearchHeap(heapRoom.itemBytes())
-        .setHeapLimit(heapRoom.itemLimit())
+        .setSearchHeap(items.heldBytes())
+        .setHeapLimit(items.limitBytes())
         .build();
   }
 
@@ -187,7 +201,7 @@ public final class ResourceWatch implements AutoCloseable {
           is.name().toLowerCase(Locale.ROOT),
           resource);
     } else if (is != was && is == Level.ENOUGH) {
-      LOG.info("This node has enough {} again", resource);
+      LOG.info("This node again has enough {}", resource);
     }
     return is;
   }

@@ -6,12 +6,11 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Placement;
 import io.freshet.model.Change;
-import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
-import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.Overtaking;
 import io.freshet.staging.shard.LargeCopies;
@@ -31,8 +30,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reserves a search replica's heap before a change is acknowledged. Measuring the heap afterwards
- * is too late, since one request can fill it, and what was acknowledged must be indexed. So each
+ * Reserves a search replica's memory before a change is acknowledged. Measuring it afterwards is
+ * too late, since one request can fill it, and what was acknowledged must be indexed. So each
  * search node says every second how much its shards may grow, and their leaders spend that. On the
  * loop only.
  */
@@ -89,7 +88,6 @@ final class Allowances {
         whole.toBuilder()
             .setGrowthBytes(whole.getGrowthBytes() / shards)
             .setCopyBytes(whole.getCopyBytes() / shards)
-            .setTakedownBytes(whole.getTakedownBytes() / shards)
             .build();
     env.loop()
         .execute(() ->
@@ -140,10 +138,8 @@ final class Allowances {
     ClusterMap map = requireNonNull(cluster.map());
     int shards =
         searchOf(shard).stream().mapToInt(node -> searchedOn(node, map).size()).max().orElse(1);
-    long reserve =
-        env.bytesFor(HeapShare.INDEXED_ITEMS_AND_RESERVE) - env.bytesFor(HeapShare.INDEXED_ITEMS);
-    long bytes =
-        Math.max(env.bytesFor(HeapShare.INDEX) / shards - mostHeldBytes, reserve / 4 / shards);
+    long room = ItemRoom.bytes(env.heapBytes()) / shards;
+    long bytes = Math.max(room / 2 - mostHeldBytes, room / 40);
     Allowance given =
         Allowance.newBuilder().setGrowthBytes(bytes).setItemBytes(Long.MAX_VALUE).build();
     return new Grant(null, given, env.loop().nanoTime(), new HashMap<>());
@@ -223,13 +219,12 @@ final class Allowances {
       }
       long growth = isPaid || change.deletes() ? 0 : Growth.of(change, rows.get(change.id()));
       boolean fromReserve =
-          mayHide
-              && growth <= TAKEDOWN_BYTES
-              && (hasReserve() || outlastsReserve(configuration, change, rows, growth));
+          growth <= TAKEDOWN_BYTES
+              && ((mayHide && hasReserve()) || Overtaking.isUrgent(configuration, change));
       if (growth > 0 && growth > poorest.left(shard) && !fromReserve) {
         return poorest.isAdvance()
             ? "there is no room for new values until one of the shard's search replicas is back"
-            : "there is no room for new values, because node %s is short of heap"
+            : "there is no room for new values, because node %s is short of memory"
                 .formatted(poorest.node());
       }
       pay(growth);
@@ -242,7 +237,7 @@ final class Allowances {
           .filter(grant -> grant.given().getStopsEdits())
           .findFirst()
           .map(g ->
-              "there is no room for edits, because node %s is short of heap".formatted(g.node()))
+              "there is no room for edits, because node %s is short of memory".formatted(g.node()))
           .orElse(null);
     }
 
@@ -264,18 +259,6 @@ final class Allowances {
       }
       pay(growth);
       return true;
-    }
-
-    /** Only a change that does hide, and an item that has its place, which bounds their sum. */
-    private boolean outlastsReserve(
-        Configuration configuration, Change change, Rows rows, long growth) {
-      Row row = rows.get(change.id()).row;
-      return row.sequence() > 0
-          && !row.isDeleted()
-          && Overtaking.isUrgent(configuration, change)
-          && payers.stream()
-              .filter(g -> g.given().getReserveIsSpent())
-              .allMatch(g -> growth <= g.left(shard) + g.given().getTakedownBytes());
     }
 
     private boolean hasReserve() {

@@ -10,7 +10,7 @@ import io.freshet.staging.shard.Rows;
 import io.freshet.staging.wire.Batch;
 import org.jspecify.annotations.Nullable;
 
-/** Upper bounds on the heap that changes add to a search replica, for as long as they stand. */
+/** Upper bounds on the memory that changes add to a search replica, for as long as they stand. */
 final class Growth {
   /** A value in the emptiest page that a column makes for new values. */
   static final int VALUE_BYTES = 48;

@@ -1,6 +1,8 @@
 package io.freshet.search.index.column;
 
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,11 @@ public final class Column {
   private static final int MOST_LONGS_PER_VALUE = 12;
 
   private final Columns owner;
+  private final ItemMemory memory;
   private final int id;
-  private volatile long[][] pages = new long[0][];
+
+  /** Readers take it anew in each epoch, since an older one may name arrays that were freed. */
+  private volatile long[] pages = {};
 
   /** By page, how many of its values are not 0. */
   private short[] valueCounts = {};
@@ -40,16 +45,26 @@ public final class Column {
 
   Column(Columns owner, int id) {
     this.owner = owner;
+    this.memory = owner.memory();
     this.id = id;
   }
 
-  /** The latest value, for the writer. */
+  /**
+   * The latest value. To any thread but the writer, a value that is being changed may read as any.
+   */
   public long get(int ordinal) {
-    return valueIn(pages, ordinal);
+
+    while (true) {
+      long epoch = memory.epoch();
+      long value = Page.get(pageOf(pages, ordinal), ordinal & PAGE_MASK);
+      if (memory.isStill(epoch)) {
+        return value;
+      }
+    }
   }
 
-  private static long valueIn(long[][] pages, int ordinal) {
-    return Page.get(pages[ordinal >>> PAGE_BITS], ordinal & PAGE_MASK);
+  private static long pageOf(long[] pages, int ordinal) {
+    return pages[ordinal >>> PAGE_BITS];
   }
 
   /**
@@ -57,12 +72,13 @@ public final class Column {
    * branch on the kind of page, which would keep the misses of a loop from overlapping.
    */
   public long touch(int ordinal) {
-    long[] page = pages[ordinal >>> PAGE_BITS];
+    long page = pages[ordinal >>> PAGE_BITS];
     int index = ordinal & PAGE_MASK;
-    int ifSparse = ((page.length >>> PAGE_BITS) | (page.length & 1)) - 1;
-    return page[
-        (SparsePage.firstPlaceOf(page.length, index) & ifSparse)
-            | (((index * page.length) >>> PAGE_BITS) & ~ifSparse)];
+    int ifSparse = ((Longs.length(page) >>> PAGE_BITS) | (Longs.length(page) & 1)) - 1;
+    return Longs.get(
+        page,
+        (SparsePage.firstPlaceOf(Longs.length(page), index) & ifSparse)
+            | (((index * Longs.length(page)) >>> PAGE_BITS) & ~ifSparse));
   }
 
   /** Whether every item's latest value is 0, for the writer. */
@@ -88,23 +104,23 @@ public final class Column {
     } else if (value == 0) {
       noteRemoval(number);
     }
-    long[] page = pages[number];
+    long page = pages[number];
     if (NarrowPage.is(page)
         && !NarrowPage.takes(page, old)
         && NarrowPage.takes(page, value)
         && Outliers.follow(page)
         && Outliers.areWorthShrinking(page, ++endedOutliers[number])) {
-      replace(number, Outliers.shrunk(page));
+      replace(number, Outliers.shrunk(memory, page));
     }
   }
 
-  private long[] pageWithRoom(int number, int index, long value) {
-    long[] page = pages[number];
+  private long pageWithRoom(int number, int index, long value) {
+    long page = pages[number];
     if (NarrowPage.is(page) && !NarrowPage.takes(page, value) && !Outliers.take(page, index)) {
       page = rebuild(number, value);
     }
     if (Page.isSparse(page) && !SparsePage.hasKey(page, index)) {
-      if (keyCounts[number] == SparsePage.room(page.length)) {
+      if (keyCounts[number] == SparsePage.room(Longs.length(page))) {
         page = rebuild(number, value);
       }
       keyCounts[number]++;
@@ -115,8 +131,8 @@ public final class Column {
   private void noteRemoval(int number) {
     if (--valueCounts[number] == 0) {
       pagesWithValues--;
-      replace(number, SparsePage.EMPTY);
-    } else if (pages[number].length > MOST_LONGS_PER_VALUE * valueCounts[number]) {
+      replace(number, Longs.EMPTY);
+    } else if (Longs.length(pages[number]) > MOST_LONGS_PER_VALUE * valueCounts[number]) {
       rebuild(number, 0);
     }
   }
@@ -125,19 +141,21 @@ public final class Column {
    * Leaves room for a quarter more, so that copying costs a constant for each change. But a sparse
    * page grows by only one length at a time.
    */
-  private long[] rebuild(int number, long coming) {
-    long[] page = pages[number];
+  private long rebuild(int number, long coming) {
+    long page = pages[number];
     int values = valueCounts[number];
-    int most = Page.isSparse(page) ? SparsePage.room(page.length) : PAGE_SIZE;
-    return replace(number, Page.rebuilt(page, Math.min(values + values / 4, most) + 1, coming));
+    int most = Page.isSparse(page) ? SparsePage.room(Longs.length(page)) : PAGE_SIZE;
+    return replace(
+        number, Page.rebuilt(memory, page, Math.min(values + values / 4, most) + 1, coming));
   }
 
-  private long[] replace(int number, long[] page) {
-    owner.charge((long) Long.BYTES * (page.length - pages[number].length));
+  private long replace(int number, long page) {
+    long old = pages[number];
     keyCounts[number] = valueCounts[number];
     endedOutliers[number] = 0;
     VarHandle.storeStoreFence();
     pages[number] = page;
+    memory.free(old);
     return page;
   }
 
@@ -147,12 +165,12 @@ public final class Column {
   }
 
   public Reader at(Snapshot snapshot) {
-    return new Reader(pages, owner.stamps(), owner.undo, id, snapshot.position);
+    return new Reader(this, owner.stamps(), snapshot.position);
   }
 
   void growTo(int pageCount) {
-    long[][] grown = Arrays.copyOf(pages, pageCount);
-    Arrays.fill(grown, pages.length, pageCount, SparsePage.EMPTY);
+    long[] grown = Arrays.copyOf(pages, pageCount);
+    Arrays.fill(grown, pages.length, pageCount, Longs.EMPTY);
     valueCounts = Arrays.copyOf(valueCounts, pageCount);
     keyCounts = Arrays.copyOf(keyCounts, pageCount);
     endedOutliers = Arrays.copyOf(endedOutliers, pageCount);
@@ -161,7 +179,7 @@ public final class Column {
   }
 
   /** Takes a page that is not sparse in place of an empty one. */
-  void restore(int number, long[] page) {
+  void restore(int number, long page) {
     Page.forEach(page, (_, _) -> valueCounts[number]++);
     if (valueCounts[number] > 0) {
       pagesWithValues++;
@@ -169,50 +187,65 @@ public final class Column {
     }
   }
 
-  /** The latest values, for any thread. */
-  long[] copyOfPage(int number) {
-    return pages[number].clone();
+  /** Copies a page's latest values into room for any page, and names the copy. For any thread. */
+  long copyPage(int number, MemorySegment room) {
+    while (true) {
+      long epoch = memory.epoch();
+      long page = pageOf(pages, number << PAGE_BITS);
+      room.copyFrom(Longs.first(page, Longs.length(page)));
+      if (memory.isStill(epoch)) {
+        return Longs.at(room.address(), Longs.length(page));
+      }
+    }
+  }
+
+  /** The memory that its pages take. */
+  public long bytes() {
+    return Arrays.stream(pages).map(Longs::bytes).sum();
   }
 
   /** The column as it was at a snapshot, for any thread. */
   public static final class Reader {
-    private final long[][] pages;
-    private final long[][] stamps;
-    private final UndoLog undo;
-    private final int id;
+    private final Column column;
+    private final long[] stamps;
     private final long position;
 
-    private Reader(long[][] pages, long[][] stamps, UndoLog undo, int id, long position) {
-      this.pages = pages;
+    private Reader(Column column, long[] stamps, long position) {
+      this.column = column;
       this.stamps = stamps;
-      this.undo = undo;
-      this.id = id;
       this.position = position;
     }
 
     public long get(int ordinal) {
-      long value = valueIn(pages, ordinal);
       // The writer stamps an item before it changes it, so a later value comes with a later stamp.
-      VarHandle.loadLoadFence();
-      long stamp = stamps[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
+      long value = column.get(ordinal);
+      long stamp = stampOf(ordinal);
       if (stamp <= position) {
         return value;
       }
       VarHandle.loadLoadFence();
-      return undo.rewind(id, value, stamp, position);
+      return column.owner.undo.rewind(column.id, value, stamp, position);
     }
 
     /** Reads the first so many items, in loops whose cache misses overlap. */
     public void get(int[] ordinals, int count, long[] values) {
+      long epoch = column.memory.epoch();
+      long[] pages = column.pages;
       for (int i = 0; i < count; i++) {
-        values[i] = valueIn(pages, ordinals[i]);
+        values[i] = Page.get(pageOf(pages, ordinals[i]), ordinals[i] & PAGE_MASK);
       }
-      VarHandle.loadLoadFence();
+      boolean isDoubtful = !column.memory.isStill(epoch);
       for (int i = 0; i < count; i++) {
-        if (stamps[ordinals[i] >>> PAGE_BITS][ordinals[i] & PAGE_MASK] > position) {
+        if (isDoubtful || stampOf(ordinals[i]) > position) {
           values[i] = get(ordinals[i]);
         }
       }
+    }
+
+    private long stampOf(int ordinal) {
+      long stamp = Longs.get(pageOf(stamps, ordinal), ordinal & PAGE_MASK);
+      Reference.reachabilityFence(this);
+      return stamp;
     }
   }
 }

@@ -7,9 +7,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,7 +22,6 @@ import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.IOConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Columns in a file: the {@link ChangedCells}, the count of columns, and then some pages, each with
@@ -72,45 +71,47 @@ public final class ColumnFormat {
       changed.writeTo(out);
       out.writeVInt(byId.size());
       byte[] encoded = new byte[Long.BYTES * PAGE_SIZE];
-      for (int number : pages) {
-        int count = Math.min(PAGE_SIZE, snapshot.items() - (number << PAGE_BITS));
-        out.writeVInt(number);
-        out.writeVInt(count);
-        List<long[]> latest = byId.stream().map(column -> column.copyOfPage(number)).toList();
-        Map<Integer, LongStream.Builder> replaced = replaced(columns, number, count, snapshot);
-        for (int id = 0; id < latest.size(); id++) {
-          writePage(latest.get(id), replaced.get(id), count, encoded, out);
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment room = arena.allocate(encoded.length, Long.BYTES);
+        for (int number : pages) {
+          int count = Math.min(PAGE_SIZE, snapshot.items() - (number << PAGE_BITS));
+          out.writeVInt(number);
+          out.writeVInt(count);
+          for (Column column : byId) {
+            writePage(column.copyPage(number, room), count, encoded, out);
+          }
+          replaced(columns, byId.size(), number, count, snapshot).writeTo(out);
         }
       }
     };
   }
 
   /**
-   * By column id, pairs of an index in the page and the value that it had at the snapshot. As
-   * {@link Column.Reader#get(int)} does, this reads an item's stamp after its values.
+   * What a page's cells were at the snapshot, if they have changed since. As {@link
+   * Column.Reader#get(int)} does, this reads an item's stamp after its values.
    */
-  private static Map<Integer, LongStream.Builder> replaced(
-      Columns columns, int page, int count, Snapshot since) {
+  private static ChangedCells replaced(
+      Columns columns, int saved, int page, int count, Snapshot since) {
     VarHandle.loadLoadFence();
-    Map<Integer, LongStream.Builder> replaced = new HashMap<>();
-    long[] stamps = columns.stamps()[page];
+    ChangedCells replaced = new ChangedCells(page + 1, Long.MAX_VALUE);
+    long stamps = columns.stamps()[page];
     for (int item = 0; item < count; item++) {
-      long stamp = stamps[item];
+      long stamp = Longs.get(stamps, item);
       if (stamp > since.position) {
         VarHandle.loadLoadFence();
         // The oldest value of a column comes last, and it alone counts.
         Map<Integer, Long> oldest = new HashMap<>();
         columns.undo.forEach(stamp, since.position, oldest::put);
-        int index = item;
-        oldest.forEach((column, old) ->
-            replaced.computeIfAbsent(column, _ -> LongStream.builder()).add(index).add(old));
+        int ordinal = (page << PAGE_BITS) + item;
+        // A column that was made after the snapshot is not saved.
+        oldest.keySet().removeIf(column -> column >= saved);
+        oldest.forEach((column, old) -> replaced.add(column, ordinal, old));
       }
     }
     return replaced;
   }
 
-  private static void writePage(
-      long[] page, LongStream.@Nullable Builder replaced, int count, byte[] encoded, DataOutput out)
+  private static void writePage(long page, int count, byte[] encoded, DataOutput out)
       throws IOException {
     LongStream.Builder listed = LongStream.builder();
     if (Page.isSparse(page)) {
@@ -120,15 +121,15 @@ public final class ColumnFormat {
       out.writeVInt(NARROW);
       int length = Outliers.start(page);
       out.writeVInt(length);
-      ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(page, 0, length);
+      for (int at = 0; at < length; at++) {
+        BitUtil.VH_LE_LONG.set(encoded, at * Long.BYTES, Longs.get(page, at));
+      }
       out.writeBytes(encoded, Long.BYTES * length);
       Outliers.forEach(page, (index, value) -> listed.add(index).add(value));
     } else {
       writeDense(page, count, encoded, out);
     }
-    if (replaced != null) {
-      replaced.build().forEach(listed);
-    }
+
     long[] pairs = listed.build().toArray();
     out.writeVInt(pairs.length / 2);
     for (int at = 0; at < pairs.length; at += 2) {
@@ -137,16 +138,16 @@ public final class ColumnFormat {
     }
   }
 
-  private static void writeDense(long[] page, int count, byte[] encoded, DataOutput out)
+  private static void writeDense(long page, int count, byte[] encoded, DataOutput out)
       throws IOException {
-    long first = page[0];
+    long first = Longs.get(page, 0);
     long differing = 0;
     for (int i = 0; i < count; i++) {
-      differing |= page[i] ^ first;
+      differing |= Longs.get(page, i) ^ first;
     }
     int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(differing), Byte.SIZE);
     for (int i = 0; i < count; i++) {
-      BitUtil.VH_LE_LONG.set(encoded, i * width, page[i] ^ first);
+      BitUtil.VH_LE_LONG.set(encoded, i * width, Longs.get(page, i) ^ first);
     }
     out.writeVInt(DENSE);
     out.writeLong(first);
@@ -170,19 +171,24 @@ public final class ColumnFormat {
       int number = in.readVInt();
       int count = in.readVInt();
       for (Column column : written) {
-        readPage(in, column, number << PAGE_BITS, count, encoded);
+        readPage(in, columns.memory(), column, number << PAGE_BITS, count, encoded);
       }
       numbers.add(number);
       filled.set(number);
+      ChangedCells.replay(in, byId, filled);
     }
     return numbers;
   }
 
-  private static void readPage(DataInput in, Column column, int from, int count, byte[] encoded)
+  private static void readPage(
+      DataInput in, ItemMemory memory, Column column, int from, int count, byte[] encoded)
       throws IOException {
     int kind = in.readVInt();
     if (kind != SPARSE) {
-      long[] page = kind == NARROW ? readNarrow(in, count, encoded) : readDense(in, count, encoded);
+      long page =
+          kind == NARROW
+              ? readNarrow(in, memory, count, encoded)
+              : readDense(in, memory, count, encoded);
       column.restore(from >>> PAGE_BITS, page);
     }
     long[] values = new long[in.readVInt()];
@@ -203,24 +209,28 @@ public final class ColumnFormat {
     }
   }
 
-  private static long[] readNarrow(DataInput in, int count, byte[] encoded) throws IOException {
-    long[] page = new long[in.readVInt()];
-    in.readBytes(encoded, 0, Long.BYTES * page.length);
-    ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(page);
+  private static long readNarrow(DataInput in, ItemMemory memory, int count, byte[] encoded)
+      throws IOException {
+    long page = memory.allocate(in.readVInt());
+    in.readBytes(encoded, 0, Long.BYTES * Longs.length(page));
+    for (int at = 0; at < Longs.length(page); at++) {
+      Longs.set(page, at, (long) BitUtil.VH_LE_LONG.get(encoded, at * Long.BYTES));
+    }
     for (int index = count; index < PAGE_SIZE; index++) {
       NarrowPage.put(page, index, 0);
     }
     return page;
   }
 
-  private static long[] readDense(DataInput in, int count, byte[] encoded) throws IOException {
-    long[] page = new long[PAGE_SIZE];
+  private static long readDense(DataInput in, ItemMemory memory, int count, byte[] encoded)
+      throws IOException {
+    long page = memory.allocate(PAGE_SIZE);
     long first = in.readLong();
     int width = in.readVInt();
     in.readBytes(encoded, 0, count * width);
     long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * width);
     for (int i = 0; i < count; i++) {
-      page[i] = first ^ ((long) BitUtil.VH_LE_LONG.get(encoded, i * width) & mask);
+      Longs.set(page, i, first ^ ((long) BitUtil.VH_LE_LONG.get(encoded, i * width) & mask));
     }
     return page;
   }

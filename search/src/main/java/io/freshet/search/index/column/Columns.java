@@ -23,16 +23,18 @@ public final class Columns {
 
   final UndoLog undo = new UndoLog();
   ChangedCells changed = new ChangedCells(0, 0);
+  private final ItemMemory memory = new ItemMemory();
   private final Map<String, Column> byName = new LinkedHashMap<>();
   private final ArrayDeque<Snapshot> snapshots = new ArrayDeque<>();
 
   /** For each item, the position of its latest undo entry. */
-  private volatile long[][] stamps = new long[0][];
+  private volatile long[] stamps = {};
 
   private int items;
-  private long pageBytes;
+  private long tableBytes;
   private int itemsInSnapshots;
   private long nextSnapshot;
+  private boolean isClosed;
 
   /** The column of this name, which is made if there is none. */
   public Column column(String name) {
@@ -44,6 +46,18 @@ public final class Columns {
       byName.put(name, column);
     }
     return column;
+  }
+
+  public ItemMemory memory() {
+    return memory;
+  }
+
+  /** Gives the memory back, as soon as every snapshot has been released too. */
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      memory.release();
+    }
   }
 
   public boolean has(String name) {
@@ -62,7 +76,7 @@ public final class Columns {
   public void startNotingChanges() {
     changed =
         new ChangedCells(
-            pages(), Math.min(MOST_CHANGED_BYTES, pageBytes / (2 * BYTES_SAVED_AGAIN_PER_CHANGED)));
+            pages(), Math.min(MOST_CHANGED_BYTES, bytes() / (2 * BYTES_SAVED_AGAIN_PER_CHANGED)));
   }
 
   /** How many old pages go with the changed cells. It is all, if those were too many to note. */
@@ -70,16 +84,15 @@ public final class Columns {
     if (changed.pages() == 0) {
       return pages();
     }
-    double share = (double) BYTES_SAVED_AGAIN_PER_CHANGED * changed.bytes() / pageBytes;
+    double share = (double) BYTES_SAVED_AGAIN_PER_CHANGED * changed.bytes() / bytes();
     return (int) Math.ceil(pages() * Math.clamp(share, 1.0 / MOST_CHECKPOINTS_A_ROUND, 1));
   }
 
   /** Gives out the next ordinal. */
   public int addItem() {
     if ((items & PAGE_MASK) == 0) {
-      long[][] grown = Arrays.copyOf(stamps, stamps.length + 1);
-      grown[grown.length - 1] = new long[PAGE_SIZE];
-      charge(Long.BYTES * PAGE_SIZE);
+      long[] grown = Arrays.copyOf(stamps, stamps.length + 1);
+      grown[grown.length - 1] = memory.allocate(PAGE_SIZE);
       stamps = grown;
       byName.values().forEach(column -> column.growTo(grown.length));
     }
@@ -87,7 +100,8 @@ public final class Columns {
   }
 
   public Snapshot snapshot() {
-    Snapshot snapshot = new Snapshot(nextSnapshot++, undo.last(), items);
+    verify(!isClosed, "the columns have been closed");
+    Snapshot snapshot = new Snapshot(memory, nextSnapshot++, undo.last(), items);
     snapshots.add(snapshot);
     itemsInSnapshots = items;
     return snapshot;
@@ -113,12 +127,12 @@ public final class Columns {
 
   /** Reads what any change of the item will read, and returns a number that means nothing. */
   public long touch(int ordinal) {
-    return stamps[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
+    return Longs.get(stamps[ordinal >>> PAGE_BITS], ordinal & PAGE_MASK);
   }
 
-  /** The heap that the columns take. */
+  /** What the columns take, with all else that is in their {@link #memory}. */
   public long bytes() {
-    return pageBytes;
+    return tableBytes + memory.usedBytes();
   }
 
   /** The heap that the replaced values take, which snapshots may still read. */
@@ -127,20 +141,20 @@ public final class Columns {
   }
 
   void charge(long bytes) {
-    pageBytes += bytes;
+    tableBytes += bytes;
   }
 
-  long[][] stamps() {
+  long[] stamps() {
     return stamps;
   }
 
   /** Keeps a value that is about to be replaced, if a snapshot may read it. */
   void remember(int column, int ordinal, long oldValue) {
     if (ordinal < itemsInSnapshots) {
-      long[] page = stamps[ordinal >>> PAGE_BITS];
-      long stamp = undo.append(column, oldValue, page[ordinal & PAGE_MASK]);
+      long page = stamps[ordinal >>> PAGE_BITS];
+      long stamp = undo.append(column, oldValue, Longs.get(page, ordinal & PAGE_MASK));
       VarHandle.storeStoreFence();
-      page[ordinal & PAGE_MASK] = stamp;
+      Longs.set(page, ordinal & PAGE_MASK, stamp);
       VarHandle.storeStoreFence();
     }
   }

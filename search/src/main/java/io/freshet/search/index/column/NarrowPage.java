@@ -18,8 +18,8 @@ final class NarrowPage {
 
   private NarrowPage() {}
 
-  static boolean is(long[] page) {
-    return (page.length & 1) != 0;
+  static boolean is(long page) {
+    return (Longs.length(page) & 1) != 0;
   }
 
   /** Whether a narrow page of this length ends with its codes. */
@@ -27,43 +27,45 @@ final class NarrowPage {
     return (length & (LONGS_PER_BIT_OF_WIDTH - 1)) == 1;
   }
 
-  static int widthOf(long[] page) {
-    return isBare(page.length) ? page.length / LONGS_PER_BIT_OF_WIDTH : Outliers.widthOf(page);
+  static int widthOf(long page) {
+    return isBare(Longs.length(page))
+        ? Longs.length(page) / LONGS_PER_BIT_OF_WIDTH
+        : Outliers.widthOf(page);
   }
 
   static int lengthFor(int width) {
     return 1 + width * LONGS_PER_BIT_OF_WIDTH;
   }
 
-  static long get(long[] page, int index) {
+  static long get(long page, int index) {
     int width = widthOf(page);
     int bit = index * width;
-    long code = (page[1 + (bit >>> 6)] >>> bit) & ((1L << width) - 1);
-    return code == 0 ? 0 : page[0] + code;
+    long code = (Longs.get(page, 1 + (bit >>> 6)) >>> bit) & ((1L << width) - 1);
+    return code == 0 ? 0 : Longs.get(page, 0) + code;
   }
 
-  static long lowestOf(long[] page) {
-    return page[0] + 1;
+  static long lowestOf(long page) {
+    return Longs.get(page, 0) + 1;
   }
 
-  static long highestOf(long[] page) {
-    return page[0] + (1L << widthOf(page)) - 1;
+  static long highestOf(long page) {
+    return Longs.get(page, 0) + (1L << widthOf(page)) - 1;
   }
 
-  static boolean takes(long[] page, long value) {
-    return value == 0 || takes(page[0], widthOf(page), value);
+  static boolean takes(long page, long value) {
+    return value == 0 || takes(Longs.get(page, 0), widthOf(page), value);
   }
 
   private static boolean takes(long base, int width, long value) {
     return value != base && (value - base) >>> width == 0;
   }
 
-  static void put(long[] page, int index, long value) {
+  static void put(long page, int index, long value) {
     int width = widthOf(page);
     int bit = index * width;
     int at = 1 + (bit >>> 6);
-    long code = value == 0 ? 0 : value - page[0];
-    page[at] = (page[at] & ~(((1L << width) - 1) << bit)) | (code << bit);
+    long code = value == 0 ? 0 : value - Longs.get(page, 0);
+    Longs.set(page, at, (Longs.get(page, at) & ~(((1L << width) - 1) << bit)) | (code << bit));
   }
 
   /** The least width with a code for each value in a range of unsigned longs; 64 if none has. */
@@ -74,13 +76,13 @@ final class NarrowPage {
   }
 
   /** An empty page that takes every value in a range, which fits the width. */
-  static long[] create(int width, long lowest, long highest) {
-    long[] page = new long[lengthFor(width)];
+  static long create(ItemMemory memory, int width, long lowest, long highest) {
+    long page = memory.allocate(lengthFor(width));
     long spare = (1L << width) - 2 - (highest - lowest);
-    page[0] = lowest - 1 - spare / 2;
+    Longs.set(page, 0, lowest - 1 - spare / 2);
     for (long base : USUAL_BASES) {
       if (takes(base, width, lowest) && takes(base, width, highest)) {
-        page[0] = base;
+        Longs.set(page, 0, base);
       }
     }
     return page;

@@ -16,93 +16,95 @@ final class Outliers {
   private Outliers() {}
 
   /** Whether a narrow page has such a table, which its length tells. */
-  static boolean follow(long[] page) {
-    return !NarrowPage.isBare(page.length);
+  static boolean follow(long page) {
+    return !NarrowPage.isBare(Longs.length(page));
   }
 
-  static int widthOf(long[] page) {
-    return (int) page[page.length - 1];
+  static int widthOf(long page) {
+    return (int) Longs.get(page, Longs.length(page) - 1);
   }
 
-  static long get(long[] page, int index) {
+  static long get(long page, int index) {
     int at = placeOf(page, index);
-    return page[at] == index + 1 ? page[at + 1] : 0;
+    return Longs.get(page, at) == index + 1 ? Longs.get(page, at + 1) : 0;
   }
 
-  static boolean take(long[] page, int index) {
-    return follow(page) && (page[end(page)] < room(page) || page[placeOf(page, index)] != 0);
+  static boolean take(long page, int index) {
+    return follow(page)
+        && (Longs.get(page, end(page)) < room(page) || Longs.get(page, placeOf(page, index)) != 0);
   }
 
   /** The value is 0, or the table {@link #take}s it. */
-  static void put(long[] page, int index, long value) {
+  static void put(long page, int index, long value) {
     int at = placeOf(page, index);
-    boolean isNew = page[at] == 0;
+    boolean isNew = Longs.get(page, at) == 0;
     if (value != 0 || !isNew) {
-      page[end(page)] += isNew ? 1 : 0;
+      Longs.set(page, end(page), Longs.get(page, end(page)) + (isNew ? 1 : 0));
       SparsePage.putAt(page, at, index, value);
     }
   }
 
-  static void forEach(long[] page, Page.Values values) {
+  static void forEach(long page, Page.Values values) {
     if (follow(page)) {
       SparsePage.forEach(page, start(page), end(page), values);
     }
   }
 
   /** The length of a narrow page with room for more outliers, which is about an eighth longer. */
-  static int nextLength(long[] page) {
+  static int nextLength(long page) {
     int held = held(page);
     return lengthFor(page, Math.min(held + held / 4, follow(page) ? room(page) : 0) + step(page));
   }
 
   /** Whether so many have ended that a copy costs a constant for each. */
-  static boolean areWorthShrinking(long[] page, int ended) {
+  static boolean areWorthShrinking(long page, int ended) {
     return ended > step(page) + room(page) / 8;
   }
 
   /** A copy of a narrow page that is no longer, and has no key of an outlier that has ended. */
-  static long[] shrunk(long[] page) {
-    return copy(page, Math.min(page.length, lengthFor(page, held(page) + step(page))));
+  static long shrunk(ItemMemory memory, long page) {
+    return copy(
+        memory, page, Math.min(Longs.length(page), lengthFor(page, held(page) + step(page))));
   }
 
-  private static int held(long[] page) {
+  private static int held(long page) {
     int[] held = {0};
     forEach(page, (_, _) -> held[0]++);
     return held[0];
   }
 
-  private static int step(long[] page) {
+  private static int step(long page) {
     return KEYS_PER_BIT_OF_WIDTH * NarrowPage.widthOf(page);
   }
 
-  private static int lengthFor(long[] page, int keys) {
+  private static int lengthFor(long page, int keys) {
     int length = start(page) + SparsePage.lengthFor(keys) + TRAILER;
     return NarrowPage.isBare(length) ? length + 2 : length;
   }
 
   /** A copy of a narrow page, of a length that has room for its outliers. */
-  static long[] copy(long[] page, int length) {
-    long[] copy = new long[length];
-    System.arraycopy(page, 0, copy, 0, start(page));
-    copy[length - 1] = NarrowPage.widthOf(page);
+  static long copy(ItemMemory memory, long page, int length) {
+    long copy = memory.allocate(length);
+    Longs.first(copy, length).copyFrom(Longs.first(page, start(page)));
+    Longs.set(copy, length - 1, NarrowPage.widthOf(page));
     forEach(page, (index, value) -> put(copy, index, value));
     return copy;
   }
 
-  private static int placeOf(long[] page, int index) {
+  private static int placeOf(long page, int index) {
     return SparsePage.placeOf(page, start(page), end(page), index);
   }
 
-  private static int room(long[] page) {
+  private static int room(long page) {
     return SparsePage.room(end(page) - start(page));
   }
 
   /** Where the codes end. */
-  static int start(long[] page) {
+  static int start(long page) {
     return NarrowPage.lengthFor(NarrowPage.widthOf(page));
   }
 
-  private static int end(long[] page) {
-    return page.length - TRAILER;
+  private static int end(long page) {
+    return Longs.length(page) - TRAILER;
   }
 }

@@ -3,8 +3,8 @@ package io.freshet.search.index.column;
 import static io.freshet.search.index.column.Column.PAGE_SIZE;
 
 /**
- * The values of {@link Column#PAGE_SIZE} items, in an array whose length tells its kind: a long for
- * each item, a {@link NarrowPage} or a {@link SparsePage}.
+ * The values of {@link Column#PAGE_SIZE} items, in an array of {@link Longs} whose length tells its
+ * kind: a long for each item, a {@link NarrowPage} or a {@link SparsePage}.
  */
 final class Page {
   /** Takes an item's value, which is not 0. */
@@ -25,13 +25,13 @@ final class Page {
 
   private Page() {}
 
-  static boolean isSparse(long[] page) {
-    return page.length != PAGE_SIZE && !NarrowPage.is(page);
+  static boolean isSparse(long page) {
+    return Longs.length(page) != PAGE_SIZE && !NarrowPage.is(page);
   }
 
-  static long get(long[] page, int index) {
-    if (page.length == PAGE_SIZE) {
-      return page[index];
+  static long get(long page, int index) {
+    if (Longs.length(page) == PAGE_SIZE) {
+      return Longs.get(page, index);
     }
     if (!NarrowPage.is(page)) {
       return SparsePage.get(page, index);
@@ -41,9 +41,9 @@ final class Page {
   }
 
   /** The page has room for the value. */
-  static void put(long[] page, int index, long value) {
-    if (page.length == PAGE_SIZE) {
-      page[index] = value;
+  static void put(long page, int index, long value) {
+    if (Longs.length(page) == PAGE_SIZE) {
+      Longs.set(page, index, value);
     } else if (NarrowPage.is(page)) {
       boolean hasCode = NarrowPage.takes(page, value);
       NarrowPage.put(page, index, hasCode ? value : 0);
@@ -55,7 +55,7 @@ final class Page {
     }
   }
 
-  static void forEach(long[] page, Values values) {
+  static void forEach(long page, Values values) {
     if (isSparse(page)) {
       SparsePage.forEach(page, values);
       return;
@@ -74,12 +74,12 @@ final class Page {
    * @param values how many it must have room for
    * @param coming a value that it must take too, or 0
    */
-  static long[] rebuilt(long[] page, int values, long coming) {
+  static long rebuilt(ItemMemory memory, long page, int values, long coming) {
     boolean isOutlier = NarrowPage.is(page) && !NarrowPage.takes(page, coming);
     if (isOutlier) {
       int length = Outliers.nextLength(page);
       if (length < Math.min(SparsePage.lengthFor(values), widenedLength(page, coming))) {
-        return Outliers.copy(page, length);
+        return Outliers.copy(memory, page, length);
       }
     }
 
@@ -95,16 +95,16 @@ final class Page {
     }
     int denseLength = denseLengthFor(width);
     int length = Math.min(SparsePage.lengthFor(values), denseLength);
-    long[] copy =
+    long copy =
         length == denseLength && width < Long.SIZE
-            ? NarrowPage.create(width, range.lowest, range.highest)
-            : new long[length];
+            ? NarrowPage.create(memory, width, range.lowest, range.highest)
+            : memory.allocate(length);
     forEach(page, (index, value) -> put(copy, index, value));
     return copy;
   }
 
   /** The most that a narrow page would take with a code for each value. It reads no code. */
-  private static int widenedLength(long[] page, long coming) {
+  private static int widenedLength(long page, long coming) {
     Range range = new Range();
     range.add(coming);
     range.add(NarrowPage.lowestOf(page));

@@ -1,14 +1,19 @@
 package io.freshet.search.index.column;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /** Every column at one moment. Any thread may read through it until it is released. */
 public final class Snapshot {
   final long position;
 
   private final long number;
   private final int items;
-  private volatile boolean released;
+  private final ItemMemory memory;
+  private final AtomicBoolean released = new AtomicBoolean();
 
-  Snapshot(long number, long position, int items) {
+  Snapshot(ItemMemory memory, long number, long position, int items) {
+    memory.retain();
+    this.memory = memory;
     this.number = number;
     this.position = position;
     this.items = items;
@@ -26,10 +31,12 @@ public final class Snapshot {
 
   /** Any thread may call. The writer frees what the snapshot held at its next chance. */
   public void release() {
-    released = true;
+    if (!released.getAndSet(true)) {
+      memory.release();
+    }
   }
 
   boolean isReleased() {
-    return released;
+    return released.get();
   }
 }

@@ -7,32 +7,34 @@ import java.lang.invoke.VarHandle;
  * A key never moves or leaves its array, so any thread may read while one writes.
  */
 final class SparsePage {
-  /** Shared by every page without a value. It has no room, so it is never written. */
-  static final long[] EMPTY = new long[2];
-
   private static final int SPREAD = 0x9E3779B1;
 
   private SparsePage() {}
 
-  static long get(long[] page, int index) {
+  static long get(long page, int index) {
     int at = placeOf(page, index);
-    return page[at] == index + 1 ? page[at + 1] : 0;
+    return Longs.get(page, at) == index + 1 ? Longs.get(page, at + 1) : 0;
   }
 
-  static boolean hasKey(long[] page, int index) {
-    return page[placeOf(page, index)] != 0;
+  static boolean hasKey(long page, int index) {
+    return Longs.get(page, placeOf(page, index)) != 0;
   }
 
-  private static int placeOf(long[] page, int index) {
-    return placeOf(page, 0, page.length, index);
+  private static int placeOf(long page, int index) {
+    return placeOf(page, 0, Longs.length(page), index);
   }
 
   /**
    * Where the item's pair is in the table at [from, to), or else the free pair that it would take.
    */
-  static int placeOf(long[] page, int from, int to, int index) {
+  static int placeOf(long page, int from, int to, int index) {
     int at = from + firstPlaceOf(to - from, index);
-    while (page[at] != 0 && page[at] != index + 1) {
+    // The count ends a search in an array that has been freed meanwhile.
+    for (int left = to - from; left > 0; left -= 2) {
+      long key = Longs.get(page, at);
+      if (key == 0 || key == index + 1) {
+        break;
+      }
       at = at + 2 == to ? from : at + 2;
     }
     return at;
@@ -42,14 +44,14 @@ final class SparsePage {
     return (int) ((Integer.toUnsignedLong(index * SPREAD) * length) >>> Integer.SIZE) & ~1;
   }
 
-  static void put(long[] page, int index, long value) {
+  static void put(long page, int index, long value) {
     putAt(page, placeOf(page, index), index, value);
   }
 
-  static void putAt(long[] page, int place, int index, long value) {
-    page[place + 1] = value;
+  static void putAt(long page, int place, int index, long value) {
+    Longs.set(page, place + 1, value);
     VarHandle.storeStoreFence();
-    page[place] = index + 1L;
+    Longs.set(page, place, index + 1L);
   }
 
   /** How many keys a table takes. One pair always stays free, to end a search. */
@@ -69,14 +71,14 @@ final class SparsePage {
     return length;
   }
 
-  static void forEach(long[] page, Page.Values values) {
-    forEach(page, 0, page.length, values);
+  static void forEach(long page, Page.Values values) {
+    forEach(page, 0, Longs.length(page), values);
   }
 
-  static void forEach(long[] page, int from, int to, Page.Values values) {
+  static void forEach(long page, int from, int to, Page.Values values) {
     for (int at = from; at < to; at += 2) {
-      if (page[at] != 0 && page[at + 1] != 0) {
-        values.accept((int) page[at] - 1, page[at + 1]);
+      if (Longs.get(page, at) != 0 && Longs.get(page, at + 1) != 0) {
+        values.accept((int) Longs.get(page, at) - 1, Longs.get(page, at + 1));
       }
     }
   }

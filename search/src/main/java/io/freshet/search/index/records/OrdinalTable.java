@@ -2,40 +2,70 @@ package io.freshet.search.index.records;
 
 import static com.google.common.base.Verify.verify;
 
-import com.google.common.math.IntMath;
+import io.freshet.search.index.column.ItemMemory;
+import io.freshet.search.index.column.Longs;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds ordinals by the hash of their id, which is all that it keeps of an id. One thread adds and
- * removes, and any thread finds the items that its view holds.
+ * removes, and any thread finds the items that its view holds. It is in many parts, so that growing
+ * never copies much at once.
  */
 final class OrdinalTable {
-  /** Open addressing. A slot is the hash followed by the ordinal plus one, or 0 if it is free. */
-  private volatile long[] slots = new long[16];
+  private static final int PARTS = 1 << 10;
 
   /** A search goes on past such a slot. */
   private static final long REMOVED = -1;
 
-  private static final int LEAST_SLOTS = 16;
+  private static final int LEAST_SLOTS = 4;
 
-  private int size;
+  /** A shard's hashes all start alike. */
+  private static final int SPREAD = 0x9E3779B1;
 
-  /** The slots that are not free. */
-  private int used;
+  private final ItemMemory memory;
+
+  /** Open addressing. A slot is the hash followed by the ordinal plus one, or 0 if it is free. */
+  private final AtomicLongArray parts = new AtomicLongArray(PARTS);
+
+  private final int[] sizes = new int[PARTS];
+
+  /** By part, the slots that are not free. */
+  private final int[] used = new int[PARTS];
+
+  OrdinalTable(ItemMemory memory) {
+    this.memory = memory;
+  }
 
   /** The first answer other than null that {@code check} gives for an ordinal with this hash. */
   <T> @Nullable T find(int hash, IntFunction<@Nullable T> check) {
-    long[] table = slots;
-    int mask = table.length - 1;
-    for (int at = hash & mask; table[at] != 0; at = (at + 1) & mask) {
-      long slot = table[at];
-      T found = isOf(slot, hash) ? check.apply((int) slot - 1) : null;
-      if (found != null) {
-        return found;
+    while (true) {
+      long epoch = memory.epoch();
+      long table = parts.get(partOf(hash));
+      for (int at = start(table, hash); ; at = after(table, at)) {
+        long slot = Longs.get(table, at);
+        if (!memory.isStill(epoch)) {
+          break;
+        }
+        T found = isOf(slot, hash) ? check.apply((int) slot - 1) : null;
+        if (found != null || slot == 0) {
+          return found;
+        }
       }
     }
-    return null;
+  }
+
+  private static int partOf(int hash) {
+    return hash & (PARTS - 1);
+  }
+
+  private static int start(long table, int hash) {
+    return (int) ((Integer.toUnsignedLong(hash * SPREAD) * Longs.length(table)) >>> Integer.SIZE);
+  }
+
+  private static int after(long table, int at) {
+    return at + 1 == Longs.length(table) ? 0 : at + 1;
   }
 
   private static boolean isOf(long slot, int hash) {
@@ -44,43 +74,41 @@ final class OrdinalTable {
 
   /** Reads the slot at which a search starts. */
   long touch(int hash) {
-    long[] table = slots;
-    return table[hash & (table.length - 1)];
+    long table = parts.getPlain(partOf(hash));
+    return Longs.get(table, start(table, hash));
   }
 
   /** The first ordinal with this hash, or -1. */
   int guess(int hash) {
-    long[] table = slots;
-    int mask = table.length - 1;
-    int at = hash & mask;
-    while (table[at] != 0 && !isOf(table[at], hash)) {
-      at = (at + 1) & mask;
+    long table = parts.getPlain(partOf(hash));
+    for (int at = start(table, hash); ; at = after(table, at)) {
+      long slot = Longs.get(table, at);
+      if (slot == 0 || isOf(slot, hash)) {
+        return (int) slot - 1;
+      }
     }
-    return (int) table[at] - 1;
-  }
-
-  long bytes() {
-    return (long) Long.BYTES * slots.length;
   }
 
   void add(int hash, int ordinal) {
-    size++;
-    if (++used > slots.length / 4 * 3) {
-      rebuild();
+    int part = partOf(hash);
+    sizes[part]++;
+    if (++used[part] > Longs.length(parts.get(part)) * 3 / 4) {
+      rebuild(part);
     }
-    insert(slots, slotOf(hash, ordinal));
+    insert(parts.get(part), slotOf(hash, ordinal));
   }
 
   void remove(int hash, int ordinal) {
-    long[] table = slots;
-    int at = hash & (table.length - 1);
-    while (table[at] != slotOf(hash, ordinal)) {
-      verify(table[at] != 0, "an ordinal is missing from its table");
-      at = (at + 1) & (table.length - 1);
+    int part = partOf(hash);
+    long table = parts.get(part);
+    int at = start(table, hash);
+    while (Longs.get(table, at) != slotOf(hash, ordinal)) {
+      verify(Longs.get(table, at) != 0, "an ordinal is missing from its table");
+      at = after(table, at);
     }
-    table[at] = REMOVED;
-    if (--size < table.length / 16 && table.length > LEAST_SLOTS) {
-      rebuild();
+    Longs.set(table, at, REMOVED);
+    if (--sizes[part] < Longs.length(table) / 16) {
+      rebuild(part);
     }
   }
 
@@ -88,24 +116,26 @@ final class OrdinalTable {
     return ((long) hash << 32) | (ordinal + 1);
   }
 
-  /** Makes a table that is at most five eighths full. */
-  private void rebuild() {
-    long[] rebuilt = new long[Math.max(LEAST_SLOTS, IntMath.ceilingPowerOfTwo(size / 5 * 8 + 8))];
-    for (long slot : slots) {
+  /** Makes a part that is at most four sevenths full. */
+  private void rebuild(int part) {
+    long old = parts.get(part);
+    long rebuilt = memory.allocate(sizes[part] * 7 / 4 + LEAST_SLOTS);
+    for (int at = 0; at < Longs.length(old); at++) {
+      long slot = Longs.get(old, at);
       if (slot != 0 && slot != REMOVED) {
         insert(rebuilt, slot);
       }
     }
-    slots = rebuilt;
-    used = size;
+    parts.set(part, rebuilt);
+    memory.free(old);
+    used[part] = sizes[part];
   }
 
-  private static void insert(long[] table, long slot) {
-    int mask = table.length - 1;
-    int at = (int) (slot >>> 32) & mask;
-    while (table[at] != 0) {
-      at = (at + 1) & mask;
+  private static void insert(long table, long slot) {
+    int at = start(table, (int) (slot >>> 32));
+    while (Longs.get(table, at) != 0) {
+      at = after(table, at);
     }
-    table[at] = slot;
+    Longs.set(table, at, slot);
   }
 }

@@ -1,6 +1,8 @@
 package io.freshet.search.index.records;
 
 import io.freshet.model.ItemId;
+import io.freshet.search.index.column.ItemMemory;
+import io.freshet.search.index.column.Longs;
 import java.security.SecureRandom;
 import java.util.Arrays;
 
@@ -23,7 +25,12 @@ final class RecordNotes {
   private static final int BYTES_PER_TERM = 7;
   private static final long KEY = new SecureRandom().nextLong(1, PRIME);
 
-  private long[][] pages = {};
+  private final ItemMemory memory;
+  private long[] pages = {};
+
+  RecordNotes(ItemMemory memory) {
+    this.memory = memory;
+  }
 
   /**
    * The id's bytes are the terms of a polynomial, which is worked out at the key, modulo a prime.
@@ -53,23 +60,25 @@ final class RecordNotes {
   void makeRoomFor(int ordinal) {
     while (ordinal >>> PAGE_BITS >= pages.length) {
       pages = Arrays.copyOf(pages, pages.length + 1);
-      pages[pages.length - 1] = new long[2 << PAGE_BITS];
+      pages[pages.length - 1] = memory.allocate(2 << PAGE_BITS);
     }
   }
 
   void put(int ordinal, long fingerprint, LastChange last, int marks) {
-    long[] page = pages[ordinal >>> PAGE_BITS];
-    page[2 * (ordinal & PAGE_MASK)] = last.sequence();
-    page[2 * (ordinal & PAGE_MASK) + 1] = fingerprint | (last.hidden() ? HIDDEN : 0) | marks;
+    long page = pages[ordinal >>> PAGE_BITS];
+    Longs.set(page, 2 * (ordinal & PAGE_MASK), last.sequence());
+    Longs.set(
+        page, 2 * (ordinal & PAGE_MASK) + 1, fingerprint | (last.hidden() ? HIDDEN : 0) | marks);
   }
 
   /** The item's record has been packed anew. */
   void clearMarks(int ordinal) {
-    pages[ordinal >>> PAGE_BITS][2 * (ordinal & PAGE_MASK) + 1] &= -HIDDEN;
+    Longs.set(
+        pages[ordinal >>> PAGE_BITS], 2 * (ordinal & PAGE_MASK) + 1, packed(ordinal) & -HIDDEN);
   }
 
   void erase(int ordinal) {
-    pages[ordinal >>> PAGE_BITS][2 * (ordinal & PAGE_MASK) + 1] = 0;
+    Longs.set(pages[ordinal >>> PAGE_BITS], 2 * (ordinal & PAGE_MASK) + 1, 0);
   }
 
   boolean isBlank(int ordinal) {
@@ -81,7 +90,7 @@ final class RecordNotes {
   }
 
   long sequence(int ordinal) {
-    return pages[ordinal >>> PAGE_BITS][2 * (ordinal & PAGE_MASK)];
+    return Longs.get(pages[ordinal >>> PAGE_BITS], 2 * (ordinal & PAGE_MASK));
   }
 
   boolean isHidden(int ordinal) {
@@ -93,10 +102,6 @@ final class RecordNotes {
   }
 
   private long packed(int ordinal) {
-    return pages[ordinal >>> PAGE_BITS][2 * (ordinal & PAGE_MASK) + 1];
-  }
-
-  long bytes() {
-    return (long) pages.length * Long.BYTES * (2 << PAGE_BITS);
+    return Longs.get(pages[ordinal >>> PAGE_BITS], 2 * (ordinal & PAGE_MASK) + 1);
   }
 }

@@ -86,10 +86,10 @@ public final class RecordStore implements Closeable {
 
   private final Workspace space;
   private final Column hashes;
-  private final OrdinalTable ordinals = new OrdinalTable();
+  private final OrdinalTable ordinals;
 
   private final Vacancies vacancies;
-  private final RecordNotes notes = new RecordNotes();
+  private final RecordNotes notes;
   private final ColdReads coldReads = new ColdReads();
   private final Prefetcher prefetcher = new Prefetcher(coldReads);
   private final RecordLog packed;
@@ -107,6 +107,8 @@ public final class RecordStore implements Closeable {
 
   public RecordStore(Workspace space) {
     this.space = space;
+    ordinals = new OrdinalTable(space.columns().memory());
+    notes = new RecordNotes(space.columns().memory());
     vacancies = new Vacancies(space.columns());
     hashes = space.columns().column("id hash");
     packed = log("records", new Policy(0.85, 0.4, 1 << 20, this::repack));
@@ -270,7 +272,7 @@ public final class RecordStore implements Closeable {
 
   /** The heap that the store takes beside its columns. */
   public long bytes() {
-    return notes.bytes() + ordinals.bytes() + words.vocabulary().bytes();
+    return words.vocabulary().bytes();
   }
 
   /**

@@ -241,6 +241,15 @@ public final class TermIndex implements Closeable {
     return rewrites;
   }
 
+  /** The heap that the segments' lists of items take. */
+  public long bytes() {
+    long docs = 0;
+    for (Segment segment : segments) {
+      docs += segment.maxDoc();
+    }
+    return Integer.BYTES * docs;
+  }
+
   /** About how much heap the open overlay takes. */
   long overlayBytes() {
     return overlay().bytes(segments.getLast().maxDoc());

@@ -6,12 +6,14 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
@@ -232,6 +234,45 @@ class ColumnsTest {
 
   private static long[] values(Columns from, String name) {
     return IntStream.range(0, from.items()).mapToLong(from.column(name)::get).toArray();
+  }
+
+  @Test
+  void aReaderNeverBelievesAPageThatWasFreedAndUsedAgain() throws Exception {
+    int items = 4096;
+    IntStream.range(0, items).forEach(_ -> columns.addItem());
+    Column other = columns.column("other");
+    column.set(7, 42);
+    Column.Reader view = column.at(columns.snapshot());
+    AtomicBoolean isOver = new AtomicBoolean();
+    try (ExecutorService reader = Executors.newSingleThreadExecutor()) {
+      Future<?> reads =
+          reader.submit(() -> {
+            int[] same = IntStream.generate(() -> 7).limit(2000).toArray();
+            long[] values = new long[same.length];
+            while (!isOver.get()) {
+              view.get(same, same.length, values);
+              assertThat(Arrays.stream(values).allMatch(value -> value == 42)).isTrue();
+            }
+          });
+      for (int round = 1; round < 2000; round++) {
+        for (int item = 8; item < 60; item++) {
+          column.set(item, round % 2 * -item);
+          other.set(item - 1, round % 2 * item);
+        }
+      }
+      isOver.set(true);
+      reads.get();
+    }
+  }
+
+  @Test
+  void aSnapshotOutlastsItsColumns() {
+    column.set(columns.addItem(), 42);
+    Snapshot snapshot = columns.snapshot();
+    columns.close();
+    assertThat(column.at(snapshot).get(0)).isEqualTo(42);
+    snapshot.release();
+    assertThat(column.get(0)).as("its memory has been given back").isZero();
   }
 
   @Test

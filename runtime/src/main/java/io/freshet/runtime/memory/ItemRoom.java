@@ -1,0 +1,26 @@
+package io.freshet.runtime.memory;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** The most memory that a node's search replicas may hold for their items, beside its heap. */
+public final class ItemRoom {
+  private static final long MACHINE_BYTES =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+
+  /** Compiled code, classes, threads and the least page cache. */
+  private static final long FIXED_BYTES = 512 << 20;
+
+  private ItemRoom() {}
+
+  /** With its reserve. */
+  public static long bytes(long heapBytes) {
+    return bytes(heapBytes, MACHINE_BYTES);
+  }
+
+  /** Four fifths of the heap's size, unless the heap and its stores leave less of the machine. */
+  static long bytes(long heapBytes, long machineBytes) {
+    long left = machineBytes - heapBytes - HeapShare.STORES.of(heapBytes) - FIXED_BYTES;
+    return Math.clamp(left, heapBytes / 4, heapBytes / 5 * 4);
+  }
+}
