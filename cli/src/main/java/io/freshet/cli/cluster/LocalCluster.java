@@ -58,7 +58,7 @@ public final class LocalCluster implements AutoCloseable {
   public static long heapMib(int nodes) {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.clamp((memory >> 20) * 2 / 5 / nodes, 256, MAX_DEFAULT_HEAP_MIB);
+    return Math.clamp((memory >> 20) / 4 / nodes, 256, MAX_DEFAULT_HEAP_MIB);
   }
 
   static LocalCluster start(LocalClusterBuilder settings) throws IOException {

@@ -51,7 +51,7 @@ final class NodeResources {
 
   /** With more records than this, a machine's files no longer fit in what the heap leaves of it. */
   long cachedLogBytes() {
-    return heapBytes / 2 / Math.max(1, openIndexes.get());
+    return heapBytes * 3 / 4 / Math.max(1, openIndexes.get());
   }
 
   /** How much the open overlays of one index may hold. They give way as its items take heap. */

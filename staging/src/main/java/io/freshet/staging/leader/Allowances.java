@@ -131,7 +131,7 @@ final class Allowances {
   }
 
   /**
-   * The room that a search node with this node's heap is sure to have, or else a quarter of its
+   * The room that a search node with this node's heap is sure to have, or else a part of its
    * reserve.
    */
   private Grant advance(int shard, long mostHeldBytes) {
@@ -139,7 +139,7 @@ final class Allowances {
     int shards =
         searchOf(shard).stream().mapToInt(node -> searchedOn(node, map).size()).max().orElse(1);
     long room = ItemRoom.bytes(env.heapBytes()) / shards;
-    long bytes = Math.max(room / 2 - mostHeldBytes, room / 40);
+    long bytes = Math.max(room / 3 - mostHeldBytes, room / 60);
     Allowance given =
         Allowance.newBuilder().setGrowthBytes(bytes).setItemBytes(Long.MAX_VALUE).build();
     return new Grant(null, given, env.loop().nanoTime(), new HashMap<>());

@@ -40,7 +40,7 @@ public final class Splits {
   private static final long MOST_ITEMS = 10_000_000;
 
   /** One shard may fill a machine: over 9 million items with 8 GiB of memory. */
-  private static final long HEAP_BYTES_AN_ITEM = 300;
+  private static final long HEAP_BYTES_AN_ITEM = 200;
 
   private static final long ITEMS_ON_ANY_MACHINE = 1_000_000;
 
