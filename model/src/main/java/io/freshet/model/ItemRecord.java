@@ -1,5 +1,10 @@
 package io.freshet.model;
 
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An item's complete record, as an assembler publishes it and a query returns it.
  *
@@ -16,5 +21,27 @@ public record ItemRecord(ItemId id, Visibility visibility, Row row) {
     /** Taken down, waiting for a group that could hide it, or missing a required group. */
     HIDDEN,
     DELETED
+  }
+
+  /** Without the fields that are not returned, and the groups that have no others. */
+  public ItemRecord returned(Configuration configuration) {
+    Row part = row;
+    for (GroupSpec group : configuration.groups()) {
+      if (group.returnsAll()) {
+        continue;
+      }
+      Cell cell = row.cell(group.id());
+      Fields fields = cell.fields();
+      if (group.fields().stream().noneMatch(FieldSpec::returned)) {
+        part = Row.EMPTY.withCellsOf(part, other -> other != group.id());
+      } else if (fields != null) {
+        @Nullable Object[] values = fields.toArray(group.fieldSlots());
+        group.fields().stream()
+            .filter(field -> !field.returned())
+            .forEach(field -> values[field.id()] = null);
+        part = part.with(cell.withFields(Fields.of(values)));
+      }
+    }
+    return new ItemRecord(id, visibility, part);
   }
 }

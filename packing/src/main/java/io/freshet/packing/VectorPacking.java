@@ -2,6 +2,7 @@ package io.freshet.packing;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
+import io.freshet.model.config.Precision;
 import org.apache.lucene.util.BitUtil;
 
 /**
@@ -15,6 +16,11 @@ final class VectorPacking {
   /** The scheme that drops low bits which are 0 in every float. Lower schemes are decimals. */
   private static final int SHIFTED = SCALES.length;
 
+  private static final int HALVES = SHIFTED + 1;
+
+  /** Multiples of one float, which follows the scheme's numbers. */
+  private static final int STEPS = SHIFTED + 2;
+
   private static final int LARGEST_DECIMAL = 1 << 24;
 
   private VectorPacking() {}
@@ -25,9 +31,9 @@ final class VectorPacking {
     for (int i = 0; i < floats.length; i++) {
       floats[i] = (int) BitUtil.VH_LE_INT.get(bytes, from + i * Float.BYTES);
     }
-    int[] decimals = new int[floats.length];
-    int scheme = toDecimals(floats, decimals);
-    int[] codes = scheme == SHIFTED ? floats : decimals;
+    int[] codes = new int[floats.length];
+    float step = stepOf(floats);
+    int scheme = encode(floats, step, codes);
     int usedBits = 0;
     for (int code : codes) {
       usedBits |= code;
@@ -44,7 +50,57 @@ final class VectorPacking {
       pending >>>= bits & ~7;
       bits &= 7;
     }
-    out.varint(scheme).varint(shift).varint(width).raw(packed, 0, packed.length - Long.BYTES);
+    out.varint(scheme).varint(shift).varint(width);
+    if (scheme == STEPS) {
+      out.varint(Float.floatToRawIntBits(step));
+    }
+    out.raw(packed, 0, packed.length - Long.BYTES);
+  }
+
+  private static float stepOf(int[] floats) {
+    int largest = 0;
+    for (int bits : floats) {
+      largest = Math.max(largest, bits & Integer.MAX_VALUE);
+    }
+    return Float.intBitsToFloat(largest) / Precision.MOST_STEPS;
+  }
+
+  /** Returns the first scheme whose codes give every float back. */
+  private static int encode(int[] floats, float step, int[] codes) {
+    if (fits(STEPS, floats, step, codes)) {
+      return STEPS;
+    }
+    int decimals = toDecimals(floats, codes);
+    if (decimals < SHIFTED) {
+      return decimals;
+    }
+    if (fits(HALVES, floats, step, codes)) {
+      return HALVES;
+    }
+    System.arraycopy(floats, 0, codes, 0, floats.length);
+    return SHIFTED;
+  }
+
+  private static boolean fits(int scheme, int[] floats, float step, int[] codes) {
+    for (int i = 0; i < floats.length; i++) {
+      float number = Float.intBitsToFloat(floats[i]);
+      codes[i] =
+          scheme == STEPS
+              ? Math.round(number / step) & 0xff
+              : Short.toUnsignedInt(Float.floatToFloat16(number));
+      if (decode(scheme, codes[i], step) != floats[i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int decode(int scheme, int code, float step) {
+    if (scheme <= SHIFTED) {
+      return scheme == SHIFTED ? code : fromDecimal(code, SCALES[scheme]);
+    }
+    return Float.floatToRawIntBits(
+        scheme == HALVES ? Float.float16ToFloat((short) code) : (byte) code * step);
   }
 
   /** Fills an array, from an offset to its end, with what {@link #write} was given. */
@@ -54,6 +110,7 @@ final class VectorPacking {
     int scheme = in.varint32();
     int shift = in.varint32();
     int width = in.varint32();
+    float step = scheme == STEPS ? Float.intBitsToFloat(in.varint32()) : 0;
     int at = in.position();
     long pending = 0;
     for (int to = from, bits = 0; to < into.length; to += Float.BYTES) {
@@ -63,7 +120,7 @@ final class VectorPacking {
       int code = (int) (pending & ((1L << width) - 1)) << shift;
       pending >>>= width;
       bits -= width;
-      BitUtil.VH_LE_INT.set(into, to, scheme == SHIFTED ? code : fromDecimal(code, SCALES[scheme]));
+      BitUtil.VH_LE_INT.set(into, to, decode(scheme, code, step));
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
+import io.freshet.model.config.Precision;
 import io.freshet.packing.ValuePacking.Packed;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Random;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.lucene.util.VectorUtil;
 import org.junit.jupiter.api.Test;
 
 class ValuePackingTest {
@@ -29,11 +31,31 @@ class ValuePackingTest {
     assertThat(bitsEach(x -> Math.rint(x * 1e4) / 1e4)).isBetween(14, 18);
     assertThat(bitsEach(x -> Math.rint(x * 30))).isBetween(7, 10);
     assertThat(bitsEach(x -> Float.float16ToFloat(Float.floatToFloat16((float) x))))
-        .isBetween(16, 21);
+        .isBetween(16, 17);
     assertThat(bitsEach(x -> x)).isBetween(32, 34);
     assertThat(bitsEach(x -> x * 1e15)).isBetween(32, 34);
     assertThat(bitsEach(x -> x * 1e-42)).isLessThanOrEqualTo(34);
     assertThat(bitsEach(x -> x * 0)).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void roundedVectorsKeepTheirDirectionAndTakeTheirPrecisionsBits() {
+    for (int trial = 0; trial < 2000; trial++) {
+      Precision precision = trial % 2 == 0 ? Precision.HALF : Precision.BYTE;
+      double size = Math.pow(10, random.nextDouble(-4, 0.5));
+      float[] exact = new float[DIMENSIONS];
+      for (int i = 0; i < exact.length; i++) {
+        exact[i] = (float) (size * random.nextGaussian());
+      }
+      float[] rounded = precision.round(exact.clone());
+
+      assertThat(precision.round(rounded.clone())).isEqualTo(rounded);
+      assertThat(VectorUtil.cosine(exact, rounded)).isGreaterThan(0.9998f);
+      Fields value = Fields.of(null, rounded);
+      Packed packed = pack(value);
+      assertThat(packing.unpack(packed)).isEqualTo(value);
+      assertThat(packed.to()).isLessThan((precision == Precision.HALF ? 2 : 1) * DIMENSIONS + 20);
+    }
   }
 
   private int bitsEach(DoubleUnaryOperator rounding) {

@@ -15,6 +15,7 @@ import io.freshet.search.index.ShardIndexes;
 import io.freshet.server.http.Door;
 import io.freshet.server.http.HttpListener;
 import io.freshet.server.http.Route;
+import io.freshet.server.resources.NodeSizes;
 import io.freshet.server.resources.ResourceWatch;
 import io.freshet.server.routes.Api;
 import io.freshet.server.routes.Backend;
@@ -149,6 +150,7 @@ public final class Server implements AutoCloseable {
                   // In the same task, so that no heartbeat says otherwise.
                   made.control().publish(Warmth.COLD);
                   made.shards().room().expectGrants();
+                  NodeSizes.serve(environment, settings.data(), indexes);
                   return completedFuture(made);
                 }));
     started.push(() -> {

@@ -16,10 +16,21 @@ public final class StatusCommand extends RemoteCommand {
   @Option(names = "--check", description = "Exits with 1 if the cluster has any problem.")
   private boolean check;
 
+  @Option(
+      names = "--sizes",
+      description =
+          "Shows instead what nodes, shards and fields take, and how many more items fit.")
+  private boolean sizes;
+
   @Override
   protected int run(FreshetClient client) {
+    if (sizes) {
+      print(client.call(Request.of("GET", "/v1/status/sizes")), this::describeSizes);
+    }
     JsonNode status = client.call(Request.of("GET", "/v1/status"));
-    print(status, this::describe);
+    if (!sizes) {
+      print(status, this::describe);
+    }
     return check && !status.path("healthy").asBoolean() ? 1 : 0;
   }
 
@@ -93,6 +104,42 @@ public final class StatusCommand extends RemoteCommand {
               + splitting.path("shards_wanted").asInt()
               + ".");
     }
+  }
+
+  private void describeSizes(JsonNode reply) {
+    say(
+        "%s items; %s"
+            .formatted(
+                figure(reply, reply.path("items"), "%,d"),
+                reply.hasNonNull("more_items_fit")
+                    ? "about %,d more fit".formatted(reply.path("more_items_fit").asLong())
+                    : "too few to tell how many more fit"));
+    if (reply.path("partial").asBoolean()) {
+      say("  ! the figures leave out the nodes and shards that did not answer");
+    }
+    section(
+        reply.path("nodes"),
+        inMib(
+            new TextTable().properties("id"),
+            "disk_bytes",
+            "disk_limit",
+            "memory_bytes",
+            "memory_limit"));
+    section(
+        reply.path("shards"),
+        inMib(new TextTable().properties("shard"), "staging_bytes", "search_bytes"));
+    section(reply.path("fields"), inMib(new TextTable().properties("field"), "index_bytes"));
+  }
+
+  private static TextTable inMib(TextTable start, String... properties) {
+    TextTable table = start;
+    for (String property : properties) {
+      table =
+          table.column(
+              property.replace("_bytes", "").replace('_', ' '),
+              row -> "%,.1f MiB".formatted(row.path(property).asDouble() / (1 << 20)));
+    }
+    return table;
   }
 
   /** A figure over all shards is a lower bound if some did not answer, and says nothing if 0. */

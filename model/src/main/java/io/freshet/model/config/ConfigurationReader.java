@@ -150,7 +150,8 @@ final class ConfigurationReader {
   private static FieldSpec field(int id, String name, Setting spec) {
     boolean longForm = spec.json().isObject();
     if (longForm) {
-      spec.allowOnly("type", "index", "weight", "phrases", "analyzer", "dimensions");
+      spec.allowOnly(
+          "type", "index", "weight", "phrases", "analyzer", "dimensions", "precision", "returned");
     }
     String label = (longForm ? spec.get("type") : spec).oneOf("type", TYPES);
     FieldType type = FieldType.valueOf(label.toUpperCase(Locale.ROOT));
@@ -169,7 +170,16 @@ final class ConfigurationReader {
         weight.isGiven() ? weight.positiveNumber(MAX_WEIGHT) : 1,
         phrases.flagOr(true),
         dimensions.isGiven() ? (int) dimensions.integer(1, FieldSpec.MAX_DIMENSIONS) : 0,
-        language(optionOf(FieldType.TEXT, type, spec.get("analyzer"))));
+        language(optionOf(FieldType.TEXT, type, spec.get("analyzer"))),
+        spec.get("returned").flagOr(true),
+        precision(optionOf(FieldType.VECTOR, type, spec.get("precision"))));
+  }
+
+  private static Precision precision(Setting precision) {
+    return precision.isGiven()
+        ? Precision.valueOf(
+            precision.oneOf("precision", List.of("float", "half", "byte")).toUpperCase(Locale.ROOT))
+        : Precision.FLOAT;
   }
 
   private static @Nullable Language language(Setting analyzer) {

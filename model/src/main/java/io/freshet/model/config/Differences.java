@@ -126,6 +126,11 @@ final class Differences {
       rebuildIf(was.phrases() != now.phrases(), "change phrases" + of);
       rebuildIf(was.language() != now.language(), "change analyzer" + of);
       rebuildIf(was.dimensions() != now.dimensions(), "change dimensions" + of);
+      // A resend would no longer equal what is stored.
+      refuseIf(was.precision() != now.precision(), "change the precision" + of);
+      if (was.returned() != now.returned()) {
+        inPlace("change returned" + of + " to " + now.returned());
+      }
       if (was.weight() != now.weight()) {
         inPlace("change weight" + of + " to " + now.weight());
       }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param phrases whether a text field keeps word positions
  * @param dimensions a vector's length; 0 if any length is taken, and for other types
  * @param language the one whose stems a text field holds too; null with the standard analyzer
+ * @param returned false if searches and gets leave its value out
  */
 public record FieldSpec(
     int id,
@@ -20,7 +21,9 @@ public record FieldSpec(
     float weight,
     boolean phrases,
     int dimensions,
-    @Nullable Language language) {
+    @Nullable Language language,
+    boolean returned,
+    Precision precision) {
   public static final int MAX_DIMENSIONS = 4096;
 
   /** A field with the standard analyzer. */
@@ -32,10 +35,17 @@ public record FieldSpec(
       float weight,
       boolean phrases,
       int dimensions) {
-    this(id, name, type, indexed, weight, phrases, dimensions, null);
+    this(id, name, type, indexed, weight, phrases, dimensions, null, true, Precision.FLOAT);
   }
 
   FieldSpec onlyStored() {
-    return new FieldSpec(id, name, type, false, weight, phrases, dimensions, language);
+    return new FieldSpec(
+        id, name, type, false, weight, phrases, dimensions, language, returned, precision);
+  }
+
+  /** For reading a value that is not stored, such as a search's vector. */
+  public FieldSpec unrounded() {
+    return new FieldSpec(
+        id, name, type, indexed, weight, phrases, dimensions, language, returned, Precision.FLOAT);
   }
 }

@@ -121,4 +121,13 @@ public record GroupSpec(
     }
     return false;
   }
+
+  public boolean returnsAll() {
+    for (FieldSpec field : fields) {
+      if (!field.returned()) {
+        return false;
+      }
+    }
+    return true;
+  }
 }

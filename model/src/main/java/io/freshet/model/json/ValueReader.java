@@ -65,7 +65,7 @@ public final class ValueReader {
       case DOUBLE -> real(in);
       case BOOLEAN -> flag(in);
       case TIMESTAMP -> timestamp(in);
-      case VECTOR -> vector(in, field.dimensions());
+      case VECTOR -> field.precision().round(vector(in, field.dimensions()));
       case JSON -> jsonText(in);
     };
   }

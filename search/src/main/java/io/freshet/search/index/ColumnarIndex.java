@@ -56,6 +56,7 @@ final class ColumnarIndex implements ShardIndex {
   /** Looking for upkeep costs as much as some ten changes, so not every generation does it. */
   private static final Duration BETWEEN_UPKEEP = Duration.ofMillis(200);
 
+  private static final Duration BETWEEN_MEASURES = Duration.ofSeconds(5);
   private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
 
   private final NodeResources node;
@@ -88,6 +89,7 @@ final class ColumnarIndex implements ShardIndex {
   private long heapBytes;
 
   private long upkeepNanos;
+  private long measuredAt;
   private long bytesSinceUpkeep;
 
   ColumnarIndex(NodeResources node, Path folder, Configuration configuration) throws IOException {
@@ -128,6 +130,7 @@ final class ColumnarIndex implements ShardIndex {
       throw e;
     }
     checkpointedAt = node.nanoTime.getAsLong();
+    measuredAt = checkpointedAt - BETWEEN_MEASURES.toNanos();
     upkeepNanos = checkpointedAt - BETWEEN_UPKEEP.toNanos();
     account(columns.bytes() + fields.bytes() + records.bytes());
   }
@@ -189,6 +192,10 @@ final class ColumnarIndex implements ShardIndex {
   private void upkeepAtRest() throws IOException {
     upkeepNanos = node.nanoTime.getAsLong();
     upkeep();
+    if (upkeepNanos - measuredAt >= BETWEEN_MEASURES.toNanos()) {
+      measuredAt = upkeepNanos;
+      node.bytesByField.put(folder, fields.bytesByField());
+    }
     if (checkpoint == null && isCheckpointDue()) {
       checkpoint = startCheckpoint();
     }
@@ -326,6 +333,7 @@ final class ColumnarIndex implements ShardIndex {
   private void closeParts() throws IOException {
     node.openIndexes.decrementAndGet();
     account(0);
+    node.bytesByField.remove(folder);
     IOUtils.close(fields, records, retired, vectors, columns::close);
   }
 }

@@ -16,6 +16,7 @@ import io.freshet.packing.CodedText;
 import io.freshet.packing.Vocabulary;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.records.StoredRecord;
+import io.freshet.search.index.terms.FieldLengths;
 import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
@@ -84,6 +85,7 @@ final class FieldIndexes implements Closeable {
   private static final int STRAGGLERS_AT_A_TIME = 256;
 
   private static final int STRAGGLERS_BYTES_AT_A_TIME = 1 << 20;
+  private static final int DOCS_SAMPLED_FOR_SIZES = 200;
   private static final int TEXT_BYTES_PER_CODED_BYTE = 3;
 
   final PendingGroups pending;
@@ -377,6 +379,27 @@ final class FieldIndexes implements Closeable {
   /** The heap that it takes for its items, beside the overlays. */
   long bytes() {
     return termIndexes.stream().mapToLong(TermIndex::bytes).sum();
+  }
+
+  /** What each field's index takes. The text fields share one, in proportion to their words. */
+  Map<FieldRef, Long> bytesByField() {
+    FieldLengths lengths = FieldLengths.sample(text.view(), DOCS_SAMPLED_FOR_SIZES);
+    long words = Math.max(1, lengths.fields().stream().mapToLong(lengths::words).sum());
+    return Maps.toMap(
+        fields.keySet(),
+        ref -> {
+          IndexedField field = requireNonNull(fields.get(ref));
+          return switch (field.type()) {
+            case TEXT -> (long) ((double) text.storedBytes() * lengths.words(field.key()) / words);
+            case VECTOR -> vectors.storedBytes(ref);
+            case KEYWORD -> {
+              KeywordIndex keyword = requireNonNull(keywords.get(ref));
+              yield keyword.masks.bytes() + keyword.rare.storedBytes();
+            }
+            default ->
+                requireNonNull(numbers.get(ref)).columns().stream().mapToLong(Column::bytes).sum();
+          };
+        });
   }
 
   long rewrites() {

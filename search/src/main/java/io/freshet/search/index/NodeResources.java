@@ -1,8 +1,12 @@
 package io.freshet.search.index;
 
+import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.search.index.upkeep.Buffers;
 import io.freshet.search.index.upkeep.Lanes;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -32,6 +36,9 @@ final class NodeResources {
 
   /** What the indexes hold for their items, and cannot write to the disk instead. */
   final AtomicLong heldBytes = new AtomicLong();
+
+  /** By an open index's folder, what it last said of its fields' sizes. */
+  final Map<Path, Map<FieldRef, Long>> bytesByField = new ConcurrentHashMap<>();
 
   private final long heapBytes;
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.Environment;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
@@ -14,7 +15,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -124,6 +127,16 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   @Override
   public long heldBytes() {
     return resources.heldBytes.get();
+  }
+
+  /** What each field's index took a moment ago, in all open indexes. Any thread may call. */
+  public Map<FieldRef, Long> bytesByField() {
+    Map<FieldRef, Long> sums = new HashMap<>();
+    resources
+        .bytesByField
+        .values()
+        .forEach(index -> index.forEach((field, bytes) -> sums.merge(field, bytes, Long::sum)));
+    return sums;
   }
 
   /** Close the indexes first. */

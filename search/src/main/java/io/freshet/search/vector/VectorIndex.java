@@ -197,6 +197,16 @@ public final class VectorIndex implements Closeable {
         field, _ -> space.columns().column(field.group() + "." + field.field() + " vector"));
   }
 
+  /** A field's runs and its column. */
+  public long storedBytes(FieldRef field) {
+    return locations(field).bytes()
+        + stores.entrySet().stream()
+            .filter(store -> store.getKey().field().equals(field))
+            .flatMap(store -> store.getValue().runs().stream())
+            .mapToLong(run -> run.path().toFile().length())
+            .sum();
+  }
+
   private VectorStore store(FieldRef field, int width) {
     return stores.computeIfAbsent(
         new Kind(field, width),

@@ -207,7 +207,7 @@ public final class ResourceWatch implements AutoCloseable {
   }
 
   /** Files come and go meanwhile, so it is about right. */
-  private static long sizeOf(Path folder) {
+  static long sizeOf(Path folder) {
     AtomicLong bytes = new AtomicLong();
     try {
       Files.walkFileTree(

@@ -786,6 +786,50 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/status/sizes:
+    get:
+      operationId: getSizes
+      summary: What nodes, shards and fields take, and how many more items fit.
+      x-roles: [monitor]
+      responses:
+        "200":
+          description: A shard's figures are those of its largest copy, and a field's are of all copies.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [partial, items, nodes, shards, fields]
+                properties:
+                  partial: {type: boolean}
+                  items: {type: integer, format: int64}
+                  more_items_fit: {type: integer, format: int64}
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        disk_bytes: {type: integer, format: int64}
+                        disk_limit: {type: integer, format: int64}
+                        memory_bytes: {type: integer, format: int64}
+                        memory_limit: {type: integer, format: int64}
+                  shards:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        shard: {type: integer}
+                        staging_bytes: {type: integer, format: int64}
+                        search_bytes: {type: integer, format: int64}
+                  fields:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        field: {type: string}
+                        index_bytes: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/node:
     get:
       operationId: getUsage

@@ -243,9 +243,11 @@ public final class Column {
     }
 
     private long stampOf(int ordinal) {
-      long stamp = Longs.get(pageOf(stamps, ordinal), ordinal & PAGE_MASK);
-      Reference.reachabilityFence(this);
-      return stamp;
+      try {
+        return Longs.get(pageOf(stamps, ordinal), ordinal & PAGE_MASK);
+      } finally {
+        Reference.reachabilityFence(this);
+      }
     }
   }
 }

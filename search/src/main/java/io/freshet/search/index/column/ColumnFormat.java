@@ -28,7 +28,8 @@ import org.apache.lucene.util.IOConsumer;
  * its number and every column's part. A column's page starts with a number. {@link #NARROW} is
  * followed by its length and its longs. {@link #DENSE} is followed by its first value, a width, and
  * that many bytes of each value's difference from the first. {@link #SPARSE} is followed by
- * nothing. Then come a count of items, and the index and value of each, which replaces any before it. After all columns come the cells that changed while the page was copied.
+ * nothing. Then come a count of items, and the index and value of each, which replaces any before
+ * it. After all columns come the cells that changed while the page was copied.
  *
  * <p>Going by pages lets an item's undo entries be walked once for all columns. A viral item has
  * thousands by the time that its page is written.

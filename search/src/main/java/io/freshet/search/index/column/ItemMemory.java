@@ -109,9 +109,11 @@ public final class ItemMemory {
   /** Whether what was read since this epoch was taken can be believed. Any thread may call. */
   public boolean isStill(long taken) {
     VarHandle.loadLoadFence();
-    boolean same = epoch == taken;
-    Reference.reachabilityFence(this);
-    return same;
+    try {
+      return epoch == taken;
+    } finally {
+      Reference.reachabilityFence(this);
+    }
   }
 
   long usedBytes() {
@@ -124,9 +126,12 @@ public final class ItemMemory {
 
   /** The last user gives the memory back. Any thread may call. */
   void release() {
-    if (users.decrementAndGet() == 0) {
-      regions.forEach(Region::clear);
+    try {
+      if (users.decrementAndGet() == 0) {
+        regions.forEach(Region::clear);
+      }
+    } finally {
+      Reference.reachabilityFence(this);
     }
-    Reference.reachabilityFence(this);
   }
 }

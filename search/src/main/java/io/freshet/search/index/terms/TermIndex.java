@@ -250,6 +250,11 @@ public final class TermIndex implements Closeable {
     return Integer.BYTES * docs;
   }
 
+  /** Its segments and its column. */
+  public long storedBytes() {
+    return stored().stream().mapToLong(DiskSegment::bytes).sum() + locations.bytes();
+  }
+
   /** About how much heap the open overlay takes. */
   long overlayBytes() {
     return overlay().bytes(segments.getLast().maxDoc());

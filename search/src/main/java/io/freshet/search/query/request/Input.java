@@ -128,7 +128,7 @@ record Input(JsonNode json, String place) {
   }
 
   Object value(FieldSpec field) {
-    return placed(() -> ValueReader.read(json, field));
+    return placed(() -> ValueReader.read(json, field.unrounded()));
   }
 
   private void requireAtMost(int most) {

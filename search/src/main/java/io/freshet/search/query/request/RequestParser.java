@@ -3,6 +3,7 @@ package io.freshet.search.query.request;
 import com.google.common.primitives.Floats;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -219,11 +221,30 @@ public final class RequestParser {
 
   private @Nullable Fetch fetch(Words words) {
     Fetch.Builder fetch = Fetch.newBuilder();
-    body.optional("fields").map(this::chosenFields).ifPresent(fetch::setChosen);
+    body.optional("fields")
+        .map(this::chosenFields)
+        .or(this::returnedFields)
+        .ifPresent(fetch::setChosen);
     body.optional("highlight").map(at -> highlight(at, words)).ifPresent(fetch::setHighlight);
     boolean idsOnly =
         fetch.hasChosen() && fetch.getChosen().getFieldsCount() == 0 && !fetch.hasHighlight();
     return idsOnly ? null : fetch.build();
+  }
+
+  /** Empty if all are. */
+  private Optional<FieldChoice> returnedFields() {
+    List<GroupSpec> groups = configuration.groups();
+    if (groups.stream().allMatch(GroupSpec::returnsAll)) {
+      return Optional.empty();
+    }
+    List<FieldId> returned = groups.stream().flatMap(RequestParser::returnedOf).toList();
+    return Optional.of(FieldChoice.newBuilder().addAllFields(returned).build());
+  }
+
+  private static Stream<FieldId> returnedOf(GroupSpec group) {
+    return group.fields().stream()
+        .filter(FieldSpec::returned)
+        .map(field -> new NamedField(group, field).id());
   }
 
   private FieldChoice chosenFields(Input names) {
@@ -231,9 +252,13 @@ public final class RequestParser {
     for (Input name : names.elements(Limits.NAMED_FIELDS)) {
       GroupSpec group = configuration.group(name.text());
       if (group != null) {
-        NamedField.all(group).forEach(field -> chosen.add(field.id()));
+        returnedOf(group).forEach(chosen::add);
       } else {
-        chosen.add(NamedField.find(configuration, name.text(), name).id());
+        NamedField field = NamedField.find(configuration, name.text(), name);
+        if (!field.spec().returned()) {
+          throw name.refuse(field.name() + " has 'returned: false' in the configuration");
+        }
+        chosen.add(field.id());
       }
     }
     return FieldChoice.newBuilder().addAllFields(chosen).build();

@@ -256,8 +256,8 @@ class ColumnsTest {
           });
       for (int round = 1; round < 2000; round++) {
         for (int item = 8; item < 60; item++) {
-          column.set(item, round % 2 * -item);
-          other.set(item - 1, round % 2 * item);
+          column.set(item, round % 2L * -item);
+          other.set(item - 1, round % 2L * item);
         }
       }
       isOver.set(true);

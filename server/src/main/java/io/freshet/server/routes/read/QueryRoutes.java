@@ -115,7 +115,8 @@ public final class QueryRoutes {
                 .toReply(marks);
           }
           return Reply.object(out -> {
-            RecordWriter.writeRecordProperties(out, backend.configuration(), record);
+            RecordWriter.writeRecordProperties(
+                out, backend.configuration(), record.returned(backend.configuration()));
             marks.accept(out);
           });
         });

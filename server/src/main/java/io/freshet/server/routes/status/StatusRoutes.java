@@ -24,7 +24,10 @@ public final class StatusRoutes {
   }
 
   public List<Route> routes() {
-    return List.of(Route.get("/v1/status", this::status).allow(Permission.MONITOR).forRecovery());
+    return List.of(
+        Route.get("/v1/status", this::status).allow(Permission.MONITOR).forRecovery(),
+        Route.get("/v1/status/sizes", _ -> Sizes.read(backend).thenApply(Reply::value))
+            .allow(Permission.MONITOR));
   }
 
   private CompletableFuture<Reply> status(Call call) {
