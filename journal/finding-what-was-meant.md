@@ -54,3 +54,11 @@ A node keeps the best hits of each collapsed value. No hit of the true page is l
 A cursor could carry each value's count, but would grow with every page. So a page is ranked from the start, and the cursor says only how deep to go.
 
 A cursor carries the `now` of its boosts, or decaying scores would fall past it and repeat. `filter` takes the true time, because a client could forge the cursor and see an embargoed item.
+
+## What it cost
+
+Synonyms were first listed by the stems of their first words. With 9,000 lists and eight languages, the first search after `config apply` stemmed them all on the loop, for 6.8 s.
+Now only those that begin like a typed word are stemmed, and that search takes 0.2 s. The largest query that is allowed in eight languages still takes 0.3 to 0.8 s on a cold node.
+
+A plain search of a million items took 13 to 25% more CPU than 0.4.0's on the same index. A profile put half of that in parsing, and a fifth in bounding a clause by its best form. Both got a short path
+for plain words. Afterwards it was still about 20% dearer, but on an index of a newer format, and with the parts in the same shares as before. The rest of the cause was not found.
