@@ -1,5 +1,7 @@
 # One call for a batch, and few hubs
 
+The number of hubs is now fixed, and fetches go through the relays: see [search-tree.md](search-tree.md).
+
 ## The problem
 
 On 96 machines a search was 101 messages and 27 ms of CPU, of which 11 were not ranking. [Hubs](hubs.md) were meant to share packets, but hardly did. With one hub for

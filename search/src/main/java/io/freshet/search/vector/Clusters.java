@@ -45,12 +45,23 @@ record Clusters(
    * @param slack as {@link Probe#slack} gives it
    */
   static boolean mayHold(float centre, float closeness, float wanted, float slack) {
-    return mayHold(centre, closeness, sine(closeness), wanted, slack);
+    return wanted <= 0 || closeness <= 0 || wanted * closeness - centre <= slack * sine(closeness);
   }
 
-  /** The same without square roots, given the closeness's sine. */
-  static boolean mayHold(float centre, float closeness, float sine, float wanted, float slack) {
-    return wanted <= 0 || closeness <= 0 || wanted * closeness - centre <= slack * sine;
+  /**
+   * The same for all clusters, without a branch, so that the compiler takes many at once. A
+   * negative margin means no.
+   */
+  static void margins(
+      float[] centres, float[] closeness, float[] sines, float wanted, float slack, float[] into) {
+    float always = wanted <= 0 ? Float.POSITIVE_INFINITY : 0;
+    float positive = Math.max(0, wanted);
+    float leeway = wanted <= 0 ? 0 : slack;
+    for (int i = 0; i < centres.length; i++) {
+      into[i] =
+          Math.max(
+              -closeness[i], always + centres[i] + leeway * sines[i] - positive * closeness[i]);
+    }
   }
 
   /** The arguments are those of {@link #mayHold}, for one vector. */

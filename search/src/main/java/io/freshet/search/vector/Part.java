@@ -10,7 +10,7 @@ final class Part {
   static final int LONGEST_READ = 256;
 
   /** Reaching a cluster in memory costs as much as scanning so many slots. */
-  private static final int SLOTS_PER_VISIT = 32;
+  private static final int SLOTS_PER_VISIT = 96;
 
   /** Reading a slot apart from its neighbours does. */
   private static final int SLOTS_PER_PICK = 3;
@@ -29,6 +29,7 @@ final class Part {
   private final long wantedSections;
   private final int inSections;
   private final float costOfASlot;
+  private int swept;
 
   Part(
       int number,
@@ -69,28 +70,29 @@ final class Part {
 
   /** Adds the clusters that have slots, and whose centres may be at least so near. */
   void offerNear(float least, Pool clusters) {
-    float[] highest = probe.highestCosines();
-    for (int cluster = 0; cluster < highest.length; cluster++) {
-      if (highest[cluster] >= least && extents.size(cluster) > 0) {
+    for (int cluster : probe.clustersFrom(least)) {
+      if (extents.size(cluster) > 0) {
         clusters.add(probe.cosine(cluster), number, cluster);
       }
     }
   }
 
   /**
-   * Adds the clusters that are left and may hold a vector of this cosine.
+   * Adds the clusters that are left and may hold a vector of this cosine, until they cost too much.
    *
    * @return about what visiting them costs, in slots
    */
-  long offerRest(float wanted, Pool clusters) {
+  long offerRest(float wanted, long mostCost, Pool clusters) {
     Clusters all = slots.clusters();
     float[] highest = probe.highestCosines();
     float[] loosest = extents.loosest();
     float[] sines = extents.sines();
     float slack = probe.slack(wanted);
+    float[] margins = shard.margins(highest.length);
+    Clusters.margins(highest, loosest, sines, wanted, slack, margins);
     long cost = 0;
-    for (int cluster = 0; cluster < highest.length; cluster++) {
-      if (Clusters.mayHold(highest[cluster], loosest[cluster], sines[cluster], wanted, slack)
+    for (int cluster = 0; cluster < highest.length && cost <= mostCost; cluster++) {
+      if (margins[cluster] >= 0
           && !done[cluster]
           && extents.size(cluster) > 0
           && mayHold(cluster, loosest[cluster], wanted)) {
@@ -130,12 +132,37 @@ final class Part {
       if (count == 0) {
         break;
       }
-      keepHopeful(cluster, wanted, sketches, picked, count, hopeful);
+      keepHopeful(cluster, wanted, sketches, 0, count, hopeful);
       closeness = Sketch.closeness(sketches[count * words - 1]);
       from = count < read ? end : picked[count - 1] + 1;
       all += count;
     }
     return all;
+  }
+
+  /**
+   * Goes on through the clusters that are left, as they lie. Where few could be skipped, that
+   * spares each its own waits for memory.
+   *
+   * @return how many slots it read; 0 at the end
+   */
+  int sweep(float wanted, long[] sketches, Pool hopeful) {
+    int count = read(swept, slots.size(), LONGEST_READ, shard.picked, sketches);
+    swept = count < LONGEST_READ ? slots.size() : shard.picked[count - 1] + 1;
+    for (int from = 0, to = 0; from < count; from = to) {
+      int cluster = clusterOf(sketches, from);
+      while (to < count && clusterOf(sketches, to) == cluster) {
+        to++;
+      }
+      if (!done[cluster]) {
+        keepHopeful(cluster, wanted, sketches, from, to, hopeful);
+      }
+    }
+    return count;
+  }
+
+  private int clusterOf(long[] sketches, int index) {
+    return Sketch.cluster(sketches[(index + 1) * words - 1]);
   }
 
   /** Reads the first wanted slots in [from, to), and says how many there were. */
@@ -154,12 +181,13 @@ final class Part {
   }
 
   private void keepHopeful(
-      int cluster, float wanted, long[] sketches, int[] picked, int count, Pool hopeful) {
+      int cluster, float wanted, long[] sketches, int from, int to, Pool hopeful) {
+    int[] picked = shard.picked;
     float base = probe.base(cluster);
     float agreeing = probe.agreeing(cluster);
     long[] accepted = shard.accepted();
-    hopeful.reserve(count);
-    for (int i = 0; i < count; i++) {
+    hopeful.reserve(to - from);
+    for (int i = from; i < to; i++) {
       if (accepted == null
           || ShardScan.has(accepted, Sketch.ordinal(sketches[(i + 1) * words - 1]))) {
         float highest = probe.highest(sketches, i * words, base, agreeing);

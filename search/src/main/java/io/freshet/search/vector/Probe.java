@@ -1,5 +1,7 @@
 package io.freshet.search.vector;
 
+import java.util.Arrays;
+
 /** A search's target, prepared for the {@link Sketch}es of one set of clusters. */
 final class Probe {
   /** How many deviations an estimate is raised by. A neighbour is lost only past that. */
@@ -17,6 +19,10 @@ final class Probe {
   /** Without this margin, one in 64 targets that are like the stored vectors would skip nothing. */
   private static final float SHARE_OF_USUAL_CLOSENESS = 0.9f;
 
+  /** Estimates are off by more once in three million. */
+  private static final float SURE_DEVIATIONS = 5;
+
+  private final boolean isSure;
   private final Code target;
   private final CentreTable centres;
   private final Leeways leeways;
@@ -35,10 +41,16 @@ final class Probe {
   private final long[] twos;
   private final long[] fours;
   private final float step;
+  private int[] listed = {};
+  private float listedFrom = Float.POSITIVE_INFINITY;
   private int allLevels;
   private float roundingVariance;
 
-  Probe(Code target, Clusters clusters) {
+  /**
+   * @param isSure whether it skips only what is all but certain to be too far
+   */
+  Probe(Code target, Clusters clusters, boolean isSure) {
+    this.isSure = isSure;
     this.target = target;
     centres = clusters.table();
     count = clusters.count();
@@ -61,7 +73,7 @@ final class Probe {
     agreeing = new float[count];
     cosines = highestOf(clusters.origin());
     leeways =
-        isWithin(SHARE_OF_USUAL_CLOSENESS * clusters.leeways().usualCloseness())
+        !isSure && isWithin(SHARE_OF_USUAL_CLOSENESS * clusters.leeways().usualCloseness())
             ? clusters.leeways()
             : Leeways.UNKNOWN;
   }
@@ -88,7 +100,7 @@ final class Probe {
           centres.signs()[word], signs[word], ones[word], twos[word], fours[word], levels);
     }
     float base = target.cosine(origin.direction()) * origin.length();
-    float most = agreeing(base, origin.length(), CENTRE_DEVIATIONS);
+    float most = agreeing(base, origin.length(), isSure ? SURE_DEVIATIONS : CENTRE_DEVIATIONS);
     float twoSteps = 2 * step;
     float[] offsets = centres.offsets();
     float[] factors = centres.factors();
@@ -124,6 +136,21 @@ final class Probe {
     return cosines;
   }
 
+  /** The clusters whose centres may be at least so near. The parts that share it ask alike. */
+  int[] clustersFrom(float least) {
+    if (least != listedFrom) {
+      int[] found = new int[count];
+      int size = 0;
+      for (int cluster = 0; cluster < count; cluster++) {
+        found[size] = cluster;
+        size += cosines[cluster] >= least ? 1 : 0;
+      }
+      listed = Arrays.copyOf(found, size);
+      listedFrom = least;
+    }
+    return listed;
+  }
+
   /** The target's cosine with a cluster's centre. */
   float cosine(int cluster) {
     compare(cluster);
@@ -153,7 +180,7 @@ final class Probe {
       float length = centres.lengths()[cluster];
       cosines[cluster] = centres.cosine(target, cluster, scratch);
       bases[cluster] = cosines[cluster] * length;
-      agreeing[cluster] = agreeing(bases[cluster], length, DEVIATIONS);
+      agreeing[cluster] = agreeing(bases[cluster], length, isSure ? SURE_DEVIATIONS : DEVIATIONS);
     }
   }
 

@@ -149,11 +149,15 @@ final class Run implements Slots, Retired.Stored {
   }
 
   /**
-   * Copies the sketches of scattered slots. The first loop is short, so that its cache misses
-   * overlap.
+   * Copies the sketches of scattered slots. The first loop only fills the cache. It is short, so
+   * that its cache misses overlap.
    */
   void sketches(int[] slots, int count, long[] into) {
-    for (int word = words - 1; word >= 0; word--) {
+    for (int i = 0; i < count; i++) {
+      long first = (long) slots[i] * words;
+      into[i] = sketches.getAtIndex(LONG, first) + sketches.getAtIndex(LONG, first + words - 1);
+    }
+    for (int word = 0; word < words; word++) {
       for (int i = 0; i < count; i++) {
         into[i * words + word] = sketches.getAtIndex(LONG, (long) slots[i] * words + word);
       }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class ShardScan {
   private long @Nullable [] accepted;
 
   private int nextAccepted;
+  private float[] margins = {};
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
   private long touched;
@@ -39,7 +41,7 @@ final class ShardScan {
       Column.Reader locations,
       int dimensions,
       Sieve sieve,
-      Code target,
+      Function<Clusters, Probe> newProbe,
       Map<Slots, SlotSections> sections,
       long wantedSections,
       List<Part> all) {
@@ -52,7 +54,7 @@ final class ShardScan {
     parts = new Part[store.parts().size()];
     for (int i = 0; i < parts.length; i++) {
       Slots slots = store.parts().get(i);
-      Probe probe = probes.computeIfAbsent(slots.clusters(), of -> new Probe(target, of));
+      Probe probe = probes.computeIfAbsent(slots.clusters(), newProbe);
       parts[i] = new Part(all.size(), this, slots, probe, sections.get(slots), wantedSections);
       all.add(parts[i]);
     }
@@ -61,6 +63,12 @@ final class ShardScan {
   static boolean has(long[] bits, int index) {
     int word = index >>> 6;
     return word < bits.length && (bits[word] >>> index & 1) != 0;
+  }
+
+  /** Room for a number for each of so many clusters. */
+  float[] margins(int clusters) {
+    margins = margins.length < clusters ? new float[clusters] : margins;
+    return margins;
   }
 
   long @Nullable [] accepted() {

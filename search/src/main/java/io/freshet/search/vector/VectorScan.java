@@ -19,8 +19,8 @@ import org.apache.lucene.util.hnsw.FloatHeap;
  *
  * <p>It starts with the nearest clusters, which usually hold the answer and lift the threshold
  * above most others. They also show what share of the items the filter accepts. Then it takes the
- * cheaper way to the end: through the clusters that are left, or through the items that are
- * accepted.
+ * cheapest way to the end: through the clusters that are left, through all slots in order, or
+ * through the items that are accepted.
  */
 public final class VectorScan {
   /** A search of no more slots compares every code. */
@@ -91,6 +91,7 @@ public final class VectorScan {
   private long costOfAll;
   private long mostAccepted;
   private int round = FIRST_ROUND;
+  private int unsettled;
   private boolean missesNone;
 
   /**
@@ -118,7 +119,7 @@ public final class VectorScan {
               held.locations().at(view.snapshot),
               dimensions,
               sieve,
-              target,
+              of -> new Probe(target, of, missesNone),
               view.sections.ofRuns(),
               sections,
               parts));
@@ -137,8 +138,8 @@ public final class VectorScan {
   }
 
   /**
-   * Has it compare every code, so that its result depends neither on the clusters nor on how many
-   * are wanted.
+   * Has it skip only what is all but certain to be too far, so that its result depends neither on
+   * the clusters nor on how many are wanted. Call it before any view is added.
    */
   public void missNone() {
     missesNone = true;
@@ -146,7 +147,7 @@ public final class VectorScan {
 
   /** Lets it ignore all but so many of the nearest slots, whether or not they are accepted. */
   public void stayWithin(double slots) {
-    if (slots <= MOST_REACH && !isExhaustive()) {
+    if (slots <= MOST_REACH && !missesNone && !isExhaustive()) {
       shortlist.stayWithin((int) Math.ceil(slots));
     }
   }
@@ -163,7 +164,7 @@ public final class VectorScan {
 
   /** Whether it has so few vectors to choose from that it compares every code, and misses none. */
   private boolean isExhaustive() {
-    return missesNone || size <= FEW_SLOTS || mostAccepted <= FEW_ACCEPTED;
+    return size <= FEW_SLOTS || mostAccepted <= FEW_ACCEPTED;
   }
 
   /** Ends the search. */
@@ -178,14 +179,17 @@ public final class VectorScan {
     }
     // Without a threshold no cluster can be ruled out, so none is looked at until it must be.
     boolean rulesOut = funnel.threshold() > 0;
-    long throughClusters = rulesOut ? offerRest(funnel) : costOfAll;
+    long byCluster = rulesOut ? offerRest(funnel) : costOfAll;
+    long throughClusters = Math.min(byCluster, costOfAll);
     if (2 * likelyAccepted(funnel) < inSections
         && costOfSievingAll(funnel) < throughClusters
         && sieveAll(funnel) < throughClusters) {
       visitAccepted(funnel);
+    } else if (byCluster > costOfAll) {
+      sweep(funnel);
     } else {
       if (!rulesOut) {
-        offerRest(funnel);
+        parts.forEach(part -> part.offerRest(funnel.threshold(), Long.MAX_VALUE, clusters));
       }
       visitClusters(funnel, () -> false);
     }
@@ -215,11 +219,11 @@ public final class VectorScan {
     }
   }
 
-  /** Returns about what visiting them costs, in slots. */
+  /** Returns about what visiting them costs, in slots. It stops once a sweep would cost less. */
   private long offerRest(Funnel funnel) {
     long cost = 0;
     for (Part part : parts) {
-      cost += part.offerRest(funnel.threshold(), clusters);
+      cost += cost > costOfAll ? 0 : part.offerRest(funnel.threshold(), costOfAll - cost, clusters);
     }
     return cost;
   }
@@ -229,18 +233,35 @@ public final class VectorScan {
     Pool band = new Pool();
     clusters.moveBestWithin(FIRST_MARGIN, band);
     for (int count = SECOND_BAND; band.size() > 0 && !stop.getAsBoolean(); count *= 2) {
-      int read = 0;
+
       for (int i = 0; i < band.size(); i++) {
         Part part = parts.get(band.part(i));
-        read += part.visit(band.number(i), funnel.threshold(), sketches, funnel.hopeful);
-        if (read >= round) {
-          funnel.settle();
-          read = 0;
-          round = Math.min(LONGEST_ROUND, 2 * round);
-        }
+        settleIfDue(
+            part.visit(band.number(i), funnel.threshold(), sketches, funnel.hopeful), funnel);
       }
       funnel.settle();
+      unsettled = 0;
       clusters.moveBest(count, band);
+    }
+  }
+
+  private void sweep(Funnel funnel) throws IOException {
+    for (Part part : parts) {
+      int read;
+      do {
+        read = part.sweep(funnel.threshold(), sketches, funnel.hopeful);
+        settleIfDue(read, funnel);
+      } while (read > 0);
+    }
+    funnel.settle();
+  }
+
+  private void settleIfDue(int read, Funnel funnel) throws IOException {
+    unsettled += read;
+    if (unsettled >= round) {
+      funnel.settle();
+      unsettled = 0;
+      round = Math.min(LONGEST_ROUND, 2 * round);
     }
   }
 

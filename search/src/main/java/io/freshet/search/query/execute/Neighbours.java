@@ -55,6 +55,10 @@ final class Neighbours {
 
   void addTo(QueryReply.Builder reply) throws IOException {
     VectorScan scan = new VectorScan(field, target, wanted);
+    if (isFused) {
+      // One missed neighbour would shift every later rank, so that pages repeat and skip items.
+      scan.missNone();
+    }
     shards
         .views()
         .forEach((shard, view) -> {
@@ -65,10 +69,7 @@ final class Neighbours {
               sections(conditions, view),
               new Passing(filter, view, shards.segmentsOf(shard)));
         });
-    if (isFused) {
-      // One missed neighbour would shift every later rank, so that pages repeat and skip items.
-      scan.missNone();
-    }
+
     if (near.hasBar()) {
       scan.startFrom(near.getBar());
     } else if (near.getShown() > 0 && filter.isListed(shards.segments())) {

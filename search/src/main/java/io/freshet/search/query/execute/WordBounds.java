@@ -2,11 +2,14 @@ package io.freshet.search.query.execute;
 
 import static io.freshet.search.index.docs.DocSet.WINDOW_LONGS;
 
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.ListPostings;
 import io.freshet.search.index.terms.Tier;
 import io.freshet.search.index.terms.WeightedDocs;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +86,10 @@ final class WordBounds {
       return ceilingWithout(null);
     }
 
+    DocSet docs() {
+      return DocSets.any(Arrays.stream(forms).map(form -> form.all).toList());
+    }
+
     float ceilingWithout(@Nullable Word left) {
       float most = 0;
       for (Word form : forms) {
@@ -138,6 +145,47 @@ final class WordBounds {
       sum += clauses.get(i).ceiling();
     }
     return sum;
+  }
+
+  /**
+   * Holds every doc that is left and meets enough of the clauses, and weighty ones, to reach a
+   * score.
+   */
+  DocSet reaching(float score) {
+    if (clauses.size() < 2) {
+      return DocSets.EVERY;
+    }
+    List<Clause> byCeiling = new ArrayList<>(clauses);
+    byCeiling.sort(Comparator.comparingDouble(Clause::ceiling).reversed());
+    double[] shares = clauses.stream().mapToDouble(Clause::share).sorted().toArray();
+    int least = 1;
+    for (double lost = Arrays.stream(shares).sum() - shares[shares.length - 1];
+        least < shares.length && fallsShort(byCeiling.subList(0, least), lost, score);
+        least++) {
+      lost -= shares[shares.length - 1 - least];
+    }
+    int weighty = byCeiling.size();
+    while (weighty > 1
+        && fallsShort(
+            byCeiling.subList(weighty - 1, byCeiling.size()),
+            byCeiling.stream().limit(weighty - 1).mapToDouble(Clause::share).sum(),
+            score)) {
+      weighty--;
+    }
+    List<DocSet> docs = byCeiling.stream().map(Clause::docs).toList();
+    return DocSets.all(
+        List.of(
+            least > 1 ? DocSets.atLeast(least, docs) : DocSets.EVERY,
+            weighty < docs.size() ? DocSets.any(docs.subList(0, weighty)) : DocSets.EVERY));
+  }
+
+  /**
+   * @param lost the share of the words that the doc lacks
+   */
+  private boolean fallsShort(List<Clause> met, double lost, float score) {
+    return met.stream().mapToDouble(Clause::ceiling).sum()
+            * (sharesCount ? 1 - lost * Contenders.SLACK : 1)
+        < score;
   }
 
   void readTiers() {

@@ -1,7 +1,6 @@
 package io.freshet.search.query.execute;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.FieldSpans;
 import io.freshet.search.index.terms.Term;
@@ -140,9 +139,11 @@ final class WordQuery {
   /** Each segment would otherwise wait for one cache miss after another. */
   private void touchTerms(List<Segment> segments, boolean isScored) {
     List<Term> terms = new ArrayList<>();
-    for (Form form : Iterables.concat(wanted)) {
-      if (form.spelling.getRelation() != Clause.Relation.SPACING) {
-        Collections.addAll(terms, form.terms);
+    for (List<Form> forms : wanted) {
+      for (Form form : forms) {
+        if (form.spelling.getRelation() != Clause.Relation.SPACING) {
+          Collections.addAll(terms, form.terms);
+        }
       }
     }
     if (wholeFields != null && isScored) {

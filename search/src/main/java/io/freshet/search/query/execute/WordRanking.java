@@ -30,6 +30,9 @@ final class WordRanking {
   /** A pass that costs fewer entries is as quick as a few tiers. */
   private static final int LEAST_COST_WITH_TIERS = 4000;
 
+  /** Where a match may lack words, so many are worth ruling out by the words that they lack. */
+  private static final int LEAST_MATCHES_WORTH_NARROWING = 64;
+
   private final List<Segment> segments;
   private final WordQuery words;
   private final Matcher matcher;
@@ -87,6 +90,10 @@ final class WordRanking {
     Intersection docs = new Intersection(segment, DocSets.all(strong));
     rankTiers(docs, collector);
     if (collector.isHopeful()) {
+      if (words.least < words.wanted.size() && docs.estimate() > LEAST_MATCHES_WORTH_NARROWING) {
+        strong.add(collector.bounds().reaching(collector.needed()));
+        docs = new Intersection(segment, DocSets.all(strong));
+      }
       matcher.search(docs, collector);
     }
   }

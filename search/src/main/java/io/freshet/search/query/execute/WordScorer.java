@@ -7,8 +7,10 @@ import io.freshet.search.index.text.Token;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.Explanation;
 import io.freshet.search.query.wire.WordScore;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,8 @@ final class WordScorer {
     this.overlap = reader.query.overlap;
     this.clauses = clauses;
     best = new Occurrences[clauses.size()];
-    weights = new long[clauses.size()][0];
+    weights = new long[clauses.size()][];
+    Arrays.fill(weights, LongsRef.EMPTY_LONGS);
   }
 
   /**
