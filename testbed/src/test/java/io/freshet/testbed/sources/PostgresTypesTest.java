@@ -58,7 +58,7 @@ class PostgresTypesTest extends PostgresFixture {
         "k few, t few, j short_doc, g _grade",
         "'{ab,\"c d\"}', '{ab,cd}', '[1]', 'a'",
         "fields: {k: keyword, t: text, j: json, g: keyword}",
-        "{'k':['ab','c d'],'t':'ab, cd','j':[1],'g':'a'}");
+        "{'k':['ab','c d'],'t':'ab, \u2029cd','j':[1],'g':'a'}");
   }
 
   @Test
