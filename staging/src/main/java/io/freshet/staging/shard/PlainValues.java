@@ -80,13 +80,6 @@ final class PlainValues {
       return completedFuture(true);
     }
     byte[] to = next.length > 0 ? next : RowKeys.pastLastLargeValue();
-    return Futures.supply(
-        env.loop(),
-        env.workers().serial("staging-compact"),
-        () -> {
-          shard.store.compact(uncompactedFrom, to);
-          uncompactedFrom = to;
-          return true;
-        });
+    return shard.compact(uncompactedFrom, to).thenRun(() -> uncompactedFrom = to);
   }
 }

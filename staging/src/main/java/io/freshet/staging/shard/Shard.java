@@ -3,6 +3,7 @@ package io.freshet.staging.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.freshet.runtime.Futures;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.StateMachine;
@@ -297,6 +298,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     if (!entry.getConfiguration().isEmpty()) {
       configure(Configuration.decode(entry.getConfiguration()), now);
     }
+    boolean hadLeftovers = splits.lineage().hasLeftoverItems();
     Conflicts conflicts = new Conflicts();
     Rewrites rewrites = new Rewrites(rows, edition);
     surplusByBatch = new long[entry.getBatchesCount()];
@@ -336,6 +338,9 @@ public final class Shard implements StateMachine<List<ByteString>> {
       decisions.add(out.toByteString());
     }
     appliedIndex = index;
+    if (hadLeftovers && !splits.lineage().hasLeftoverItems()) {
+      compactFrom(requireNonNull(splits.bound()).getFirstHash());
+    }
     if (changedBytes() > budget * 2 / 3 || sideKeys.changedBytes() > budget / 4) {
       writeBack.request();
     }
@@ -360,6 +365,28 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
     readFor = null;
     return kept;
+  }
+
+  /** As {@link KeyValueStore#compact}, on a worker of its own. */
+  CompletableFuture<Boolean> compact(byte[] from, byte[] to) {
+    return Futures.supply(
+        env.loop(),
+        env.workers().serial("staging-compact"),
+        () -> {
+          store.compact(from, to);
+          return true;
+        });
+  }
+
+  /** Frees the room of the rows that a split took. If this fails, later compactions do it. */
+  private void compactFrom(int hash) {
+    byte[] firstRow = RowKeys.firstWithHash(RowKeys.firstRow(), hash);
+    byte[] firstValue = RowKeys.firstWithHash(RowKeys.firstLargeValue(), hash);
+    var _ =
+        writeBack
+            .request()
+            .thenCompose(_ -> compact(firstRow, RowKeys.pastLastRow()))
+            .thenCompose(_ -> compact(firstValue, RowKeys.pastLastLargeValue()));
   }
 
   private void configure(Configuration next, long now) {
