@@ -1,6 +1,6 @@
 # More items in a GiB: packed records, narrow pages and cold tables
 
-Whole records are no longer compressed: [numbered words](numbered-words.md) replaced that.
+Whole records are no longer compressed: [numbered words](numbered-words.md) replaced that. Staging no longer compresses tables: it [packs its values](packed-staging.md).
 
 ## The problem
 

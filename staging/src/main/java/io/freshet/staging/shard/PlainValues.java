@@ -7,7 +7,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.freshet.model.Fields;
 import io.freshet.model.RowKeys;
 import io.freshet.runtime.Environment;
-import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.wire.ShardState;

@@ -3,7 +3,6 @@ package io.freshet.staging.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.freshet.runtime.Futures;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.StateMachine;
@@ -19,6 +18,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.earlier.LinesBeforeCreations;
