@@ -54,11 +54,13 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalClusterBuilder(dir);
   }
 
-  /** The heap of each of so many nodes: together two fifths of the memory, and 3 GiB at most. */
-  public static long heapMib(int nodes) {
+  /** A heap for each of so many processes: together two fifths of the memory, and 3 GiB at most. */
+  public static long heapMib(int nodes) { return heapMib(nodes, 40); }
+
+  private static long heapMib(int nodes, int percent) {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.clamp((memory >> 20) / 4 / nodes, 256, MAX_DEFAULT_HEAP_MIB);
+    return Math.clamp((memory >> 20) * percent / 100 / nodes, 256, MAX_DEFAULT_HEAP_MIB);
   }
 
   static LocalCluster start(LocalClusterBuilder settings) throws IOException {
@@ -254,7 +256,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private List<String> javaArguments(int node) {
     List<String> arguments = new ArrayList<>();
-    arguments.addAll(List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib(size) + "m"));
+    arguments.addAll(List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib(size, /* percent= */ 25) + "m"));
     arguments.addAll(settings.jvmArguments(node));
     arguments.add("--data=" + data(node));
     arguments.add("--config=" + dir.resolve(CONFIG));

@@ -1,5 +1,6 @@
 package io.freshet.testbed.api;
 
+import io.freshet.runtime.memory.ItemRoom;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -219,7 +220,7 @@ class PlantedDamageTest {
   @Test
   void aSecondIndexForWhichANodeHasNoHeapIsGivenUp() throws InterruptedException {
     start(1, 0);
-    heldBytes = environments.getFirst().heapBytes() / 2;
+    heldBytes = ItemRoom.bytes(environments.getFirst().heapBytes());
     Node node = nodes.getFirst();
     node.backend(environments.getFirst())
         .rebuilds()
