@@ -60,6 +60,9 @@ a sort of everything 69 and 96, and the writer 1,527 and 1,742 µs a generation.
 
 The first incremental checkpoint put all of one checkpoint's pages into one file. That file stayed until its last page had been saved again, and a test of the disk's use failed. A file now holds a sixteenth at most.
 
+A test of the merge rule, written after the runs above, found that a load of 9 million rewrote each document 3.2 times, where we had guessed 2.2. Segments that were nearly full
+kept being merged with two small ones. All that are not full are now merged once they make three quarters of the largest, and the same test counts under 2.
+
 ## What was not simplified
 
 We meant to delete the grants (`Allowances`, `Growth`, `CopyRoom`). They stayed. While a shard's search replicas are away, staging still acknowledges writes, and all must fit when

@@ -55,7 +55,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** A heap for each of so many processes: together two fifths of the memory, and 3 GiB at most. */
-  public static long heapMib(int nodes) { return heapMib(nodes, 40); }
+  public static long heapMib(int nodes) {
+    return heapMib(nodes, 40);
+  }
 
   private static long heapMib(int nodes, int percent) {
     long memory =
@@ -256,7 +258,8 @@ public final class LocalCluster implements AutoCloseable {
 
   private List<String> javaArguments(int node) {
     List<String> arguments = new ArrayList<>();
-    arguments.addAll(List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib(size, /* percent= */ 25) + "m"));
+    arguments.addAll(
+        List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib(size, /* percent= */ 25) + "m"));
     arguments.addAll(settings.jvmArguments(node));
     arguments.add("--data=" + data(node));
     arguments.add("--config=" + dir.resolve(CONFIG));

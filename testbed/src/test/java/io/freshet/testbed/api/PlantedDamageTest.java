@@ -1,6 +1,5 @@
 package io.freshet.testbed.api;
 
-import io.freshet.runtime.memory.ItemRoom;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -32,6 +31,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
 import io.freshet.search.IndexView;

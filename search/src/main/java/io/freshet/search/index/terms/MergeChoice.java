@@ -26,6 +26,7 @@ final class MergeChoice {
   /** So many that are not full may always stay, however many are. */
   private static final int LEAST_OPEN_SEGMENTS = 5;
 
+  private static final double SHARE_THAT_FILLS = 0.75;
   private static final int LEAST_MERGED = 3;
   private static final int MAX_IDLE_SEGMENTS = 2;
   private static final double LEAST_SHARE_WORTH_REWRITING_ALL = 0.2;
@@ -89,9 +90,14 @@ final class MergeChoice {
       }
     }
     List<Segment> open = notFull(segments);
-    return open.size() > Math.max(LEAST_OPEN_SEGMENTS, MAX_SEGMENTS - full)
-        ? smallest(open)
-        : List.of();
+    if (open.size() <= Math.max(LEAST_OPEN_SEGMENTS, MAX_SEGMENTS - full)) {
+      return List.of();
+    }
+    // Making a full segment at once spares rewriting large ones for each few small ones.
+    boolean fillOne =
+        bytesOf(open) >= SHARE_THAT_FILLS * mostBytes
+            || open.stream().mapToLong(Segment::currentCount).sum() >= SHARE_THAT_FILLS * MOST_DOCS;
+    return fillOne ? open : smallest(open);
   }
 
   /** With CPU to spare: all that are not full, unless the largest is nearly all of them already. */
