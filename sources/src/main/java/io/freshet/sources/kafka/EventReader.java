@@ -131,7 +131,7 @@ final class EventReader {
     }
 
     ReadEvent event() {
-      return new ReadEvent(event, place, traits, unsure, snapshot, log, life);
+      return new ReadEvent(event, place, traits, unsure, snapshot, inLog.entry(), log, life);
     }
 
     Rejection rejection(String reason) {

@@ -79,6 +79,7 @@ public final class KafkaSource implements Source {
 
   final GroupSpec group;
   final EventReader reader;
+  final PaddedIds paddedIds;
   final boolean isOnlyWriter;
   final boolean mayMissLives;
   final String name;
@@ -99,6 +100,7 @@ public final class KafkaSource implements Source {
         "topic",
         "tables",
         "reuses_ids",
+        "padded_ids",
         "group",
         "format",
         "paths",
@@ -117,6 +119,7 @@ public final class KafkaSource implements Source {
     mayMissLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
     connectCheck = block.get("connect").isGiven() ? new ConnectCheck(block.get("connect")) : null;
     isDebezium = Settings.text(block.get("format"), "").equals("debezium");
+    paddedIds = PaddedIds.of(block.get("padded_ids"), configuration, isDebezium);
     properties = Settings.textMap(block.get("properties"));
     for (String key : properties.keySet()) {
       if (FIXED.containsKey(key)) {
@@ -126,6 +129,13 @@ public final class KafkaSource implements Source {
     properties.put(
         "bootstrap.servers",
         block.get("brokers").values().stream().map(Setting::text).collect(Collectors.joining(",")));
+  }
+
+  static boolean flag(Setting setting, boolean unset) {
+    if (setting.isGiven() && !setting.json().isBoolean()) {
+      throw setting.error("expected true or false");
+    }
+    return setting.isGiven() ? setting.json().booleanValue() : unset;
   }
 
   private static List<String> tables(Setting block) {
@@ -356,7 +366,8 @@ public final class KafkaSource implements Source {
   public List<Reading> completed(Context context, List<Reading> readings)
       throws InterruptedException {
     // A tombstone that would need a sweep was never kept as a letter.
-    return new StoredCheck(context, group, () -> {}, null).passed(readings);
+    return paddedIds.passed(
+        context, new StoredCheck(context, group, () -> {}, null).passed(readings));
   }
 
   /** Approves the sweep that a dead letter has asked about. */

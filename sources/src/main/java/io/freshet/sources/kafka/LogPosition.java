@@ -64,6 +64,11 @@ record LogPosition(
         : 0;
   }
 
+  /** The position of its entry in the binary log; 0 for any other log. */
+  long entry() {
+    return version.size() > 1 ? position - version.part(2) : 0;
+  }
+
   LogEvent as(LogEvent.Kind kind, LogEvent.Numbering numbering) {
     return new LogEvent(kind, numbering, position, commit, opensStream, 0);
   }

@@ -25,13 +25,9 @@ final class ReuseOfIds {
   private ReuseOfIds() {}
 
   static boolean mayGoUnnoticed(Setting block, GroupSpec group, Configuration configuration) {
-    Setting reuses = block.get("reuses_ids");
-    if (reuses.isGiven() && !reuses.json().isBoolean()) {
-      throw reuses.error("expected true or false");
-    }
-    return group.id() == configuration.owner()
+    return KafkaSource.flag(block.get("reuses_ids"), true)
+        && group.id() == configuration.owner()
         && !block.get("paths").get("life").isGiven()
-        && (!reuses.isGiven() || reuses.json().booleanValue())
         && configuration.groups().stream()
             .anyMatch(
                 other -> other.id() != group.id() && other.inputs().isEmpty() && !other.canHide());

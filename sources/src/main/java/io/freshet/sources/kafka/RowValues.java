@@ -10,6 +10,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
+import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.VersionJson;
 import io.freshet.sources.support.JsonMapping;
@@ -22,6 +23,7 @@ import io.freshet.sources.values.ConversionTable;
 import io.freshet.sources.values.Literals;
 import io.freshet.sources.values.Takedowns;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
@@ -39,6 +41,12 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
   /** What {@code column.propagate.source.type} calls the strings that have no padding. */
   private static final Set<String> UNPADDED =
       Set.of("TEXT", "_TEXT", "VARCHAR", "_VARCHAR", "CITEXT");
+
+  private static final Set<FieldType> NUMBERS =
+      Set.of(FieldType.LONG, FieldType.DOUBLE, FieldType.VECTOR);
+
+  /** A float's infinity comes as a string too. */
+  private static final Pattern BASE64 = Pattern.compile("(?!Infinity$)[A-Za-z0-9+/]+={0,2}");
 
   /**
    * Where the paths start in an event that is no envelope: in its payload, unless they name that.
@@ -136,6 +144,9 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
     if (!value.isString()) {
       return new Document(value);
     }
+    if (!schema.isObject() && NUMBERS.contains(field.type())) {
+      refuseBase64(value.stringValue());
+    }
     boolean mayBePadded =
         field.type() == FieldType.KEYWORD
             && !connector.equals("mysql")
@@ -146,6 +157,15 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
     return new Scalar(
         namesJson(schema, connector) ? ColumnType.TEXT : ColumnType.TEXT_OR_JSON,
         mayBePadded ? Literals.unpadded(value.stringValue()) : value.stringValue());
+  }
+
+  /** Debezium's decimals come in base64 by default, and a negative one's may be all digits. */
+  private static void refuseBase64(String text) {
+    if (text.length() % 4 == 0 && BASE64.matcher(text).matches()) {
+      throw new InvalidInputException(
+          Names.quote(text)
+              + " may be a decimal in base64; send schemas, or set decimal.handling.mode=double");
+    }
   }
 
   /** Whether the schema would say so if the column were JSON. MariaDB's JSON is plain text. */

@@ -45,6 +45,11 @@ public record ImportSweep(
       if (!context.hasShard(cursor.shard())) {
         throw new InvalidInputException("the cursor names no shard of this cluster");
       }
+      if (scope == Sweep.Scope.GONE_AND_UNSURE && cursor.equals(Sweep.Cursor.START)) {
+        context
+            .lastCompleteImport(group.id())
+            .update(last -> last == null ? beganAtMillis : Math.max(last, beganAtMillis));
+      }
       Sweep.Page swept =
           new Sweep(
                   context,

@@ -50,8 +50,11 @@ public record Reload(Context context, int group, Fence fence, Predicate<Cell> is
 
   @Override
   public Verdict judge(ItemId id, Cell cell, int shard) {
-    // A split dates every cell that it moves.
-    long attestedAt = fence.sequences().containsKey(shard) ? cell.changedAt() : cell.attestedAt();
+    // A split dates every cell that it moves, and an item's delete or creation its other groups'.
+    boolean changesAlone =
+        (group == context.configuration().owner() || context.isLinked(group))
+            && fence.sequences().containsKey(shard);
+    long attestedAt = changesAlone ? cell.changedAt() : cell.attestedAt();
     if (attestedAt > context.staging().sequenceOf(fence, shard)) {
       return Verdict.KEPT;
     }

@@ -14,6 +14,7 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
@@ -129,6 +130,7 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
     Map<Target, Row> rows =
         Target.read(
             context, readings.stream().flatMap(each -> Stream.ofNullable(each.target())).toList());
+    Map<Integer, Long> imports = lastCompleteImports();
     List<Attempt> sent = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     List<Attempt> failed = new ArrayList<>();
@@ -139,7 +141,9 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
         result.done().add(attempt.letter());
       } else if (attempt.reading().rejection() != null) {
         failed.add(attempt);
-      } else if (change == null || isOfARowThatIsGone(attempt, change)) {
+      } else if (change == null
+          || isOfARowThatIsGone(attempt, change)
+          || wasSwept(attempt, rows, imports)) {
         result.done().add(attempt.letter());
       } else {
         Row row = requireNonNull(rows.get(Target.of(change)));
@@ -191,6 +195,31 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
         target.group(),
         attempt.reading().event().inStream(),
         attempt.reading().change());
+  }
+
+  private Map<Integer, Long> lastCompleteImports() throws InterruptedException {
+    Map<Integer, Long> beganAt = new HashMap<>();
+    for (GroupSpec group : source.groups()) {
+      beganAt.put(
+          group.id(), Objects.requireNonNullElse(context.lastCompleteImport(group.id()).get(), 0L));
+    }
+    return beganAt;
+  }
+
+  /** Whether a later complete import lacked the event's row. A takedown counts all the same. */
+  private boolean wasSwept(Attempt attempt, Map<Target, Row> rows, Map<Integer, Long> imports) {
+    if (!(attempt.reading().change() instanceof Change.Valued value)
+        || value instanceof Change.Remove
+        || attempt.reading().event().inStream() == null
+        || attempt.letter().atMillis() >= imports.getOrDefault(value.group(), 0L)) {
+      return false;
+    }
+    Row row = requireNonNull(rows.get(Target.of(value)));
+    Cell cell = row.cell(value.group());
+    return !row.isDeleted()
+        && !cell.hasRow()
+        && cell.owed() == null
+        && !requireNonNull(context.configuration().group(value.group())).hides(value.fields());
   }
 
   private static boolean isOfARowThatIsGone(Attempt attempt, Change change) {

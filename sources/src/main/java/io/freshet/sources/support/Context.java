@@ -196,4 +196,9 @@ public record Context(
     }
     return List.of(results);
   }
+
+  /** When the group's last complete import began, in milliseconds since 1970. */
+  public Stored<Long> lastCompleteImport(int group) {
+    return new Stored<>(metadata(), "sources/complete-import/" + group, Long.class);
+  }
 }

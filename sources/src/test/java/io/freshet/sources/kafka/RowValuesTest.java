@@ -26,7 +26,7 @@ class RowValuesTest {
           owner: catalog
           groups:
             catalog:
-              fields: {state: keyword, brand: keyword, day: timestamp, body: text}
+              fields: {state: keyword, brand: keyword, day: timestamp, body: text, price: double}
               hide_when: {state: [down, "7", t]}
             brands: {link: catalog.brand, fields: {name: text}}
           """);
@@ -71,6 +71,16 @@ class RowValuesTest {
     JsonNode row = json("{'day':" + day + "}");
     assertThatThrownBy(() -> values.ofPlain(row, NO_SCHEMA, fromDebezium))
         .hasMessageContaining("isostring");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9999", "+123", "12e3", "98765432"})
+  void stringThatMayBeADecimalInBase64FillsNoNumber(String price) {
+    JsonNode row = Json.MAPPER.createObjectNode().put("price", price);
+    assertThatThrownBy(() -> values.ofEnvelope(row, NO_SCHEMA)).hasMessageContaining("base64");
+    assertThatThrownBy(() -> values.ofPlain(row, NO_SCHEMA, true)).hasMessageContaining("base64");
+    assertThat(get(values.ofEnvelope(json("{'price':'9.99'}"), NO_SCHEMA), "price"))
+        .isEqualTo(9.99);
   }
 
   @Test

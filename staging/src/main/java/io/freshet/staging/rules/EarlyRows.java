@@ -86,7 +86,7 @@ public record EarlyRows(Step step) {
   Row keptOn(Row tombstone) {
     Row row = tombstone;
     for (Cell cell : step.row().cells()) {
-      row = outlasts(cell, step.place()) ? row.with(cell.at(step.sequence())) : row;
+      row = outlasts(cell, step.place()) ? row.with(step.carriedOver(cell)) : row;
     }
     return row;
   }

@@ -123,8 +123,7 @@ record Lives(Step step) {
     Cell marked = owner.withMarks(owner.marks().withLastDelete(last));
     Row tombstone = requireNonNull(new Tombstones(step).bury(marked, version).row());
     for (Cell cell : step.row().cells()) {
-      tombstone =
-          Life.ANY.equals(cell.life()) ? tombstone.with(cell.at(step.sequence())) : tombstone;
+      tombstone = Life.ANY.equals(cell.life()) ? tombstone.with(step.carriedOver(cell)) : tombstone;
     }
     return new EarlyRows(step.at(last)).keptOn(tombstone);
   }

@@ -90,6 +90,17 @@ record Step(
     return requireNonNull(configuration.group(cell.group()));
   }
 
+  /** A cell that passes its item's delete or creation. Its value still dates from its write. */
+  Cell carriedOver(Cell cell) {
+    GroupSpec group = configuration.group(cell.group());
+    boolean needsDate =
+        edition.isSince05()
+            && cell.version() != null
+            && group != null
+            && !group.numberedByStaging();
+    return (needsDate ? cell.withPrecedence(cell.writtenAt()) : cell).at(sequence);
+  }
+
   /** Puts a new value in the row, with all that follows from it. */
   Decision store(Cell after) {
     String misfit = misfit(after);

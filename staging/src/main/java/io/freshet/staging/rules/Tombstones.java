@@ -77,7 +77,7 @@ record Tombstones(Step step) {
             isKept(cell)
                 || new Lives(step).isOfNextItem(cell)
                 || (cell.life() != null && owner.latest() == null && cell.group() != owner.group());
-        tombstone = tombstone.with(stays ? cell.at(step.sequence()) : floor(cell));
+        tombstone = tombstone.with(stays ? step.carriedOver(cell) : floor(cell));
       }
     }
     return step.changed(Outcome.APPLIED, version, tombstone);
@@ -157,7 +157,7 @@ record Tombstones(Step step) {
       EarlyRows early = new EarlyRows(step);
       if (cell.latest() != null
           && ((isKept(cell) && !early.approvedDeletedItem(cell)) || early.waits(cell))) {
-        row = row.with(cell.at(step.sequence()));
+        row = row.with(step.carriedOver(cell));
       }
     }
     for (Cell cell : row.cells()) {

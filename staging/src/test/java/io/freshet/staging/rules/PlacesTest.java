@@ -213,6 +213,11 @@ class PlacesTest {
     assertThat(item.live(Item.event(row, new Change.Place(0, 7, 1, 9, 0, 7)))).isEqualTo(APPLIED);
     assertThat(madeAt(0, 5, put(MODERATION, 3, "ok"))).isEqualTo(SUPERSEDED);
     assertThat(madeAt(0, 10, put(MODERATION, 3, "cleared"))).isEqualTo(APPLIED);
+
+    madeAt(1, 5, put(CATALOG, 5, "old"));
+    Change.Place snapshot = new Change.Place(1, 7, 1, 9, 0, 7);
+    assertThat(item.live(Item.event(put(CATALOG, 4, "perhaps a new item's"), snapshot)))
+        .isEqualTo(Outcome.CONFLICT);
   }
 
   @Test

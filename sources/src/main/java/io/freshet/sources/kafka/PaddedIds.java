@@ -1,0 +1,59 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Setting;
+import io.freshet.sources.stream.Reading;
+import io.freshet.sources.stream.Rejection;
+import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Context;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Debezium pads a {@code char(n)} id, and other writers do not, so their takedowns would name
+ * another item. No event says whether the spaces belong to the id. So a new such id is refused, and
+ * one that staging holds goes on.
+ */
+record PaddedIds(boolean areRefused, boolean hasEnvelopes) {
+  private static final String REASON =
+      "its id ends in spaces, so a takedown without them would miss it; make the column varchar,"
+          + " or set `padded_ids: true` if every writer pads it";
+
+  static PaddedIds of(Setting setting, Configuration configuration, boolean hasEnvelopes) {
+    boolean hasTakedowns =
+        configuration.groups().stream()
+            .anyMatch(group ->
+                group.id() != configuration.owner() && group.derive() == null && group.canHide());
+    return new PaddedIds(!KafkaSource.flag(setting, false) && hasTakedowns, hasEnvelopes);
+  }
+
+  List<Reading> passed(Context context, List<Reading> readings) throws InterruptedException {
+    List<Target> padded =
+        areRefused ? readings.stream().flatMap(this::paddedTarget).toList() : List.of();
+    if (padded.isEmpty()) {
+      return readings;
+    }
+    Map<Target, Row> rows = Target.read(context, padded);
+    return readings.stream()
+        .map(reading -> {
+          Target target = reading.target();
+          Row row = rows.get(target);
+          return target != null && row != null && row.cells().isEmpty() && !row.isDeleted()
+              ? Reading.refused(reading.event(), new Rejection(null, target.group(), null, REASON))
+              : reading;
+        })
+        .toList();
+  }
+
+  private Stream<Target> paddedTarget(Reading reading) {
+    boolean isDebeziums =
+        hasEnvelopes || (reading.event() instanceof ReadEvent read && read.event().fromDebezium());
+    Target target = reading.target();
+    if (target == null || !isDebeziums || !target.id().toString().endsWith(" ")) {
+      return Stream.empty();
+    }
+    return Stream.of(target);
+  }
+}

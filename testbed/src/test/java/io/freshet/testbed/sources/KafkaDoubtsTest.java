@@ -1,0 +1,124 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fence;
+import io.freshet.model.Fields;
+import io.freshet.model.Gap;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.sources.DeadLetter;
+import io.freshet.sources.reload.ImportSweep;
+import io.freshet.sources.reload.Sweep;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Events whose item, order or row is in doubt give no wrong answer in silence. */
+class KafkaDoubtsTest extends KafkaFixture {
+  private static final String CATALOG = "group: catalog, format: debezium";
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void changesOfOneRowInACompressedTransactionOpenAGap(int firstRow) throws Exception {
+    inBinaryLog("u", 100, firstRow, "first");
+    inBinaryLog("u", 100, 0, "second");
+    start(CATALOG);
+    awaitCommit(2);
+    assertThat(rig.gaps()).map(Gap::reason).singleElement().asString().contains("compression");
+  }
+
+  @Test
+  void copiesAndChangedKeysInTheBinaryLogOpenNoGap() throws Exception {
+    for (int copy = 0; copy < 2; copy++) {
+      inBinaryLog("u", 100, 0, "first");
+      inBinaryLog("d", 100, 1, "first");
+      inBinaryLog("c", 100, 1, "second");
+    }
+    inBinaryLog("u", 200, 0, "third");
+    start(CATALOG);
+    settle();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'third'}");
+    assertThat(rig.gaps()).isEmpty();
+  }
+
+  @Test
+  void newPaddedIdWaitsForItsSettingAndAStoredOneGoesOn() {
+    start(CATALOG);
+    put("old ", "catalog");
+    change(0, "u", 10, "old ", "'title':'edited'");
+    change(0, "c", 20, "new ", "'title':'made'");
+    settle();
+    replay();
+    assertThat(rig.shown("old ", "catalog")).isEqualTo("{'title':'edited'}");
+    assertThat(rig.shown("new ", "catalog")).isEqualTo("absent");
+    assertThat(rig.letters("events")).singleElement().asString().contains("padded_ids");
+
+    restart(yaml(CATALOG + ", padded_ids: true"));
+    replay();
+    assertThat(rig.shown("new ", "catalog")).isEqualTo("{'title':'made'}");
+  }
+
+  @Test
+  void sweepTakesNoDeleteOrCreationForAWriteOfAnotherGroup() {
+    start(CATALOG);
+    put("a", "catalog");
+    put("a", "verdict");
+    Fence fence = rig.staging.fence().join();
+    int owner = rig.group("catalog");
+    rig.write(new Change.Delete(ItemId.of("a"), owner, Version.of(2)));
+    rig.write(new Change.Create(ItemId.of("a"), owner, Version.of(3), Fields.EMPTY));
+    put("later", "verdict");
+    sweep("verdict", fence);
+    assertThat(rig.cell("a", "verdict").hasRow()).isFalse();
+    assertThat(rig.cell("later", "verdict").hasRow()).isTrue();
+  }
+
+  @Test
+  void letterFromBeforeACompleteImportBringsNoRowBack() {
+    start(CATALOG + ", paths: {id: after.wrong}");
+    String insert = "{'op':'c','after':{'id':'%s'},'source':{'lsn':%d,'ts_ms':1}}";
+    send(0, null, insert.formatted("gone", 10));
+    settle();
+    sweep("catalog", rig.staging.fence().join());
+    settle();
+    send(0, null, insert.formatted("later", 20));
+    settle();
+    assertThat(rig.letters("events")).hasSize(2);
+
+    restart(yaml(CATALOG));
+    replay();
+    assertThat(rig.shown("gone", "catalog")).isEqualTo("absent");
+    assertThat(rig.shown("later", "catalog")).isEqualTo("{}");
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  private void inBinaryLog(String op, int pos, int row, String title) {
+    send(
+        0,
+        "{'id':'a'}",
+        """
+        {'op':'%s','%s':{'id':'a','title':'%s'},
+         'source':{'file':'binlog.000001','pos':%d,'row':%d,'server_id':1,'ts_ms':5}}
+        """
+            .formatted(op, op.equals("d") ? "before" : "after", title, pos, row));
+  }
+
+  private void put(String id, String group) {
+    rig.write(new Change.Put(ItemId.of(id), rig.group(group), Version.of(1), Fields.of("ok")));
+  }
+
+  private void sweep(String group, Fence fence) {
+    ImportSweep sweep =
+        new ImportSweep(
+            rig.node.configuration().group(group), fence, System.currentTimeMillis(), null);
+    for (Sweep.Cursor next = Sweep.Cursor.START; next != null; ) {
+      next = rig.sources.sweep(sweep, next, Sweep.Scope.GONE_AND_UNSURE).join().swept().next();
+    }
+  }
+
+  private void replay() {
+    rig.sources.replay("events", new DeadLetter.Selection(null, "", 100), false).join();
+  }
+}
