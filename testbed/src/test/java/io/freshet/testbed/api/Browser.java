@@ -7,17 +7,20 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 
 /** Headless Chromium. */
 final class Browser implements AutoCloseable {
@@ -69,6 +72,23 @@ final class Browser implements AutoCloseable {
 
   void click(String selector) {
     act(selector, WebElement::click);
+  }
+
+  /** Holds the mouse button down on an element while something else happens. */
+  void clickSlowly(String selector, Runnable meanwhile) {
+    act(selector, element -> new Actions(driver).clickAndHold(element).perform());
+    meanwhile.run();
+    new Actions(driver).release().perform();
+  }
+
+  void setWidth(int pixels) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", pixels, "height", 900, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  byte[] screenshot() {
+    return driver.getScreenshotAs(OutputType.BYTES);
   }
 
   /** Answers the page's question, and gives its text. */

@@ -3,13 +3,11 @@ package io.freshet.testbed.api;
 import static io.freshet.testbed.api.Caller.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.testbed.sources.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.MatchResult;
@@ -137,7 +135,7 @@ class MonitoringTest {
       browser.type("main input", "bagel\n");
       assertThat(browser.texts("main")).noneMatch(text -> text.contains("No hits."));
       browser.await("This node does not answer");
-      assertThat(browser.texts("main input")).hasSize(1);
+      assertThat(browser.texts("main input")).hasSize(4);
     } finally {
       cluster.resume(0);
     }
@@ -164,16 +162,24 @@ class MonitoringTest {
   }
 
   @Test
-  void deadLetterIsShownAndItsReplayIsAnswered() {
+  void deadLettersPageAndAReplaySaysWhatItDid() {
     postgres.execute(PostgresServer.DATABASE, "INSERT INTO scores VALUES ('spoilt', 'high')");
     open("letters");
     browser.await("expected a number, but found 'high'");
     assertThat(node.command("dead-letters", "list", "scores").out()).contains("spoilt");
     assertThat(node.get("/v1/sources/scores/dead-letters").status()).isEqualTo(200);
     browser.click("main td button");
-    while (!node.get("/metrics").body().contains("dead-letters/replay\",status=\"200\"")) {
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
-    }
+    browser.await("0 replayed, 1 remaining");
+
+    postgres.execute(
+        PostgresServer.DATABASE,
+        "INSERT INTO scores SELECT 'bad' || n, 'low' FROM generate_series(1, 52) n");
+    browser.await("53 dead letters");
+    List<String> firstPage = browser.texts("main td a");
+    assertThat(firstPage).hasSize(50);
+    browser.click("[rel=next]");
+    browser.await("First page");
+    assertThat(browser.texts("main td a")).hasSize(3).doesNotContainAnyElementsOf(firstPage);
     assertThat(node.command("dead-letters", "discard", "scores", "--all").exitCode()).isZero();
   }
 

@@ -157,6 +157,17 @@ class SecureClusterTest {
   }
 
   @Test
+  void searchKeyLandsOnSearchAndStaysOutOfItsCurl() {
+    try (Browser browser = Browser.openOrSkip()) {
+      String key = createKey("searcher", "--role", "search");
+      browser.visit(URLS.get(0));
+      browser.type("#key", key + "\n");
+      browser.await("This request as curl");
+      assertThat(browser.texts("body").getFirst()).contains("$FRESHET_API_KEY").doesNotContain(key);
+    }
+  }
+
+  @Test
   void writeKeyReachesOnlyItsGroups() {
     try (FreshetClient scorer =
         client(createKey("scorer", "--role", "write", "--group", "quality"))) {

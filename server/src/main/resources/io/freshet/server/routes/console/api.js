@@ -10,11 +10,24 @@ export const forgetKey = () => sessionStorage.removeItem(KEY);
 const exactly = (_, value, context) =>
   Number.isInteger(value) && !Number.isSafeInteger(value) && context ? JSON.rawJSON(context.source) : value;
 
+export const parse = (text) => JSON.parse(text, exactly);
+
+const shellWord = (text) => `'${text.replaceAll("'", "'\\''")}'`;
+
+/** A POST for a POSIX shell. It names the key's variable, and never holds the key. */
+export const asCurl = (path, body) => [
+  `curl -sS ${shellWord(new URL(path, location.origin + location.pathname).href)}`,
+  location.protocol === "https:" && "--cacert ca.pem",
+  hasKey() && '-H "Authorization: Bearer $FRESHET_API_KEY"',
+  "-H 'content-type: application/json'",
+  `-d ${shellWord(JSON.stringify(body))}`,
+].filter(Boolean).join(" \\\n  ");
+
 /** Throws an error with the API's `code` and message. */
 export async function call(method, path, body) {
   const headers = hasKey() ? { Authorization: `Bearer ${sessionStorage.getItem(KEY)}` } : {};
   const reply = await fetch(path, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(30_000) });
-  const json = JSON.parse(await reply.text(), exactly);
+  const json = parse(await reply.text());
   if (!reply.ok) {
     throw Object.assign(new Error(json.error.message), { code: json.error.code });
   }

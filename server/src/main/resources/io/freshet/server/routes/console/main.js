@@ -1,12 +1,15 @@
 // Shows the page that the URL's fragment names, and keeps it up to date.
 //
-// A page is an async function of its argument and of `act`, which runs a button's request. It gives
-// its `content`, and `refreshMs` if that should be drawn again and again. A page may have a `form`,
-// which stays in place whatever becomes of its requests.
+// The fragment is #page/argument/options. A page is an async function of its argument, of `act`,
+// which runs a button's request, and of its options. It gives its `content`, and `refreshMs` if that
+// should be drawn again and again. A page may have a `form`, which stays in place whatever becomes
+// of its requests.
 
 import { forgetKey, hasKey, useKey } from "./api.js";
+import { patch } from "./dom.js";
 import { overview } from "./overview.js";
-import { item, search } from "./records.js";
+import { item } from "./records.js";
+import { search } from "./search.js";
 import { jobs, letters } from "./work.js";
 
 const PAGES = new Map(Object.entries({ overview, search, item, jobs, letters }));
@@ -27,19 +30,19 @@ let latest = 0;
 let failedAction = null;
 
 function wantedPage() {
-  const [wanted, argument = ""] = location.hash.slice(1).split("/");
-  return [PAGES.has(wanted) ? wanted : "overview", argument];
+  const [wanted, argument = "", options] = location.hash.slice(1).split("/");
+  return [PAGES.has(wanted) ? wanted : "overview", argument, Object.fromEntries(new URLSearchParams(options))];
 }
 
 function open() {
-  const [name, argument] = wantedPage();
+  const [name, argument, options] = wantedPage();
   document.querySelectorAll("nav a").forEach((tab) => (tab.ariaCurrent = tab.hash === `#${name}` ? "page" : null));
   failedAction = null;
   main.replaceChildren();
   show();
   const form = PAGES.get(name).form;
   if (form) {
-    main.prepend(form(decodeURIComponent(argument)));
+    main.prepend(form(decodeURIComponent(argument), options));
     main.querySelector("input").select();
   }
 }
@@ -47,11 +50,11 @@ function open() {
 async function show() {
   clearTimeout(timer);
   const turn = ++latest;
-  const [name, argument] = wantedPage();
+  const [name, argument, options] = wantedPage();
   forget.hidden = !hasKey();
   const overdue = setTimeout(() => turn === latest && fail(new Error("still waiting")), PATIENCE_MS);
   try {
-    const page = await PAGES.get(name)(decodeURIComponent(argument), act);
+    const page = await PAGES.get(name)(decodeURIComponent(argument), act, options);
     if (turn === latest) {
       errorLine.hidden = signIn.hidden = true;
       draw(page.content);
@@ -61,7 +64,10 @@ async function show() {
       showAgain(page.refreshMs);
     }
   } catch (error) {
-    if (turn === latest) {
+    if (turn === latest && error.code === "forbidden" && !location.hash) {
+      // No page was asked for, and this key may not see the overview.
+      location.replace("#search");
+    } else if (turn === latest) {
       fail(error);
       showAgain(signIn.hidden && error.code !== "invalid" ? RETRY_MS : undefined);
     }
@@ -71,8 +77,7 @@ async function show() {
 }
 
 function draw(content) {
-  main.querySelectorAll(":scope > :not(form)").forEach((part) => part.remove());
-  main.append(...content.filter((part) => part != null));
+  patch(main, [main.querySelector(":scope > form"), ...content].filter((part) => part != null));
 }
 
 /** What was shown before must not pass for the present. */

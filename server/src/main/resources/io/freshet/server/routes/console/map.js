@@ -10,16 +10,15 @@ let chosen;
 
 export function clusterMap(status) {
   const descriptions = new Map();
-  const detail = h("p", { class: "quiet" });
-  const describe = () => (detail.textContent = descriptions.get(chosen) ?? "Choose a cell for its details.");
+  const description = () => descriptions.get(chosen) ?? "Choose a cell for its details.";
   const cells = (all, members) =>
     h("div", { class: all.length > DENSE_ABOVE ? "cells dense" : "cells" }, members.map(([key, style, text]) => {
       descriptions.set(key, `${key}: ${text}`);
       const click = () => {
         chosen = key;
-        describe();
+        document.getElementById("chosen").textContent = description();
       };
-      return h("button", { class: style, title: descriptions.get(key), click });
+      return h("button", { "data-key": key, class: style, title: descriptions.get(key), click });
     }));
 
   const led = Map.groupBy(status.shards, (shard) => shard.leader);
@@ -34,8 +33,7 @@ export function clusterMap(status) {
     styled("quiet", "Shards"),
     cells(status.shards, status.shards.map((shard) => shardCell(shard, down))),
   ];
-  describe();
-  return card("Nodes and shards", "■ well  □ degraded  ● down", ...content, detail);
+  return card("Nodes and shards", "■ well  □ degraded  ● down", ...content, h("p", { id: "chosen", class: "quiet" }, description()));
 }
 
 function nodeCell(node, led, controlLeader) {

@@ -1,26 +1,12 @@
-// Search, and one item's versions in staging beside those that are served.
+// A record's groups, and one item's versions in staging beside those that are served.
 
 import { call } from "./api.js";
-import { card, h, link, prompt, styled, table } from "./dom.js";
+import { card, h, prompt, styled, table } from "./dom.js";
 
 const MAX_VALUE_CHARS = 240;
 
-export async function search(words) {
-  const reply = await call("POST", "v1/search", { ...(words.trim() && { q: words }), limit: 10 });
-  const hits = reply.hits.map((hit) =>
-    card(h("a", { href: link("item", hit.id) }, hit.id), `score ${hit.score.toFixed(3)}`,
-      table(["Group", "Version", "Fields"],
-        Object.entries(hit.groups).map(([name, group]) => [name, served(group), fields(group)]))));
-  return {
-    content: [
-      reply.lagging ? styled("warn", "Some shards lag, so these results may lack changes.") : null,
-      reply.stale_sources ? styled("warn", `These results may lack changes of ${reply.stale_sources.join(", ")}.`) : null,
-      ...(hits.length ? hits : [styled("quiet", "No hits.")]),
-    ],
-  };
-}
-
-search.form = (words) => prompt("search", "Words", words, "Search");
+export const groupsTable = (groups) =>
+  table(["Group", "Version", "Fields"], Object.entries(groups).map(([name, group]) => [name, served(group), fields(group)]));
 
 export async function item(id) {
   if (!id) {
@@ -37,8 +23,15 @@ export async function item(id) {
   ]);
   const titles = ["Group", "Announced", "Staged", "Served", "Arrived", "Waits for"];
   const why = found.hidden_because ? `, because ${found.hidden_because}` : "";
-  const verdict = `${found.staged} in staging${why}; ${found.served} in search`;
-  return { content: [card(id, verdict, rows.length ? table(titles, rows) : null)] };
+  const when = found.staged === "deleted" ? ` at version ${version(found.deleted_at)}` : "";
+  const verdict = `${found.staged}${when} in staging${why}; ${found.served} in search`;
+  const hidden = found.staged === "hidden" && (await call("GET", `v1/staging/${encodeURIComponent(id)}`));
+  return {
+    content: [
+      card(id, verdict, rows.length ? table(titles, rows) : null),
+      hidden ? card("Values in staging", "", groupsTable(hidden.groups)) : null,
+    ],
+  };
 }
 
 item.form = (id) => prompt("item", "An item's id", id, "Explain");

@@ -22,7 +22,7 @@ export async function jobs(_, act) {
     // An importer writes ahead of its last report.
     job.state === "done" ? count(job.rows) : `at least ${count(job.rows)}`,
     Object.entries(job.outcomes).map(([outcome, rows]) => `${count(rows)} ${outcome}`).join(", "),
-    job.input,
+    [job.input, job.error ? h("div", { class: "bad" }, job.error) : null],
     job.state === "running" ? cancelButton(job, act) : "",
   ]);
   const list = table(["Job", "Group", "State", "Progress", "Rows", "Outcomes", "Input", ""], rows, "Input");
@@ -40,24 +40,39 @@ function state(job) {
   return silent ? styled("warn", `silent since ${new Date(job.updated_at).toLocaleString()}`) : job.state;
 }
 
-export async function letters(_, act) {
+/** What each source's last replay did. */
+const replays = new Map();
+addEventListener("hashchange", () => replays.clear());
+
+/** The letters of the source `paged` start after the position `after`. */
+export async function letters(paged, act, { after }) {
   const { sources } = await call("GET", "v1/sources");
-  const cards = await Promise.all(sources.filter((source) => source.dead_letters !== 0).map((source) =>
-    source.dead_letters ? lettersOf(source, act) : card(source.name, "", styled("bad", "Its dead letters cannot be counted now."))));
+  const cards = await Promise.all(sources.filter((source) => source.dead_letters !== 0 || replays.has(source.name)).map((source) =>
+    Number.isInteger(source.dead_letters) ? lettersOf(source, act, source.name === paged && after) : card(source.name, "", styled("bad", "Its dead letters cannot be counted now."))));
   return { content: cards.length ? cards : [card("Dead letters", "", styled("quiet", "None in the sources that are configured now."))], refreshMs: 10_000 };
 }
 
-async function lettersOf(source, act) {
+async function lettersOf(source, act, after) {
   const path = `v1/sources/${encodeURIComponent(source.name)}/dead-letters`;
-  const replay = (label, query) => h("button", { click: act(() => call("POST", `${path}/replay${query}`)) }, label);
-  const reply = await call("GET", `${path}?limit=${LETTERS_SHOWN}`);
-  const rows = reply.dead_letters.map((letter) => [
+  const send = async (query) => {
+    replays.delete(source.name);
+    const done = await call("POST", `${path}/replay${query}`);
+    replays.set(source.name, `The last replay: ${count(done.replayed)} replayed, ${count(done.remaining)} remaining.`);
+  };
+  const replay = (label, query) => h("button", { click: act(() => send(query)) }, label);
+  const reply = await call("GET", `${path}?limit=${LETTERS_SHOWN + 1}${after ? `&after=${encodeURIComponent(after)}` : ""}`);
+  const shown = reply.dead_letters.slice(0, LETTERS_SHOWN);
+  const rows = shown.map((letter) => [
     letter.position,
     letter.item ? h("a", { href: link("item", letter.item) }, letter.item) : "–",
     [h("div", {}, letter.reason), h("code", { class: "quiet" }, letter.event)],
     replay("Replay", `?position=${encodeURIComponent(letter.position)}`),
   ]);
   return card(source.name, `${count(source.dead_letters)} dead letters; one that still cannot be used stays here`,
+    h("div", { role: "status" }, replays.get(source.name)),
     table(["Position", "Item", "Reason and event", ""], rows, "Reason and event"),
+    h("nav", { "aria-label": "Pages" },
+      after ? h("a", { "data-key": "first", href: "#letters" }, "First page") : null,
+      reply.dead_letters.length > LETTERS_SHOWN ? h("a", { rel: "next", href: link("letters", source.name, { after: shown.at(-1).position }) }, "Next page") : null),
     h("p", {}, replay("Replay all", "")));
 }

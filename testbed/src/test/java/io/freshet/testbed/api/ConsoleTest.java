@@ -1,0 +1,178 @@
+package io.freshet.testbed.api;
+
+import static io.freshet.testbed.api.Caller.put;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The console's search and refreshes, in a real browser. It leaves screenshots in target/. */
+@Timeout(300)
+class ConsoleTest {
+  private static final int PHONE = 390;
+  private static final int DESK = 1280;
+
+  private static LocalCluster cluster;
+  private static Caller node;
+  private Browser browser;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws IOException {
+    cluster = LocalCluster.builder(dir).nodes(1).yaml(Caller.YAML).jvmOptions("-Xmx256m").start();
+    node = new Caller(cluster.url(0));
+    List<String> changes = new ArrayList<>();
+    for (int n = 0; n < 25; n++) {
+      String state = n % 2 == 0 ? "even" : "<img src=x>";
+      changes.add(put("b" + n, "catalog", 1, "{'title':'fresh bagel'}"));
+      changes.add(put("b" + n, "quality", 1, "{'score':" + n + "}"));
+      changes.add(put("b" + n, "moderation", 1, "{'state':'" + state + "'}"));
+    }
+    node.get(
+        "/v1/cut?timeout_ms=60000&wait_for=" + node.write(changes.toArray(String[]::new)).token());
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @AfterEach
+  void closeBrowser() {
+    if (browser != null) {
+      browser.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {PHONE, DESK})
+  void searchFiltersSortsCountsExplainsAndPages(int width) throws IOException {
+    open("search/bagel", width);
+    browser.await("25 hits");
+    browser.type("[name=filter]", "{\"quality.score\": {\"gte\": 12}}");
+    browser.type("[name=sort]", "quality.score:desc, score");
+    browser.type("[name=facets]", "moderation.state\n");
+    browser.await("13 hits");
+    assertThat(browser.texts("h2 a")).hasSize(10).startsWith("b24", "b23");
+    assertThat(browser.texts(".facets td")).containsExactly("even", "7", "<img src=x>", "6");
+    browser.click("#curl summary");
+    browser.click(".why summary");
+    browser.await("catalog.title");
+    assertFits("search", width);
+
+    browser.click("[rel=next]");
+    browser.await("11 to 13");
+    assertThat(browser.texts("h2 a")).containsExactly("b14", "b13", "b12");
+    assertThat(browser.texts("[rel=next]")).isEmpty();
+    browser.click("[rel=prev]");
+    browser.await("1 to 10");
+  }
+
+  @Test
+  void shellPassesCurlWhatWasTyped() throws IOException {
+    open("search", DESK);
+    browser.type("[name=filter]", "{\"engagement.views\": 9007199254740993}");
+    browser.type("[name=q]", "it's $(echo a) `echo b` \\ \"c\"\n");
+    browser.await("No hits.");
+    String script = "curl() { printf '%s\\n' \"$@\"; }\n" + browser.texts("#curl pre").getFirst();
+    Process shell = new ProcessBuilder("sh", "-c", script).start();
+    assertThat(new String(shell.getInputStream().readAllBytes(), UTF_8))
+        .contains(cluster.url(0) + "/v1/search\n")
+        .endsWith(
+            """
+            -d
+            {"q":"it's $(echo a) `echo b` \\\\ \\"c\\"","filter":{"engagement.views":9007199254740993},"limit":10,"count":true,"explain":true}
+            """);
+  }
+
+  @Test
+  void misplacedOrMalformedFilterIsNamed() {
+    open("search/moderation.state:even", DESK);
+    browser.await("Put a filter in the box named Filter");
+    browser.type("[name=filter]", "moderation.state:even\n");
+    browser.await("Filter is not valid JSON");
+  }
+
+  @Test
+  void facetsInJsonGiveRanges() {
+    open("search", DESK);
+    browser.type("[name=facets]", "{\"quality.score\": {\"edges\": [4.5]}}\n");
+    browser.await("below 4.5");
+    assertThat(browser.texts(".facets td")).containsExactly("below 4.5", "5", "from 4.5", "20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {PHONE, DESK})
+  void clickAndFocusOnTheMapOutlastARefresh(int width) throws IOException {
+    open("overview", width);
+    browser.await("Choose a cell");
+    browser.run("document.querySelector('.cells button').scrollIntoView()");
+    Object scrolled = browser.run("return scrollY");
+    browser.clickSlowly(".cells button", this::awaitRefresh);
+    assertThat(browser.texts("main p")).anyMatch(text -> text.contains("up, leads"));
+    awaitRefresh();
+    assertThat(browser.texts(".cells button:focus")).hasSize(1);
+    assertThat(browser.run("return scrollY")).isEqualTo(scrolled);
+    assertFits("overview", width);
+  }
+
+  @Test
+  void jobsStayScrolledWhileOneFailsWithItsReason() throws IOException {
+    node.send("PUT", "/v1/jobs/nightly", "{'group':'quality','rows':1200}");
+    open("jobs", PHONE);
+    browser.await("1,200");
+    browser.run("document.querySelector('section').scrollLeft = 150");
+    node.send("PUT", "/v1/jobs/nightly", "{'group':'quality','rows':1300,'error':'<b>cut short'}");
+    browser.await("1,300");
+    assertThat(browser.run("return document.querySelector('section').scrollLeft")).isEqualTo(150L);
+    assertThat(browser.texts("main td")).contains("failed", "<b>cut short");
+    assertFits("jobs", PHONE);
+  }
+
+  @Test
+  void itemShowsTheValueThatHidesItAndTheVersionOfItsDelete() throws IOException {
+    node.write(
+        put("gone", "moderation", 1, "{'state':'taken_down'}"),
+        put("gone", "catalog", 1, "{'title':'stale roll'}"));
+    open("item/gone", PHONE);
+    browser.await("state taken_down");
+    assertFits("item", PHONE);
+    node.write("{'id':'gone','delete':true,'version':77}");
+    browser.click("main button");
+    browser.await("deleted at version 77");
+  }
+
+  private void awaitRefresh() {
+    browser.run(
+        """
+        await new Promise(changed => new MutationObserver(changed)
+            .observe(document.querySelector("main"), {subtree: true, childList: true, attributes: true}));
+        """);
+  }
+
+  private void assertFits(String page, int width) throws IOException {
+    Files.write(Path.of("target", "console-" + page + "-" + width + ".png"), browser.screenshot());
+    assertThat((Long) browser.run("return document.documentElement.scrollWidth"))
+        .isLessThanOrEqualTo(width);
+  }
+
+  private void open(String page, int width) {
+    browser = Browser.openOrSkip();
+    browser.setWidth(width);
+    browser.visit(cluster.url(0) + "/#" + page);
+  }
+}
