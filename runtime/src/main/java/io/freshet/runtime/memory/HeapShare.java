@@ -14,7 +14,7 @@ public enum HeapShare {
   /** Rows and recent changes of all staging replicas. */
   ROW_CACHE(0.2),
   /** What searches have worked out about segments. */
-  SEARCH_CACHE(0.04),
+  SEARCH_CACHE(0.08),
   /** Keyword tables and completions that running searches use. Past it they read the segments. */
   SEARCH_TABLES(0.2),
   /** The sort keys and facet values that running searches hold. */
