@@ -31,7 +31,27 @@ The busy parents are 20, with a mapped counter that changes each second. The flo
 
 The wrong guess was that a ban's copies would fill the backlog and so shut the flood out. The likely reason that they do not is that
 `LiveWindow` counts changes, so cheap copies widen it for costly texts. Now a shard that was late holds heavy sources back while a large ban runs.
-The target of 5 s is still missed beside this flood, and that was not profiled. A window in bytes is the next thing to try.
+The target of 5 s is still missed beside this flood, and that was not profiled.
+
+Three changes followed. `LiveWindow` counts a change once for each 256 bytes. A ban's round reaches 4,096 items, not 1,024. And a flood that
+was refused gives way too, until the ban's copies are in the cut. These runs shared eleven cores with other work.
+
+| Build | Machine's load | Alone, after a first ban | Beside busy parents | Beside a flood |
+|---|---|---|---|---|
+| Before | about 30 | 1.3 s | 2.7 s | 2.7, 3.2 s |
+| All three | about 30 | 0.8 s | 0.9 s | 4.2, 2.4 s |
+| The first two | 75 to 120 | 1.1 s | 1.3 s | 19.8, 9.7, 10.0, 7.0 s |
+| All three | about 110 | | | 9.1, 4.1 s |
+
+So **no gain beside the flood is shown:** both builds meet the target when they get their cores. Without a flood the gain is probably the
+larger rounds', though the later builds also [decode less](decoding-once.md). During a ban, the HTTP threads still spend a seventh of the CPU, mostly on
+reading the flood that is refused. Refusing it unread is the next thing to try.
+
+## A slow fan-out shows in replies
+
+A shard proved its cut current while its parents' changes were still spreading, so a reply 8 s behind had no mark. The proof now waits for them.
+That alone would let two delays of 5 s add up, since the items' shards date a copy by its arrival. So after a spread that took over 250 ms, the parent's shard
+asks them for their cuts until those have the copies (`UnservedCopies`). Finishing the change only then would survive a change of leader, but would hold up tokens and other parents behind one stalled cut.
 
 ## Light sources
 
