@@ -230,3 +230,46 @@ The 10.1 s was not traced, and came before the practice. The successor had joine
 
 On 48 machines of two cores, full load from the moment of ready after a restart of all gave a worst freshness of 9.0 s with a rehearsal of 17 s, and 2.2 s with up to 60 s and the real searches.
 In the second run 8% of the searches of the first 45 s were refused. Each is one run.
+
+## 0.5.0: a new local cluster, and warming that costs the same in any fleet
+
+**Made-up searches of the whole cluster are gone** (`1a33b73f`), from the rehearsal and from a first load. They took 10 to 28% of a core in a real load,
+and are the likely reason why 300 machines loaded 32,000 items a second. No fleet has run without them yet. They also opened connections to peers, which the first searches now do.
+
+### What the JVM's options give
+
+A new `cluster start` cluster on six cores of a machine of its own loaded 10,000 items, and at once got
+`bench --rate 4444 --queries 300 --full-vectors --warm-up 0 --seconds 12` from two other cores. Four clusters ran side by side, three times each.
+Every run passed its checks. The script and variants are in `3dcfc006` and `78744b08`.
+
+| Variant | Start, s | Worst freshness, s | Searches failed, of 3,600 |
+|---|---|---|---|
+| No rehearsal, as in 0.4.0 | 6 | 10.5; 9.4; 6.7 | 782; 1,500; 675 |
+| Without the vector module | 6 | 7.9; 8.5; 5.6 | 770; 265; 326 |
+| That, and profiling put off while the compiler has a queue (`Tier3DelayOn=0`, `Tier3DelayOff=0`, rarer notices from tier 2, one optimizing thread) | 5 | 5.4; 4.6; 5.1 | 369; 373; 317 |
+| Only the quick compiler | 5 | 3.0; 2.5; 1.8 | 231; 0; 0 |
+| A rehearsal of 12 s of CPU, without the vector module | 12 | 2.6; 1.8; 1.8 | 0 |
+| The same with one optimizing thread | 12 | 2.8; 1.9; 1.7 | 0 |
+| The usual rehearsal, without the vector module | 21 | 2.2; 1.1; 1.4 | 0 |
+| **The usual rehearsal** | 22 | **1.7; 1.4; 1.4** | 0 |
+
+So a first `cluster start` now rehearses like any other start. It takes 16 s longer, and more on fewer cores.
+
+- **Cold code is slow mostly because it is being profiled.** With only the quick compiler, the nodes did the work in 44 to 52 of their 72 core-seconds.
+  But that would give up the warm rate for good. Putting profiling off gains about 4 s alone; its effect on a warm node was not measured, so it was not kept.
+- **The vector module stays.** Warm, a dot product of 128 bytes takes 18 ns with it and 105 without. Cold, it takes 19,000 ns with it and 450 without.
+- **The ahead-of-time cache with profiles halves the delay,** without the vector module. One node on two cores of a busy machine, with 100 searches a second, one run each:
+  15.7 s as it was, 9.7 without the module, 5.2 with a cache recorded under the same traffic, 1.7 with only the quick compiler, and 1.1 after a rehearsal.
+  It was not kept. Its 98 MB belong to one JDK and class path, so a first start has none. The cache with the module was not run again.
+- A niceness of 12 for the optimizing compiler gave 12.4 s on that node, without the module: no gain. The machine was too busy for more than that.
+
+### Every gateway counted the words
+
+Even rehearsed nodes held their first searches for over a second. I guessed at class loading. A profile showed query threads counting words: a load outruns
+the table of word statistics, and each gateway made the next for itself. The made-up searches had kept the table current, so removing them
+would have had 300 gateways count at once. Now a gateway takes a turn in the control group, and the others wait for its table. Each second, one more may take over.
+
+Eight gateways counted 56 shards, and now count 7. In nine clusters each (`c2bcad85`, `9a8286e9`), on another machine, the query threads' CPU fell from 7 to 10 s to 5 or 6 s.
+The worst freshness went from 1.7 to 2.2 s (and 3.2 to 4.4 in a round with a busy host) to **1.5 to 2.3 s, with a median of 1.8.** One of the nine missed the 2 s.
+
+The first searches still wait for one cold count. Making the table as a load ends is the next step. Admission by what a node has proved was not built.

@@ -69,3 +69,16 @@ record. Solr then took 17 slices, and its turns gave 3,900, 4,070 and 4,100.
 
 Its bulk rows kept only 2.5 of six cores busy, which pointed at the pacer. Its rate of changes is above all three of `2ecc3f4`'s, although that
 build is faster flat out. Runs of one build differ as much, so this may be noise, or a new stall.
+
+## A silent zone
+
+With a zone of 100 machines frozen, some batches waited out their timeout of 10 s. Two ways to that were found by reading, and `RotationTest` hangs on each without its fix.
+A request left a silent gateway for the next in the list, until its five attempts were spent. And once all other gateways had answered 503, it waited on for the silent one.
+
+| Option | Verdict |
+|---|---|
+| More attempts, or a random next gateway | Each wrong guess costs 0.4 s, and a third are wrong. Not built |
+| Send to several at once | It multiplies writes in a fault. Not built |
+| **Ask four random gateways for a sign of life each 50 ms, and move only to one that has been heard** | Chosen. It begins while the first is still being judged, so it adds no time. A busy client has heard one anyway, and asks none |
+
+A request with nowhere left to go now returns its 503, and the caller's backoff repeats it. The fleet's run was not repeated.

@@ -65,7 +65,8 @@ final class SharedTables {
 
       @Override
       public CompletableFuture<List<Entry>> list(String prefix, String after, int limit) {
-        return later(() -> entries.values().stream().filter(at -> at.key().startsWith(prefix)).toList());
+        return later(
+            () -> entries.values().stream().filter(at -> at.key().startsWith(prefix)).toList());
       }
 
       @Override
@@ -85,7 +86,8 @@ final class SharedTables {
 
       @Override
       public CompletableFuture<Void> put(String key, ByteString value) {
-        return later(() -> new Entry(key, value, ++lastRevision)).thenAccept(entry -> entries.put(key, entry));
+        return later(() -> new Entry(key, value, ++lastRevision))
+            .thenAccept(entry -> entries.put(key, entry));
       }
 
       @Override

@@ -202,7 +202,8 @@ public final class WordTables {
     return renewal;
   }
 
-  private CompletableFuture<Void> adoptOrMake(CountingTurn.State before, List<Metadata.Entry> stored, Attempt attempt) {
+  private CompletableFuture<Void> adoptOrMake(
+      CountingTurn.State before, List<Metadata.Entry> stored, Attempt attempt) {
     return Futures.supply(loop, worker, () -> stored.stream().map(WordTables::read).toList())
         .thenCompose(tables -> {
           tables.stream().filter(one -> one.terms.getFormat() == FORMAT).forEach(this::hold);
