@@ -14,6 +14,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.runtime.StoreException;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.rpc.Header.Kind;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -296,6 +297,9 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
       listener.handler().accept(from, body.as(listener.signal().parser()));
     } catch (InvalidProtocolBufferException garbled) {
       LOG.warn("dropped an unreadable {} from {}", listener.signal().name(), from, garbled);
+    } catch (StoreException failure) {
+      // As in a call, it costs only the replica, whose store reports it at its next check.
+      LOG.debug("dropped {} from {}", listener.signal().name(), from, failure);
     }
   }
 

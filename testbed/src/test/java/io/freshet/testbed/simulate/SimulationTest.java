@@ -29,6 +29,7 @@ class SimulationTest {
     "REMOVAL, 3, 3",
     "SPLIT, 1, 1",
     "SPLIT, 3, 3",
+    "SPLIT, 5, 3",
     "SPLIT, 7, 2",
     "GROW, 6, 1",
     "GROW, 19, 1",
