@@ -20,6 +20,7 @@ import io.freshet.server.resources.ResourceWatch;
 import io.freshet.server.routes.Api;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.admin.ModelSwitch;
+import io.freshet.server.routes.status.RollCall;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.NodeCredentials;
 import io.freshet.server.warm.Warming;
@@ -151,6 +152,7 @@ public final class Server implements AutoCloseable {
                   made.control().publish(Warmth.COLD);
                   made.shards().room().expectGrants();
                   NodeSizes.serve(environment, settings.data(), indexes);
+                  RollCall.serve(environment.rpc());
                   return completedFuture(made);
                 }));
     started.push(() -> {

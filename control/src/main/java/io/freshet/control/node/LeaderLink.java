@@ -228,7 +228,8 @@ public final class LeaderLink {
             fail.accept(to + " has many nodes waiting to join");
           } else if (reply.hasRedirect()) {
             doubt(to);
-            fail.accept(to + " is not the leader" + (isHint(reply, to) ? "" : ", and knows none"));
+            fail.accept(
+                to + (isHint(reply, to) ? " is not the leader" : " is up, but knows no leader"));
             if (isHint(reply, to) && leader == null) {
               redirected(new NodeId(reply.getRedirect()));
             }

@@ -156,6 +156,32 @@ class ConsoleTest {
     browser.await("deleted at version 77");
   }
 
+  @Test
+  void itemThatIsOnlyAnnouncedIsShown() {
+    node.write("{'id':'coming','group':'moderation','announce':3}");
+    open("item/coming", DESK);
+    browser.await("hidden in staging");
+  }
+
+  @Test
+  void lastOfThreeNodesNamesTheOthersAndSaysThatSearchesFail(@TempDir Path dir) throws IOException {
+    try (LocalCluster three =
+        LocalCluster.builder(dir).nodes(3).yaml(Caller.YAML).jvmOptions("-Xmx256m").start()) {
+      three.kill(1);
+      three.kill(2);
+      browser = Browser.openOrSkip();
+      browser.setWidth(PHONE);
+      browser.visit(three.url(0));
+      browser.await("searches fail");
+      assertThat(String.join("\n", browser.texts("main li")))
+          .contains(three.url(1) + " does not answer", three.url(2) + " does not answer")
+          .doesNotContain(three.url(0));
+      assertThat(new Caller(three.url(0)).send("POST", "/v1/search", "{}").status())
+          .isGreaterThanOrEqualTo(500);
+      assertFits("down", PHONE);
+    }
+  }
+
   private void awaitRefresh() {
     browser.run(
         """

@@ -43,6 +43,10 @@ public final class StatusRoutes {
           problems -> Reply.value(ClusterStatus.notJoined(self, control, problems)));
     }
     List<String> closed = backend.isClosed() ? List.of(Backend.CLOSED) : List.of();
+    var causes =
+        RollCall.problems(backend.environment().rpc(), map, control)
+            .thenCombine(
+                own, (absent, here) -> Stream.concat(here.stream(), absent.stream()).toList());
     var shards = backend.shardStatuses(map);
     var splitting = Splitting.of(backend, map, control, shards);
     var sources = backend.attempt(backend.sourceStatuses());
@@ -58,7 +62,7 @@ public final class StatusRoutes {
                     Stream.of(closed, warmUp.problems(), missing, damaged)
                         .flatMap(List::stream)
                         .toList());
-    return CompletableFuture.allOf(own, splitting, copies, shards, sources, audits)
+    return CompletableFuture.allOf(causes, splitting, copies, shards, sources, audits)
         .thenApplyAsync(
             _ ->
                 Reply.value(
@@ -68,7 +72,7 @@ public final class StatusRoutes {
                         backend.staleness(),
                         control,
                         splitting.join(),
-                        own.join(),
+                        causes.join(),
                         Stream.concat(
                                 copies.join().stream(),
                                 OversizedGroups.problems(map, shards.join(), call.grant()))
