@@ -10,7 +10,7 @@ public enum HeapShare {
    */
   INDEX(0.35),
   /** The values of one item, which take up to twenty times as much while they are indexed. */
-  ONE_ITEM(1.0 / 80),
+  ONE_ITEM(1.0 / 128),
   /** Rows and recent changes of all staging replicas. */
   ROW_CACHE(0.2),
   /** What searches have worked out about segments. */
