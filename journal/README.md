@@ -25,6 +25,8 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Reading ahead](reading-ahead.md) | How do disk reads stay off the loop? Workers read rows first, and such a row cannot be stale. |
 | [Staging's rows](staging-row-store.md) | How does a write avoid RocksDB and the collector? Each row lives once in pages of bytes, beside a log of notices. |
 | [Staging's packages](staging-packages.md) | Where can fifty files be cut apart? Around the state machine, so that what changes rows stays private. |
+| [Packed staging](packed-staging.md) | How does staging take half the disk? Packed values. Storing a value once was tried too. |
+| [Decoding once](decoding-once.md) | Which steps of a change's path could go? |
 | [Bulk pacing](bulk-pacing.md) | How many bulk rows may enter beside live edits? A window that adapts to their delay. |
 | [Bulk turns](bulk-turns.md) | Why did a flood starve batches at one shard? Refusal was a lottery. Requests now take turns at the gateway. |
 | [Write hubs](write-hubs.md) | What is left of a change's cost on a fleet? Gathered writes, fewer releases, and compression that was thrown away. |
@@ -59,6 +61,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Search admission](search-admission.md) | Who refuses a search that cannot be answered in time? The gateway, by the wait that the nodes report. |
 | [Hubs](hubs.md) | Why did a search cost 44 ms on a fleet? Packets. Gateways now batch through a few of them. |
 | [Batched calls](batched-calls.md) | Why did hubs save so few packets? There were too many. One call a batch, hubs by load, and losing one. |
+| [The search tree](search-tree.md) | How do messages stop growing with the rate? One fixed tree, and a bar across shards. |
 | [A search's budget](search-budget.md) | Where do the microseconds go outside ranking? And how is Solr compared? |
 | [The same scores through every node](scores-at-the-cut.md) | Where do rarities come from? From a stored table, which the sum of the cut picks. |
 | [Matching and pruning](matching-and-boost-pruning.md) | How is a boosted query ranked without scoring every match, and alike on every replica? |
@@ -80,6 +83,9 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Vectors](vector-index.md) | HNSW, or a log of quantized vectors? The log, for its cheap writes. |
 | [Vector clusters](vector-clusters.md) | Scan every vector, or sort them into clusters? Clusters in a mapped file, skipped by a rule that the data sets. |
 | [The vector funnel](vector-funnel.md) | How does a vector search read less? A sorted log, and the best clusters first. |
+| [Vector sections](vector-sections.md) | How is a filtered vector search cheap on a dense shard? It skips the other values' vectors. |
+| [A dense index](dense-index.md) | How does a search replica hold seven million items? Columns outside the heap, and bounded upkeep. |
+| [Long texts](long-texts.md) | How is a long text indexed cheaply, and why does one list for all fields stay? |
 | [Facets and slow requests](facets-and-slow-requests.md) | Who pays for a doc's list of keywords? The first query that needs it. And what does an idle node spend? |
 | [A second index](second-index.md) | How does a field change its type while serving? A second replica of each shard, under the same cut. |
 | **Sources** | |
@@ -89,6 +95,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Kafka's deletes and order](kafka-deletes-and-order.md) | What of deletes with no version, reused ids and expired tombstones? And how many batches may be in flight? |
 | [A log's order](log-order.md) | How are Debezium's events ordered without a version? By staging, row by row. |
 | [A source's state](source-state.md) | How does each reply know what it may lack? Heartbeats keep a local table. |
+| [Real Debezium](real-debezium.md) | What does it really send, and which of its settings lose changes? |
 | [One sweep](one-sweep.md) | How does a reload find what is gone, in one pass? It marks what it has seen in staging. |
 | [One table of conversions](one-table-of-conversions.md) | How does a column become a field, the same through every way in? |
 | [Places](places.md) | How does an event have one effect, however often it is read? Staging remembers where it stood in its stream. |

@@ -8,6 +8,7 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | A hole of one offset still passes for a transaction's marker, if the stored value has no record left to look for |
 | | An early row of a reused id is kept only if both groups come from Debezium, and the delete is more than a lone tombstone |
 | | `replay --as-new` of a late copy of an old `create` revives the item with its first values |
+| | After a restart, an idle transactional `compact,delete` topic paused its source with a false warning of compaction |
 | | A frozen broker delayed events by up to 22 s |
 | | A delete without an id, or a truncation that awaits an operator, names its source in replies but closes nothing |
 | | A cluster's first configuration, and an apply while the brokers do not answer, skip the refusal of compacted topics. Replies still name the source |
@@ -30,7 +31,16 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | A ban's token also waits for earlier fan-outs of its home shard. Bans in bulk rows get no precedence |
 | | A change of configuration while an old model's values are cleared leaves the rest of them stored |
 | | Each shard makes 2.5 read barriers a second to prove that it is current. Their cost on a fleet is not measured |
-| Searches | With a frozen node, the first searches with `partial` and a timeout under 60 ms got 503 |
+| | If a parent's shard changes its leader just after a slow fan-out, the delays of spreading and indexing can add up unmarked |
+| Storage | A second index of 7.1 million items does not fit 24 GB of disk, by arithmetic. No split, copy or migration has been run at that size |
+| | The loop still reads some rows itself, such as each item of a ban in `CopyRoom.itemsWithRoom`. On a dense node those are reads of the disk |
+| | Staging's vocabulary never forgets, so a word of deleted items can stay on the disk |
+| | `TermIndex.install` moves a whole merge on the writer, which probably caused a generation of 1.7 s |
+| Starts | A rehearsal no longer opens connections to peers, and `LeaderRouter.retry` repeats for 4 s with no budget |
+| Searches | A plain search costs about 20% more CPU since scoring changed, for a cause that was not found |
+| | Vectors without topics cost 28 times a word search. A first one-letter prefix with `search_in` takes 420 ms at 3 million items |
+| | The largest query that is allowed takes up to 0.8 s cold, and is stemmed on the gateway's loop |
+| | With a frozen node, the first searches with `partial` and a timeout under 60 ms got 503 |
 | Imports | The first row whose language is `id`, and whose own id is a word after numbers, is taken for a header if the next row gives no clue |
 | | CSV with quotes escaped by backslashes is refused, with wrong advice |
 | Lookups | With 20 hanging ids after a rate-limited burst, only 947 of 980 sound ids were paid in 80 s |
@@ -47,6 +57,12 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 It followed an intended change of behaviour, and a model that did not write it found it looser.
 
 - `PlantedDamageTest` lets queries fail while every copy of a shard is damaged. The check of 0.3.0 demanded answers from copies that were known to be wrong.
+
+## Checks that are looser than the promises
+
+- `DebeziumRandomTest` excuses reads that go back for ids that a snapshot misdated (5 to 52 of 300), and an old item's row on a new one. Both are open bugs.
+- The simulator believes a refusal's own claim that its version was once answered `deleted`.
+- The check of unmarked stale replies does not cover fan-outs, and the simulator lacks it.
 
 ## Not tried
 

@@ -3,6 +3,18 @@
 One file for each bug: who found it, how it showed, its cause, its fix or attempt, its test and its cost.
 Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordinary fault. Rank 2 is any other loss, wrong answer, crash or hang. Rank 3 is a late answer, a false alarm or a narrow refusal.
 
+## Open
+
+| Rank | Bug | What happened |
+|---|---|---|
+| 2 | [compressed-transaction-unnoticed](compressed-transaction-unnoticed.md) | With MySQL's `binlog_transaction_compression` on, which is not supported, a row's change can still be lost without a gap, as when the source restarts in the middle of its transaction. |
+| 2 | [new-life-loses-to-old-takedown](new-life-loses-to-old-takedown.md) | If a group that can hide starts its versions again for each life, a new item's harmless value loses to the old item's takedown, and does not return when that is lifted. |
+| 2 | [reads-go-back-behind-blocking-snapshot](reads-go-back-behind-blocking-snapshot.md) | Around Debezium's blocking snapshot, or PostgreSQL's repeated initial one, a row can show older values until the stream catches up, if it changes as the snapshot begins, Kafka Connect stalls for over 20 seconds, or over 16 MB of changes wait; incremental snapshots avoid this. |
+| 2 | [replay-after-complete-import](replay-after-complete-import.md) | Replaying a Kafka dead letter from before an `import --complete` can still bring back a row that the import lacked, if the group can hide items, the import's fence was undated, or a backup was restored since. |
+| 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Without a `life`, a new item that comes in a Debezium snapshot can show the old item's row of another table, until that row's delete is read. |
+| 2 | [stored-padded-id-misses-takedown](stored-padded-id-misses-takedown.md) | An item that is already stored under a padded `char(n)` id from Debezium is hidden only by a takedown that spells the id with its padding. |
+| 2 | [undated-export-ends-gap](undated-export-ends-gap.md) | An `import --complete` without a fence counts as exported when the command starts, so an older file ends a gap whose takedowns it lacks. |
+
 ## Limits
 
 | Rank | Bug | What happened |
@@ -136,6 +148,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [as-new-serves-old-row](as-new-serves-old-row.md) | `replay --as-new` served a row as it was before a takedown that the stream had already delivered. |
 | 2 | [audit-during-restore-lifts-takedown](audit-during-restore-lifts-takedown.md) | The background audit of a lookup ran while `restore` loaded, and its writes kept the backup's takedowns out for good. |
 | 2 | [backup-of-half-restored-cluster](backup-of-half-restored-cluster.md) | `backup` succeeded on a cluster that a restore was still loading, and that point restored items without their takedowns. |
+| 2 | [base64-decimal-read-as-digits](base64-decimal-read-as-digits.md) | Without schemas, a negative decimal of Debezium's whose base64 was all digits was read as that number. |
 | 2 | [block-in-same-transaction](block-in-same-transaction.md) | Items and their region blocks committed in one transaction, yet the items were served without the blocks for a while. |
 | 2 | [bracketed-keyword-changes-unannounced](bracketed-keyword-changes-unannounced.md) | CSV keywords such as `[2024]`, which 0.3.0 stored as written, became lists or bad rows even with `--list-separator ''`, and no upgrade step said so. |
 | 2 | [bracketed-string-becomes-list](bracketed-string-becomes-list.md) | Under `--list-separator ,`, the string `[1923]` among bare keywords of JSON Lines or Parquet became the list of `1923`. |
@@ -147,6 +160,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [compaction-during-first-read-loses-delete](compaction-during-first-read-loses-delete.md) | A Debezium delete that was compacted away during the first read of a topic was missed. |
 | 2 | [compaction-hides-reinsert-or-new-id](compaction-hides-reinsert-or-new-id.md) | If compaction took unread events of Debezium's, a takedown in a row that was inserted again was dropped, and an item whose id had changed stayed served under the old one. |
 | 2 | [compaction-keeps-stale-large-value](compaction-keeps-stale-large-value.md) | If Debezium writes with Kafka transactions and compaction takes just one unread update, the placeholder in the row's next update keeps an outdated large value. |
+| 2 | [compressed-transaction-loses-change](compressed-transaction-loses-change.md) | Of two changes of one row in a compressed MySQL transaction, the later could be dropped in silence. |
 | 2 | [conflict-values-exhaust-heap](conflict-values-exhaust-heap.md) | One request of conflicting `expect` lines ran its gateway out of heap. |
 | 2 | [console-healthy-while-hung](console-healthy-while-hung.md) | While its node hung, the console showed "Healthy" for 30 s, and "No hits." under a word that has hits. |
 | 2 | [console-zeros-for-unknown](console-zeros-for-unknown.md) | With no shard answering, the console showed "0 items", "0 ms", "0 owed" and "0 dead letters" for figures that it did not know. |
@@ -277,6 +291,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [outdated-verdict-skips-the-yes](outdated-verdict-skips-the-yes.md) | A change that dropped a takedown needed no yes while another group's outdated value hid the item too, and the item was served once the newer value came. |
 | 2 | [oversized-group-after-upgrade](oversized-group-after-upgrade.md) | A group that 0.3.0 had grown past its limit failed every read of its item at 32 MiB, and stalled a split in silence at 8 MiB. |
 | 2 | [owed-parents-never-looked-up](owed-parents-never-looked-up.md) | Past 10,000 unpaid parents, a newly announced parent was never looked up, and its items stayed hidden. |
+| 2 | [padded-id-misses-takedown](padded-id-misses-takedown.md) | Through Debezium a `char(n)` id kept its padding, so a takedown under the unpadded id named another item. |
 | 2 | [pardon-overtakes-takedowns](pardon-overtakes-takedowns.md) | A large transaction that took a banned creator's videos down, and then lifted his ban, served hundreds of them for a moment. |
 | 2 | [parent-deleted-while-rule-is-away-loses-ban](parent-deleted-while-rule-is-away-loses-ban.md) | After `config rollback` of a linked group's `hide_when`, a banned parent's items were served for good if its row had been deleted while the rule was away. |
 | 2 | [parent-token-returns-early](parent-token-returns-early.md) | `wait_for` with a parent's token succeeded while many of its items lacked the write. |
@@ -303,6 +318,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [renamed-source-respells-ids](renamed-source-respells-ids.md) | If a PostgreSQL source got a new name together with a second `citext` table, its items were renamed with no question asked, which lifts their takedowns. |
 | 2 | [renewal-makes-revoked-key-first-admin](renewal-makes-revoked-key-first-admin.md) | After a renewal of the certificate without `node/`, whatever key `admin.key` held became the first admin's, and went on working once it was revoked. |
 | 2 | [replaced-table-misses-events](replaced-table-misses-events.md) | When a table was replaced, the DELETEs and INSERTs that the slot still held for the old one were thrown away. |
+| 2 | [replay-brings-swept-row-back](replay-brings-swept-row-back.md) | After `import --complete`, replaying an earlier Kafka dead letter brought back a row that the import lacked. |
 | 2 | [replay-drops-updates-of-reused-id](replay-drops-updates-of-reused-id.md) | A plain replay threw away the updates of a reused id, so `--as-new` served the row as it was inserted. |
 | 2 | [replay-revives-row-deleted-with-item](replay-revives-row-deleted-with-item.md) | If a row and its delete were read between their item's delete and the id's next creation, a replay of the row's letter put it on the new item. |
 | 2 | [replay-revives-swept-row](replay-revives-swept-row.md) | A dead letter's replay served a row again whose delete compaction had taken, or, in a group that can hide, one that was truncated while the letter named no item. |
@@ -365,6 +381,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [stopped-merge-forgets-own-spelling](stopped-merge-forgets-own-spelling.md) | If a merge of PostgreSQL sources stopped one with the question about spelling, and a change of its tables then respelled its own groups, it ran on unasked, and takedowns were lost. |
 | 2 | [stopped-node-address-captures-new-cluster](stopped-node-address-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if the emptied machine of a node that was stopped without a drain was a seed of the new one. |
 | 2 | [string-lists-cut-at-commas](string-lists-cut-at-commas.md) | Under `--list-separator 'FIELD=,'`, a string of JSON Lines or Parquet such as `[451,7]` was cut at its commas with its brackets on, and `[]` became a keyword. |
+| 2 | [sweep-keeps-value-of-recreated-item](sweep-keeps-value-of-recreated-item.md) | A sweep kept another group's value whose row was gone, if its item was deleted or created during the reload. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
 | 2 | [table-renamed-back-keeps-truncated-rows](table-renamed-back-keeps-truncated-rows.md) | If a table keeps its Debezium topic, is renamed and gets its name back, a truncation may leave the rows that were inserted meanwhile served until an operator acts on a dead letter. |
 | 2 | [tag-after-text](tag-after-text.md) | `without` a tag served items whose tag had no space before or after it, such as `感想#ネタバレ` and `#PR#広告`. |
