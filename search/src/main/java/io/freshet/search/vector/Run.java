@@ -83,8 +83,7 @@ final class Run implements Slots, Retired.Stored {
     sketches = body.asSlice(0, (long) size * words * Long.BYTES);
     codes = body.asSlice(sketches.byteSize(), (long) size * codeBytes);
     slots = SlotTable.at(body.asSlice(sketches.byteSize() + codes.byteSize()));
-    // Its pages are in memory now. Mapping them here spares searches a fault for each.
-    body.load();
+    MappedFiles.mapPages(body);
   }
 
   /**

@@ -87,8 +87,7 @@ final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored 
         MappedFiles.check(path);
       }
       DiskSegment segment = new DiskSegment(path, in);
-      // Its pages are in memory now. Mapping them here spares queries a fault for each.
-      segment.file.load();
+      MappedFiles.mapPages(segment.file);
       return segment;
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(in);

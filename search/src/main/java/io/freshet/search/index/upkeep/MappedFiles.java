@@ -87,6 +87,17 @@ public final class MappedFiles {
     }
   }
 
+  /**
+   * Maps a file's pages, which spares searches a fault for each. It takes a piece at a time: the
+   * JVM cannot pause a thread that is in a long run of faults, and every other thread then waits
+   * for it.
+   */
+  public static void mapPages(MemorySegment file) {
+    for (long at = 0; at < file.byteSize(); at += READ_BYTES) {
+      file.asSlice(at, Math.min(READ_BYTES, file.byteSize() - at)).load();
+    }
+  }
+
   /** Checks a file against the checksum that ends it, which brings it into the page cache too. */
   public static void check(Path path) throws IOException {
     try (FileChannel file = FileChannel.open(path);
