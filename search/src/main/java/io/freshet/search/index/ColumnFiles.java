@@ -8,7 +8,7 @@ import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.upkeep.MappedFiles;
 import io.freshet.search.index.upkeep.NewFile;
-import io.freshet.search.index.upkeep.PageCache;
+import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.IOException;

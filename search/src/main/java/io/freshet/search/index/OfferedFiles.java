@@ -4,7 +4,7 @@ import static java.nio.file.FileVisitResult.CONTINUE;
 
 import io.freshet.search.IndexFiles;
 import io.freshet.search.index.upkeep.Job;
-import io.freshet.search.index.upkeep.PageCache;
+import io.freshet.runtime.disk.PageCache;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.IndexFiles;
-import io.freshet.search.index.upkeep.PageCache;
+import io.freshet.runtime.disk.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

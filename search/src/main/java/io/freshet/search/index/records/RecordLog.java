@@ -8,7 +8,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.upkeep.Job;
-import io.freshet.search.index.upkeep.PageCache;
+import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;

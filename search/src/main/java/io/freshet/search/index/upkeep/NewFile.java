@@ -3,6 +3,7 @@ package io.freshet.search.index.upkeep;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.freshet.runtime.disk.PageCache;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
