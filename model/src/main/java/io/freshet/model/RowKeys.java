@@ -25,6 +25,10 @@ public final class RowKeys {
     return key;
   }
 
+  public static byte[] loggedValue(long changedAt, int group) {
+    return ByteBuffer.allocate(11).put(VALUE).putLong(changedAt).putShort((short) group).array();
+  }
+
   public static byte[] firstLargeValue() {
     return new byte[] {VALUE};
   }

@@ -1,5 +1,6 @@
 package io.freshet.packing;
 
+import io.freshet.model.Cell;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
@@ -17,6 +18,7 @@ public record ValuePacking(WordCoder words, Compressor compressor) {
   private static final int WORDS = 1;
   private static final int VECTOR = 2;
   private static final int COMPRESSED = 3;
+  private static final int BORROWED = 4;
 
   /** Coding words leaves more than this of JSON, say, or of a script that has no spaces. */
   private static final double SHARE_WORTH_COMPRESSING = 0.6;
@@ -51,11 +53,20 @@ public record ValuePacking(WordCoder words, Compressor compressor) {
     out.varint(scheme).varint(plain.length).raw(best, 0, best.length);
   }
 
+  public void packOrBorrow(Cell cell, Fields value, @Nullable Fields coded, ByteWriter out) {
+    if (LentValues.isBorrowed(value)) {
+      out.varint(BORROWED).varint(0).varint(cell.changedAt()).varint(cell.group());
+    } else {
+      pack(value, coded, out);
+    }
+  }
+
   public Fields unpack(Packed packed) {
     ByteReader in = new ByteReader(packed.bytes, packed.from);
     int scheme = in.varint32();
     int size = in.varint32();
     return switch (scheme) {
+      case BORROWED -> LentValues.get(new LentValues.Name(in.varint(), in.varint32()));
       case AS_IT_IS -> rest(packed, in);
       case WORDS -> words.expand(rest(packed, in), size);
       case COMPRESSED ->

@@ -2,6 +2,7 @@ package io.freshet.staging.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.packing.LentValues;
 import com.google.common.primitives.UnsignedInts;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
@@ -35,6 +36,7 @@ final class OutgoingRows {
   private final ChangeLog.Range changes;
   private final StoredValues storedValues;
   private final int[] hashes;
+  List<LentValues.Name> logged = List.of();
   private boolean sorted;
   private int next;
 
@@ -87,11 +89,18 @@ final class OutgoingRows {
   }
 
   private Stream<KeyValueStore.Write> lastPiece() {
-    lessons = storedValues.lessons();
-    return lessons.writes().stream();
+    Stream<KeyValueStore.Write> values =
+        logged.stream()
+            .map(name ->
+                new KeyValueStore.Write(
+                    RowKeys.loggedValue(name.changedAt(), name.group()),
+                    storedValues.pack(LentValues.UNSTORED.get(name))));
+    return Stream.concat(
+        values, Stream.of(storedValues).flatMap(all -> (lessons = all.lessons()).writes().stream()));
   }
 
   void markStored() {
+    logged.forEach(LentValues.UNSTORED::remove);
     storedValues.markStored(requireNonNull(lessons));
   }
 
@@ -111,18 +120,11 @@ final class OutgoingRows {
   /** The rows, then their new large values, each of which is read only when its turn comes. */
   private Stream<KeyValueStore.Write> writesOf(ByteReader in) {
     List<KeyValueStore.Write> rows = new ArrayList<>();
-    List<Supplier<KeyValueStore.Write>> values = new ArrayList<>();
     while (in.hasMore()) {
       ItemId id = ItemId.fromUtf8(in.sized());
       Row row = Row.wrap(in.sized());
       rows.add(new KeyValueStore.Write(RowKeys.row(id), row.bytes()));
-      for (Cell cell : row.cellsLeftOutAfter(after)) {
-        values.add(() ->
-            new KeyValueStore.Write(
-                RowKeys.largeValue(id, cell.group()),
-                storedValues.pack(changes.entry(cell.changedAt()).largeValue(cell.group()))));
-      }
     }
-    return Stream.concat(rows.stream(), values.stream().map(Supplier::get));
+    return rows.stream();
   }
 }

@@ -120,7 +120,7 @@ final class ReadAhead {
         for (Cell cell : need.leftOutOf(lack.row)) {
           byte[] value =
               room > 0 && !lack.values.containsKey(cell)
-                  ? store.get(RowKeys.largeValue(lack.id, cell.group()))
+                  ? store.get(RowKeys.loggedValue(cell.changedAt(), cell.group()))
                   : null;
           if (value != null) {
             Fields plain = storedValues.unpack(value);

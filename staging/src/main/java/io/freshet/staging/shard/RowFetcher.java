@@ -243,10 +243,7 @@ public final class RowFetcher {
             extent == Extent.CHANGED_VALUES || extent == Extent.FOR_A_CHILD
                 ? RowKeys.pastLastRow()
                 : new SplitState(state.getLineage()).pastOwnRows();
-        UnaryOperator<byte[]> stored =
-            after == 0
-                ? new ScannedValues(snapshot)::get
-                : key -> requireNonNull(snapshot.get(key));
+        UnaryOperator<byte[]> stored = key -> requireNonNull(snapshot.get(key));
         snapshot.scan(first, end, (key, value) -> visit(stored, key, Row.wrap(value)));
         return reply.setAsOf(state.getSequence()).setRows(out.toByteString());
       }
@@ -273,7 +270,7 @@ public final class RowFetcher {
             row,
             valuesAfter,
             sentWhole,
-            group -> values.unpack(stored.apply(RowKeys.largeValue(id, group))));
+            group -> values.unpack(stored.apply(RowKeys.loggedValue(row.cell(group).changedAt(), group))));
         room--;
       }
       return true;

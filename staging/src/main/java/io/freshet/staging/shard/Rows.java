@@ -2,6 +2,7 @@ package io.freshet.staging.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.packing.LentValues;
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -58,7 +59,7 @@ public final class Rows {
           ? value
           : storedValues.unpack(
               requireNonNull(
-                  readOnLoop(RowKeys.largeValue(id, group)),
+                  readOnLoop(RowKeys.loggedValue(cell.changedAt(), group)),
                   "a row names a value that is not stored"));
     }
 
@@ -89,6 +90,7 @@ public final class Rows {
   private long surplusBytes;
 
   // What has changed since the last write-back took its rows.
+  private List<LentValues.Name> logged = new ArrayList<>();
   private long takenThrough;
   private long logBytesWhenTaken;
   private IntStream.Builder changedHashes = IntStream.builder();
@@ -203,6 +205,10 @@ public final class Rows {
   void set(Held before, Row after, List<Cell> cells, int group, Version version, long nowNanos) {
     List<Cell> large = before.withLargeValues(cells);
     surplusBytes += surplusOf(large);
+    for (Cell cell : large) {
+      logged.add(new LentValues.Name(cell));
+      LentValues.UNSTORED.put(logged.getLast(), cell.fields());
+    }
 
     Row row = large.isEmpty() ? after : after.withoutLargeValues();
     long previous = before.row.sequence();
@@ -262,6 +268,8 @@ public final class Rows {
   OutgoingRows takeChanged() {
     OutgoingRows taken =
         new OutgoingRows(cache, log, storedValues, takenThrough, changedHashes.build().toArray());
+    taken.logged = logged;
+    logged = new ArrayList<>();
     outgoing = taken;
     takenThrough = log.head();
     logBytesWhenTaken = log.appendedBytes();

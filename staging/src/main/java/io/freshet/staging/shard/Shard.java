@@ -2,6 +2,9 @@ package io.freshet.staging.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.packing.LentValues;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.StateMachine;
@@ -75,6 +78,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private List<GroupSpec> linkedGroups = List.of();
   private boolean linksUpgraded;
   private long[] surplusByBatch = new long[0];
+  private final Queue<byte[]> retired = new ArrayDeque<>();
   private boolean closed;
   private long appliedIndex;
   private long items;
@@ -110,6 +114,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.values = new StoredValues(store, env.heapBytes(), env.loop().random());
     Counter readsOnLoop = env.meters().counter("freshet.staging.loop.reads");
     this.rows = new Rows(store, values, changes, cache, readsOnLoop);
+    LentValues.store =
+        name -> values.unpack(store.get(RowKeys.loggedValue(name.changedAt(), name.group())));
     this.reader = new ReadAhead(env, store, values, rows, this.cacheBytes);
     this.bulkReader = new ReadAhead(env, store, values, rows, this.cacheBytes);
     this.sideKeys = new SideKeys(store, readsOnLoop);
@@ -560,8 +566,12 @@ public final class Shard implements StateMachine<List<ByteString>> {
       }
     }
     oversized.note(id, is);
-    if (isLarge(was) && !isLarge(is)) {
-      sideKeys.remove(RowKeys.largeValue(id, group));
+    if (isLarge(was) && (!isLarge(is) || was.changedAt() != is.changedAt())) {
+      retired.add(RowKeys.loggedValue(was.changedAt(), group));
+      // Stands in for the floor that search's oldest view and checkpoint would set.
+      if (retired.size() > 50_000) {
+        sideKeys.remove(retired.remove());
+      }
     }
     if (group == current.owner()) {
       items += (makesAnItem(is) ? 1 : 0) - (makesAnItem(was) ? 1 : 0);

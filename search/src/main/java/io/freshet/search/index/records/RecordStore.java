@@ -170,7 +170,7 @@ public final class RecordStore implements Closeable {
     PackedRecord.writeRow(record.row().withoutLargeValues(), hidden, out);
     ByteWriter value = new ByteWriter(record.row().bytes().length / 4);
     for (Cell cell : record.row().cellsWithLargeValues()) {
-      logs.packing().pack(requireNonNull(cell.fields()), coded.apply(cell.group()), value.clear());
+      logs.packing().packOrBorrow(cell, requireNonNull(cell.fields()), coded.apply(cell.group()), value.clear());
       PackedRecord.writeValue(cell.group(), new Packed(value.toByteArray(), 0, value.size()), out);
     }
     packed.put(ONLY_SLOT, ordinal, out);
@@ -198,7 +198,7 @@ public final class RecordStore implements Closeable {
       marks |= Amendment.markOf(cell.group());
       if (cell.carriesLargeValue()) {
         ByteWriter value = emptyEntry();
-        logs.packing().pack(requireNonNull(cell.fields()), coded.apply(cell.group()), value);
+        logs.packing().packOrBorrow(cell, requireNonNull(cell.fields()), coded.apply(cell.group()), value);
         addedBytes += !wasMarked || values.addressOf(cell.group(), ordinal) == 0 ? value.size() : 0;
         values.put(cell.group(), ordinal, value);
       } else if (wasMarked && !cell.isLeftOut()) {
