@@ -97,6 +97,15 @@ final class Gateway {
         && now - owesSince > Math.max(atLeast, Math.max(LEAST_SILENCE, 3 * roundTrip));
   }
 
+  /** Whether it has owed a sign of life for so long, which is too early to call it silent. */
+  synchronized boolean hasOwedFor(long now, long time) {
+    return owesSignOfLife && now - owesSince >= time;
+  }
+
+  synchronized boolean wasHeardSince(long moment) {
+    return heardAt - moment >= 0;
+  }
+
   private synchronized void readyAnswered(Answer answer) {
     askingReady = false;
     doubted = false;

@@ -8,11 +8,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.freshet.client.rotation.Gateway.Standing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +29,11 @@ public final class Rotation {
   /** How long a health check may take. */
   public static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Enough to get past a lost zone, and few enough that a request cannot fell every gateway. */
+  /** Few enough that a request cannot fell every gateway. */
   private static final int MOST_ATTEMPTS = 5;
+
+  /** With a third of the gateways lost, one tick in eighty finds none that lives. */
+  private static final int SCOUTS_A_TICK = 4;
 
   private static final long TICK = MILLISECONDS.toNanos(50);
   private static final long LEAST_QUIET = MILLISECONDS.toNanos(150);
@@ -62,7 +67,7 @@ public final class Rotation {
    * The least busy of the gateways that are ready, or else of those that answer, or else of all.
    */
   public int pick() {
-    return requireNonNull(best(List.of(), Standing.SILENT)).number;
+    return requireNonNull(best(_ -> true, Standing.SILENT)).number;
   }
 
   /** Learns from a request whose gateway the caller has chosen. */
@@ -78,9 +83,9 @@ public final class Rotation {
     return new Delivery<>(urgency, sender).run();
   }
 
-  private @Nullable Gateway best(List<Gateway> tried, Standing worst) {
+  private @Nullable Gateway best(Predicate<Gateway> eligible, Standing worst) {
     if (gateways.size() == 1) {
-      return tried.isEmpty() ? gateways.getFirst() : null;
+      return eligible.test(gateways.getFirst()) ? gateways.getFirst() : null;
     }
     long now = System.nanoTime();
     int first = turn;
@@ -92,7 +97,7 @@ public final class Rotation {
       Standing standing = gateway.standing(now);
       int order = standing.compareTo(bestStanding);
       long load = gateway.load(now);
-      if ((order < 0 || (order == 0 && load < leastLoad)) && !tried.contains(gateway)) {
+      if ((order < 0 || (order == 0 && load < leastLoad)) && eligible.test(gateway)) {
         best = gateway;
         bestStanding = standing;
         leastLoad = load;
@@ -121,6 +126,9 @@ public final class Rotation {
     /** What to return if no open attempt does better. */
     private @Nullable T fallback;
 
+    /** When a gateway that holds the request last seemed alive. */
+    private long trustedAt;
+
     Delivery(Urgency urgency, IntFunction<CompletableFuture<T>> sender) {
       this.urgency = urgency;
       this.sender = sender;
@@ -148,6 +156,7 @@ public final class Rotation {
     private void start(Gateway gateway) {
       Attempt<T> attempt = new Attempt<>(gateway, System.nanoTime(), sender.apply(gateway.number));
       gateway.began();
+      trustedAt = attempt.sent();
       tried.add(gateway);
       open.add(attempt);
       var _ = attempt.answer().whenComplete((_, _) -> ended.add(attempt));
@@ -203,20 +212,59 @@ public final class Rotation {
       if (urgency == Urgency.ONCE) {
         return null;
       }
-      if (allSilent && fallback != null && fallback.verdict() == Verdict.REFUSED) {
-        return fallback;
+      if (open.stream().allMatch(attempt -> attempt.gateway().hasOwedFor(now, TICK))) {
+        scout(now);
+      } else {
+        trustedAt = now;
       }
-      // What a silent gateway holds is no load on the cluster, so moving it needs no budget.
+      if (allSilent) {
+        return leaveSilentGateways();
+      }
       boolean late = urgency.isPrompt() && tried.size() == 1 && age >= Spares.LEAST_WAIT;
-      Gateway next = allSilent ? next(Standing.DOUBTED) : late ? next(Standing.READY) : null;
-      if (next != null && (allSilent || spares.take(age))) {
+      Gateway next = late ? next(Standing.READY) : null;
+      if (next != null && spares.take(age)) {
         start(next);
       }
       return null;
     }
 
+    /** Gateways fall silent a zone at a time, so the next must first prove that it lives. */
+    private void scout(long now) {
+      List<Gateway> untried = new ArrayList<>(gateways);
+      untried.removeIf(it -> tried.contains(it) || it.standing(now) == Standing.SILENT);
+      if (untried.stream().noneMatch(it -> it.wasHeardSince(trustedAt))) {
+        Collections.shuffle(untried);
+        untried.stream().limit(SCOUTS_A_TICK).forEach(it -> it.askIfQuiet(now, 0));
+      }
+    }
+
+    /** What a silent gateway holds is no load on the cluster, so moving it needs no budget. */
+    private @Nullable T leaveSilentGateways() {
+      if (fallback != null && isLastWord(fallback.verdict())) {
+        return fallback;
+      }
+      Gateway alive = next(Standing.DOUBTED, it -> it.wasHeardSince(trustedAt));
+      if (alive != null) {
+        start(alive);
+      }
+      return null;
+    }
+
+    /** Whether the caller's own retry is a better hope than a silent gateway. */
+    private boolean isLastWord(Verdict verdict) {
+      return verdict == Verdict.REFUSED
+          || tried.size() == MOST_ATTEMPTS
+          || (verdict.wasHeard() && next(Standing.DOUBTED) == null);
+    }
+
     private @Nullable Gateway next(Standing worst) {
-      return tried.size() < MOST_ATTEMPTS ? best(tried, worst) : null;
+      return next(worst, _ -> true);
+    }
+
+    private @Nullable Gateway next(Standing worst, Predicate<Gateway> eligible) {
+      return tried.size() < MOST_ATTEMPTS
+          ? best(eligible.and(it -> !tried.contains(it)), worst)
+          : null;
     }
   }
 }

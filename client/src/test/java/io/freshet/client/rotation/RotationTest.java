@@ -1,0 +1,63 @@
+package io.freshet.client.rotation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A silent gateway never answers here, so whatever ends did not wait for a timeout. */
+@Timeout(20)
+class RotationTest {
+  private record Reply(Verdict verdict) implements Answer {}
+
+  private static final Reply ANSWERED = new Reply(Verdict.ANSWERED);
+
+  private static IntFunction<CompletableFuture<Reply>> silentBelow(int firstAlive, Reply reply) {
+    return gateway -> gateway < firstAlive ? new CompletableFuture<>() : completedFuture(reply);
+  }
+
+  private static Rotation rotation(int count, int firstAlive) {
+    return new Rotation(count, (gateway, _) -> silentBelow(firstAlive, ANSWERED).apply(gateway));
+  }
+
+  @Test
+  void aRequestLeavesASilentZoneInOneMove() throws InterruptedException {
+    Rotation.Result<Reply> sent = rotation(300, 100).send(Urgency.WRITE, silentBelow(100, ANSWERED));
+
+    assertThat(sent.answer()).isEqualTo(ANSWERED);
+    assertThat(sent.attempts()).as("the first, a spare and the move").isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void aSilentGatewayIsNotAwaitedOnceTheOthersHaveAskedForARetry() throws InterruptedException {
+    Reply unavailable = new Reply(Verdict.UNAVAILABLE);
+
+    assertThat(rotation(3, 1).send(Urgency.WRITE, silentBelow(1, unavailable)).answer())
+        .isEqualTo(unavailable);
+  }
+
+  @Test
+  void aSlowAnswerFromALiveGatewayTroublesNoOther() throws InterruptedException {
+    AtomicInteger othersAsked = new AtomicInteger();
+    Rotation rotation =
+        new Rotation(
+            30,
+            (gateway, _) -> {
+              othersAsked.addAndGet(gateway == 0 ? 0 : 1);
+              return completedFuture(ANSWERED);
+            });
+
+    Rotation.Result<Reply> sent =
+        rotation.send(
+            Urgency.PATIENT,
+            _ -> new CompletableFuture<Reply>().completeOnTimeout(ANSWERED, 1300, TimeUnit.MILLISECONDS));
+
+    assertThat(sent.attempts()).isOne();
+    assertThat(othersAsked).hasValue(0);
+  }
+}
