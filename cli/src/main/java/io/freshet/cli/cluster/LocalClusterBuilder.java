@@ -109,7 +109,7 @@ public final class LocalClusterBuilder {
   LocalClusterBuilder detached(int defaultPort) {
     detached = true;
     fallbackPort = defaultPort;
-    return forTrying();
+    return this;
   }
 
   /** Starts each node that is not running, and returns when all of them serve. */
