@@ -4,6 +4,7 @@ import static io.freshet.search.query.TestCluster.ids;
 import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.freshet.model.ItemRecord;
 import io.freshet.search.query.wire.StoredTable;
 import java.nio.file.Path;
@@ -94,6 +95,28 @@ class ScoringTest {
     int calls = cluster.tables.calls;
     cluster.nodes.forEach(node -> cluster.search(node, json("{'q':'never asked before'}")));
     assertThat(cluster.tables.calls).isEqualTo(calls);
+  }
+
+  @Test
+  void ofGatewaysThatAllLackATableOneCounts() {
+    add("item", 40, "ferry");
+    searchThroughAllAtOnce();
+    assertThat(cluster.shardsCounted).isEqualTo(7);
+  }
+
+  @Test
+  void oneGatewayTakesOverTheCountOfOneThatIsGone() {
+    add("item", 40, "ferry");
+    cluster.tables.store("word-count-turn", 0, ByteString.copyFromUtf8("taken"));
+    searchThroughAllAtOnce();
+    assertThat(cluster.shardsCounted).isEqualTo(7);
+  }
+
+  private void searchThroughAllAtOnce() {
+    List<CompletableFuture<SearchResult>> racing =
+        cluster.nodes.stream().map(node -> node.queries.search(json("{'q':'ferry'}"))).toList();
+    assertThat(racing.stream().map(cluster.world::await).map(TestCluster::render))
+        .noneMatch(reply -> reply.has("provisional_scores"));
   }
 
   @Test

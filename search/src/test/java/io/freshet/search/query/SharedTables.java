@@ -25,6 +25,7 @@ final class SharedTables {
 
   boolean isDown;
   int calls;
+  private long lastRevision;
   private final Map<String, Metadata.Entry> entries = new TreeMap<>();
 
   /** The one table that holds when there have been so many changes. */
@@ -39,11 +40,13 @@ final class SharedTables {
       return false;
     }
     try {
-      history.add(StoredTable.parseFrom(value));
+      if (key.startsWith("word-tables/")) {
+        history.add(StoredTable.parseFrom(value));
+      }
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }
-    entries.put(key, new Metadata.Entry(key, value, history.size()));
+    entries.put(key, new Metadata.Entry(key, value, ++lastRevision));
     return true;
   }
 
@@ -62,7 +65,7 @@ final class SharedTables {
 
       @Override
       public CompletableFuture<List<Entry>> list(String prefix, String after, int limit) {
-        return later(() -> List.copyOf(entries.values()));
+        return later(() -> entries.values().stream().filter(at -> at.key().startsWith(prefix)).toList());
       }
 
       @Override
@@ -72,7 +75,7 @@ final class SharedTables {
 
       @Override
       public CompletableFuture<Optional<Entry>> get(String key) {
-        throw new UnsupportedOperationException();
+        return later(() -> Optional.ofNullable(entries.get(key)));
       }
 
       @Override
@@ -82,7 +85,7 @@ final class SharedTables {
 
       @Override
       public CompletableFuture<Void> put(String key, ByteString value) {
-        throw new UnsupportedOperationException();
+        return later(() -> new Entry(key, value, ++lastRevision)).thenAccept(entry -> entries.put(key, entry));
       }
 
       @Override

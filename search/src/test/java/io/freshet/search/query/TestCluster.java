@@ -93,6 +93,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
   final SharedTables tables = new SharedTables();
   boolean cutUnreadable;
   int barredRankings;
+  int shardsCounted;
 
   private final SortedMap<Integer, Long> cut = new TreeMap<>();
   private final long indexHeapBytes;
@@ -140,6 +141,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
                   throw new IllegalStateException("a planted failure");
                 }
                 barredRankings += search.getBar().isEmpty() && !search.getVector().hasBar() ? 0 : 1;
+                shardsCounted += search.getCountWords() ? held.size() : 0;
                 ranker.rank(search, asked, held, deadline, reply);
               });
     }

@@ -70,6 +70,7 @@ public final class WordTables {
   private final Executor worker;
   private final Metadata metadata;
   private final ReplicaChooser replicas;
+  private final CountingTurn turn;
 
   /** At what share of a table's life it gets the next. Gateways differ, so that one makes it. */
   private final double earliness;
@@ -89,6 +90,7 @@ public final class WordTables {
     this.worker = environment.workers().serial("word-tables");
     this.metadata = metadata;
     this.replicas = replicas;
+    this.turn = new CountingTurn(loop, metadata);
     this.earliness = 0.5 + 0.4 * Math.floorMod(replicas.seat(), 1000) / 1000;
   }
 
@@ -184,9 +186,11 @@ public final class WordTables {
         tryingSinceNanos = loop.nanoTime();
       }
       renewal =
-          metadata
-              .list(PREFIX, "", SLOTS)
-              .thenCompose(stored -> adoptOrMake(stored, attempt))
+          turn.look()
+              .thenCompose(before ->
+                  metadata
+                      .list(PREFIX, "", SLOTS)
+                      .thenCompose(stored -> adoptOrMake(before, stored, attempt)))
               .whenCompleteAsync(
                   (_, failure) -> {
                     renewal = null;
@@ -198,12 +202,12 @@ public final class WordTables {
     return renewal;
   }
 
-  private CompletableFuture<Void> adoptOrMake(List<Metadata.Entry> stored, Attempt attempt) {
+  private CompletableFuture<Void> adoptOrMake(CountingTurn.State before, List<Metadata.Entry> stored, Attempt attempt) {
     return Futures.supply(loop, worker, () -> stored.stream().map(WordTables::read).toList())
         .thenCompose(tables -> {
           tables.stream().filter(one -> one.terms.getFormat() == FORMAT).forEach(this::hold);
           return isNextDue(ageOf(attempt), attempt.index())
-              ? make(stored, attempt)
+              ? turn.runOrAwait(before, () -> make(stored, attempt))
               : CompletableFuture.allOf();
         });
   }
