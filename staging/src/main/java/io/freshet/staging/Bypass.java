@@ -13,6 +13,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
@@ -20,6 +21,7 @@ import io.freshet.staging.wire.Bypassed;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * An assembler's traffic and the grants of room, which go through a third node while their own link
  * is cut. There may be no other assembler or replica to turn to.
  *
- * <p>A link is probed after a failed call, or after signals that no signal answered. A carrier is
- * used only while probes come back through it and not directly. Unlike other {@link Rpc}s, this one
+ * <p>A link is probed during a slow call, after a failed one, or after signals that no signal answered. A carrier is
+ * used only while probes come back through it and not directly. When the way to a peer changes, its open calls are sent again on the new way. Unlike other {@link Rpc}s, this one
  * may be used only on the loop.
  */
 public final class Bypass implements Rpc {
@@ -49,6 +51,60 @@ public final class Bypass implements Rpc {
   private static final Duration PATIENCE = Duration.ofMillis(600);
   private static final Duration PAUSE_BETWEEN_PROBES = Duration.ofMillis(200);
 
+  /** A call that may be carried. It ends as the first of its copies does. */
+  private final class OpenCall<Q extends MessageLite, R extends MessageLite> {
+    private final NodeId to;
+    private final Method<Q, R> method;
+    private final Q request;
+    private final long deadlineNanos;
+    private final CompletableFuture<R> reply = new CompletableFuture<>();
+    private Loop.Timer doubt;
+
+    OpenCall(NodeId to, Method<Q, R> method, Q request, Duration timeout) {
+      this.to = to;
+      this.method = method;
+      this.request = request;
+      this.deadlineNanos = env.loop().nanoTime() + timeout.toNanos();
+      this.doubt = env.loop().schedule(PATIENCE, this::doubtTheWay);
+    }
+
+    CompletableFuture<R> start() {
+      openCalls.add(this);
+      send();
+      return reply;
+    }
+
+    void send() {
+      Duration left = Duration.ofNanos(Math.max(1, deadlineNanos - env.loop().nanoTime()));
+      NodeId carrier = carriers.get(to);
+      CompletableFuture<R> copy =
+          carrier == null
+              ? direct.call(to, method, request, left)
+              : callThrough(carrier, to, method, request, left);
+      var _ = copy.whenComplete(this::end);
+      var _ = reply.whenComplete((_, _) -> {
+        if (reply.isCancelled()) {
+          copy.cancel(false);
+        }
+      });
+    }
+
+    private void doubtTheWay() {
+      doubt = env.loop().schedule(PATIENCE, this::doubtTheWay);
+      probeIf(true, to);
+    }
+
+    private void end(R answer, @Nullable Throwable failure) {
+      openCalls.remove(this);
+      doubt.cancel();
+      if (failure == null) {
+        reply.complete(answer);
+      } else {
+        reply.completeExceptionally(failure);
+      }
+    }
+  }
+
   private final Environment env;
   private final Rpc direct;
   private final ClusterView cluster;
@@ -57,6 +113,7 @@ public final class Bypass implements Rpc {
   private final Map<NodeId, NodeId> carriers = new HashMap<>();
   private final Map<NodeId, Long> unansweredSinceNanos = new HashMap<>();
   private final Set<NodeId> probing = new HashSet<>();
+  private final Set<OpenCall<?, ?>> openCalls = new LinkedHashSet<>();
   private int turn;
 
   Bypass(Environment env, ClusterView cluster) {
@@ -86,11 +143,10 @@ public final class Bypass implements Rpc {
   @Override
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       NodeId to, Method<Q, R> method, Q request, Duration timeout) {
-    NodeId carrier = methods.containsKey(method.name()) ? carriers.get(to) : null;
     CompletableFuture<R> reply =
-        carrier == null
-            ? direct.call(to, method, request, timeout)
-            : callThrough(carrier, to, method, request, timeout);
+        methods.containsKey(method.name()) && !to.equals(self())
+            ? new OpenCall<>(to, method, request, timeout).start()
+            : direct.call(to, method, request, timeout);
     Futures.guard(env.loop(), failure(reply).thenAccept(failed -> probeIf(failed, to)));
     return reply;
   }
@@ -164,8 +220,8 @@ public final class Bypass implements Rpc {
         failure(direct.call(peer, PROBE, Empty.getDefaultInstance(), PATIENCE))
             .thenCompose(cut -> cut ? findCarrier(peer) : completedFuture(false))
             .thenCompose(found -> {
-              if (!found) {
-                carriers.remove(peer);
+              if (!found && carriers.remove(peer) != null) {
+                sendOpenCallsAgain(peer);
               }
               return Futures.delay(env.loop(), PAUSE_BETWEEN_PROBES);
             })
@@ -182,11 +238,16 @@ public final class Bypass implements Rpc {
     }
     return failure(callThrough(carrier, peer, PROBE, Empty.getDefaultInstance(), PATIENCE))
         .thenApply(failed -> {
-          if (!failed) {
-            carriers.put(peer, carrier);
+          if (!failed && !carrier.equals(carriers.put(peer, carrier))) {
+            sendOpenCallsAgain(peer);
           }
           return !failed;
         });
+  }
+
+  /** Else a call that the old way lost would hold up its caller for its whole timeout. */
+  private void sendOpenCallsAgain(NodeId peer) {
+    openCalls.stream().filter(call -> call.to.equals(peer)).toList().forEach(OpenCall::send);
   }
 
   private @Nullable NodeId candidateFor(NodeId peer) {
