@@ -35,9 +35,10 @@ import org.jspecify.annotations.Nullable;
  * An assembler's traffic and the grants of room, which go through a third node while their own link
  * is cut. There may be no other assembler or replica to turn to.
  *
- * <p>A link is probed during a slow call, after a failed one, or after signals that no signal answered. A carrier is
- * used only while probes come back through it and not directly. When the way to a peer changes, its open calls are sent again on the new way. Unlike other {@link Rpc}s, this one
- * may be used only on the loop.
+ * <p>A link is probed during a slow call, after a failed one, or after signals that no signal
+ * answered. A carrier is used only while probes come back through it and not directly. When the way
+ * to a peer changes, its open calls are sent again on the new way. Unlike other {@link Rpc}s, this
+ * one may be used only on the loop.
  */
 public final class Bypass implements Rpc {
   private static final Method<Empty, Empty> PROBE =
@@ -82,11 +83,12 @@ public final class Bypass implements Rpc {
               ? direct.call(to, method, request, left)
               : callThrough(carrier, to, method, request, left);
       var _ = copy.whenComplete(this::end);
-      var _ = reply.whenComplete((_, _) -> {
-        if (reply.isCancelled()) {
-          copy.cancel(false);
-        }
-      });
+      var _ =
+          reply.whenComplete((_, _) -> {
+            if (reply.isCancelled()) {
+              copy.cancel(false);
+            }
+          });
     }
 
     private void doubtTheWay() {

@@ -47,6 +47,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -97,13 +98,8 @@ public final class StagingService {
     rpc.serve(StagingMethods.CATCH_UP, (_, request) -> fetches.answer(request));
     bypass.listen(
         StagingMethods.RELEASED,
-        (_, released) -> {
-          ShardLeader leader = leader(released.getShard());
-          if (leader != null) {
-            leader.released(released.getSequence());
-            splits.step(released.getShard());
-          }
-        });
+        (_, released) ->
+            stepLeader(released.getShard(), leader -> leader.released(released.getSequence())));
     bypass.listen(
         StagingMethods.INDEXED,
         (_, indexed) -> {
@@ -211,15 +207,20 @@ public final class StagingService {
     Set<Integer> shards = new TreeSet<>(replicas.local().keySet());
     shards.addAll(leaders.keySet());
     for (int shard : shards) {
-      try {
-        ShardLeader leader = leader(shard);
-        if (leader != null) {
-          leader.tick();
-          splits.step(shard);
-        }
-      } catch (StoreException e) {
-        LOG.debug("Shard {} is about to lose its replica here", shard, e);
+      stepLeader(shard, ShardLeader::tick);
+    }
+  }
+
+  /** A step may read the store. If that is damaged, it costs the replica and not the node. */
+  private void stepLeader(int shard, Consumer<ShardLeader> step) {
+    try {
+      ShardLeader leader = leader(shard);
+      if (leader != null) {
+        step.accept(leader);
+        splits.step(shard);
       }
+    } catch (StoreException e) {
+      LOG.debug("Shard {} is about to lose its replica here", shard, e);
     }
   }
 
