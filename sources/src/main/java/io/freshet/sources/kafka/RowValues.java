@@ -45,8 +45,8 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
   private static final Set<FieldType> NUMBERS =
       Set.of(FieldType.LONG, FieldType.DOUBLE, FieldType.VECTOR);
 
-  /** A float's infinity comes as a string too. */
-  private static final Pattern BASE64 = Pattern.compile("(?!Infinity$)[A-Za-z0-9+/]+={0,2}");
+  /** A float's infinity and a JSON column's null come as strings too. */
+  private static final Pattern BASE64 = Pattern.compile("(?!Infinity$|null$)[A-Za-z0-9+/]+={0,2}");
 
   /**
    * Where the paths start in an event that is no envelope: in its payload, unless they name that.
