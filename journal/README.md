@@ -8,6 +8,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 |---|---|
 | [Bugs](bugs/README.md) | One file for each bug that testers found: its cause, its fix and its test. |
 | [Leads](leads.md) | What is suspected and not yet shown, and what nobody has tried. |
+| [Next steps](next-steps.md) | What each area needs next, and its traps. |
 | **The target** | |
 | [The main job](main-job-and-target.md) | What is timed? The worst source's freshness during a bulk load, and changes a second for each core. |
 | [Tuning the peer](tuning-the-peer.md) | How is OpenSearch set up for a fair comparison? Every doubt goes in its favour. |
@@ -108,6 +109,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [A cold start](cold-start.md) | How is a node fast from its first request? It rehearses on a throwaway cluster. |
 | [Getting past a gateway](gateway-rotation.md) | How do the client and the load avoid a failed gateway, and which delays were the load's own? |
 | [Monitoring](monitoring.md) | Who reports freshness? Each shard's leader, when it is scraped. |
+| [The console](console-refresh.md) | How does it refresh in place, and name the nodes that are down? |
 | [The simulator](simulator.md) | How is the real code run under seeded faults, and which bugs did that find? |
 | [Analyzers](analyzers.md) | How do fields of different languages share one query? The same words everywhere, and a marked stem beside each. |
 | [The audit](audit.md) | How is search compared with staging while writes go on? Page by page, with a view at or past each. |

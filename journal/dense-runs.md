@@ -28,3 +28,38 @@ limits this one is plain: the heap ends the load, and the page cache the searche
 
 Staging packs its values, and the index's columns have left the heap. Whether ranking's pages then stay in memory beside a live load
 depends on a real machine's page cache, so this again takes three small machines and one for the load.
+
+The build was `6e5ba2df` with the index's native columns (`7a861875`), with default flags and so three shards, on AMD EPYC machines whose host took up to a sixth of the CPU.
+**7.1 million items fit.** They loaded at 9,205 a second, each machine wrote 47 GB, and its disk peaked at 15 to 16.3 GB. No node was short of room.
+
+Each run had 800 changes and 2,000 bulk rows a second, unless it says otherwise, and a tenth of the searches fetched. Every check of the answers passed.
+
+| Run | Searches offered; answered | Search p99 | Freshness p99 |
+|---|---|---|---|
+| 10 minutes from the load's end | 5,000; **369** | 5.6 s | **179 s** for text, and 5.6 to 6.2 s for the groups that are not found by words or a vector |
+| After the fix below and a restart, 5 minutes | 700; all, but 6,883 failed in the first minute before it | 33 ms | 169 ms |
+| Then 3 minutes | 24 at a time; 2,481 | 28 ms | 166 ms |
+| Then 1 minute with no changes | 24 at a time; 3,144 | 19 ms | |
+
+- In the first run the probes' own searches were refused with the rest, so its freshness is an upper bound. Acknowledgements had a p99 of 386 ms.
+  **An overload cost six sevenths of the capacity.** The probes' repeated searches, 839 a second, took some of it, and the process held 4.0 GB after the load, against 3.0 GB after a restart. So the page cache was 1 GB smaller. The live heap was only 0.8 GB of 2.0.
+- Ranking's files take 3.6 to 4.7 GB. Even after the restart each machine took 1,200 to 1,600 major faults a second. A third of the busy CPU was the kernel's. Staging's reads for changes were the largest use of the workers.
+- After a kill of all three nodes, `status` was healthy only after **187 s**. Each rehearsed for the full 60 s while it opened its indexes.
+
+## The stalls
+
+The first of those runs showed them: one node stopped for 2.2 s and was taken for dead, and another for 0.8 s. The collector's pause was 14 ms. The rest was the time **to reach a
+safepoint,** which the usual log of pauses does not show. Meanwhile the merging thread took 7,000 major faults a second, one page each.
+
+A finished segment was mapped with `MemorySegment.load()`, "since its pages are in memory now". On a full machine most are not. The kernel reads ahead only the start of such a range,
+and the JDK's compiled loop that touches each page rarely looks for a safepoint. So a collection stopped every other thread until thousands of faults had passed.
+
+A small program confirmed it, with 300 MB that were not cached and a collection every 5 ms:
+
+| `load()` of | Worst pause, three runs | Time in all |
+|---|---|---|
+| The whole file | 5,041; 3,878; 4,040 ms | 4.6 to 5.8 s |
+| 256 KB at a time | 25; 28; 58 ms | 2.1 to 3.5 s |
+
+`MappedFiles.mapPages` now takes pieces. The later runs had no safepoint over 200 ms, but they lasted only 11 minutes and may have had no large merge. No test holds this, since it would be a timed one.
+The wrong guesses were the collector itself, write-back, huge pages, and discards when files are deleted.

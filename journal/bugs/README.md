@@ -154,6 +154,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [bracketed-string-becomes-list](bracketed-string-becomes-list.md) | Under `--list-separator ,`, the string `[1923]` among bare keywords of JSON Lines or Parquet became the list of `1923`. |
 | 2 | [bulk-update-empties-index](bulk-update-empties-index.md) | One UPDATE of a whole table with a generated column took 99% of the items out of search. |
 | 2 | [bytea-output-renames-items](bytea-output-renames-items.md) | A change of the server's `bytea_output` gave every item another id, so deletes were missed and takedowns lifted. |
+| 2 | [catch-up-waits-on-a-cut-link](catch-up-waits-on-a-cut-link.md) | With one assembler, a catch-up that went into a freshly cut link kept its shard's changes from becoming searchable until its timeout of 15 s. |
 | 2 | [cli-without-locale-garbles-words](cli-without-locale-garbles-words.md) | With no LANG, the command garbled non-ASCII arguments and answered for other words. |
 | 2 | [column-pages-double-together](column-pages-double-together.md) | When items all over the catalog gained values, the index's pages doubled at once and spent the reserve, so every takedown that added a value was `throttled`. |
 | 2 | [compacted-reinsert-keeps-old-groups](compacted-reinsert-keeps-old-groups.md) | If compaction takes an item's unread delete, and leaves the next insert or an update with a higher version, the new item keeps the old one's other groups. |
@@ -505,6 +506,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [recreated-topic-forgotten](recreated-topic-forgotten.md) | A Kafka topic that was made again after a restart left no dead letter, if its source had a second topic. |
 | 3 | [refused-inputs-delay-new-edits](refused-inputs-delay-new-edits.md) | Past 50,000 refused inputs in a shard, every new edit waited for a round of 30 s to be derived. |
 | 3 | [reinserted-letter-outlasts-delete](reinserted-letter-outlasts-delete.md) | If a row was deleted, inserted again as a dead letter with no higher version, and deleted again, its group stayed pending, and its item hidden if the group can hide. |
+| 3 | [release-on-a-damaged-store-stops-node](release-on-a-damaged-store-stops-node.md) | A shard's leader whose store had just been damaged stopped its whole node when it heard of a release. No released version has this fault. |
 | 3 | [removed-group-lists-debts-without-inputs](removed-group-lists-debts-without-inputs.md) | A deriver that had not yet heard of its group's removal was given that group's debts with no inputs. |
 | 3 | [removed-source-keeps-slot](removed-source-keeps-slot.md) | A source that was removed while its database was away kept its slot for good, and nothing said so. |
 | 3 | [replacement-wait-starts-anew](replacement-wait-starts-anew.md) | Each new control leader began the wait for a dead machine again, so frequent elections put off its replacement. |
