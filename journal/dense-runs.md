@@ -44,7 +44,8 @@ Each run had 800 changes and 2,000 bulk rows a second, unless it says otherwise,
 - In the first run the probes' own searches were refused with the rest, so its freshness is an upper bound. Acknowledgements had a p99 of 386 ms.
   **An overload cost six sevenths of the capacity.** The probes' repeated searches, 839 a second, took some of it, and the process held 4.0 GB after the load, against 3.0 GB after a restart. So the page cache was 1 GB smaller. The live heap was only 0.8 GB of 2.0.
 - Ranking's files take 3.6 to 4.7 GB. Even after the restart each machine took 1,200 to 1,600 major faults a second. A third of the busy CPU was the kernel's. Staging's reads for changes were the largest use of the workers.
-- After a kill of all three nodes, `status` was healthy only after **187 s**. Each rehearsed for the full 60 s while it opened its indexes.
+- After a kill of all three nodes, `status` was healthy only after **187 s**. Each rehearsed for the full 60 s. On the slowest, the loop was busy with reads of the disk for 40 s, probably replaying the log
+  onto cold rows. Then workers read 45 MB a second for two minutes with a core idle, probably scanning staging to catch the indexes up.
 
 ## The stalls
 

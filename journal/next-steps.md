@@ -4,7 +4,7 @@ What the models that worked on each area would do next, and the traps that they 
 
 | Area | Next | Traps |
 |---|---|---|
-| A dense column | Give the heap back after a load. Pack postings, which frees 0.75 GB of page cache. Find why an overload of searches costs most of the capacity. Shorten a start, which checks 3.8 GB of segments on one thread beside a rehearsal. | The benchmark's probes are refused in an overload, and repeat. Vectors' sections are not counted as room. |
+| A dense column | Give the heap back after a load. Pack postings, which frees 0.75 GB of page cache. Find why an overload of searches costs most of the capacity. Shorten a start after a kill: it seems to replay onto cold rows on the loop, and then to scan all of staging. | The benchmark's probes are refused in an overload, and repeat. Vectors' sections are not counted as room. |
 | Room for a second index | Let it share the first one's record files, or finish [storing values once](packed-staging.md). | A borrowed value must outlive every local view and checkpoint. The audit must then ask another node. |
 | First loads | An item takes about 300 µs, where 100 are needed. The profile is flat, so build once and ship the files. Refuse a throttled batch before parsing it. | Long items load at 1,300 a second, perhaps because of `LargeBacklog`'s fixed 1 MB. |
 | Searches | Run 64 shards on real machines: a hub takes a sixth of all searches on one loop, and the bar adds a round trip. Plan once, keep the cut as `long[]`, and remove carriers. | Compare `RankedItem.key`, never the score. With `collapse`, a bar may come only from the collapsed merge. |
