@@ -36,6 +36,7 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | The loop still reads some rows itself, such as each item of a ban in `CopyRoom.itemsWithRoom`. On a dense node those are reads of the disk |
 | | Staging's vocabulary never forgets, so a word of deleted items can stay on the disk |
 | | `TermIndex.install` moves a whole merge on the writer, which probably caused a generation of 1.7 s |
+| Faults | On overloaded cores, `faults --fault freeze-connector` took 5.6 s for PostgreSQL's changes at `392c7bd6`, and failed. One run of a later build on quiet cores took 1.5 s. That does not show the cause |
 | Starts | A rehearsal no longer opens connections to peers, and `LeaderRouter.retry` repeats for 4 s with no budget |
 | Searches | A plain search costs about 20% more CPU since scoring changed, for a cause that was not found |
 | | Vectors without topics cost 28 times a word search. A first one-letter prefix with `search_in` takes 420 ms at 3 million items |
