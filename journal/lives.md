@@ -24,8 +24,8 @@ A run on real Debezium had served a new item on its predecessor's approval.
 Another run showed the opposite mistake in the first version: the delete of an old life's takedown lost, so the new item stayed hidden. A life may now lift its own takedown.
 
 That opened a leak, which a second model found by sending 4,000 ids' writes in random orders. If versions start again, a later life's takedown lost to the older life's at a higher version,
-and the older life's lifting then ended both: 6 ids were served. A later life's takedown now replaces the older one at any version. Keeping the older version and only changing its life would be safe too,
-but would answer a takedown `superseded` while relying on it. A later life's harmless value still loses to an older takedown, and does not come back when that is lifted.
+and the older life's lifting then ended both: 6 ids were served. Letting a later life's takedown replace the older one at any version closed that,
+but [a harmless value still lost](bugs/new-life-loses-to-old-takedown.md). One cell cannot hold both, so `EndedLives` keeps each earlier life's last version beside it. The outcome no longer depends on the order.
 
 A version that was answered `deleted` is refused later only outside the owner group. The owner's refused rows must still pass as creations, and the updates that follow them too.
 

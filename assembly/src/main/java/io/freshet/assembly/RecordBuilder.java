@@ -207,6 +207,9 @@ public final class RecordBuilder {
       if (matches(group, cell)) {
         return "it matches the hide_when of " + group.name();
       }
+      if (group.canHide() && cell.marks().lineage().hasTakedown()) {
+        return "an earlier item with its id is still taken down in " + group.name();
+      }
     }
     return null;
   }

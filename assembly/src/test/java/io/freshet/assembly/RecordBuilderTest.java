@@ -6,6 +6,8 @@ import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Life;
+import io.freshet.model.Lineage;
 import io.freshet.model.Marks;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -50,6 +52,15 @@ class RecordBuilderTest {
     assertThat(visibility(served.with(cell(1, "ok", null)))).isEqualTo(Visibility.VISIBLE);
     assertThat(visibility(served.with(cell(1, "taken_down", null)))).isEqualTo(Visibility.HIDDEN);
     assertThat(visibility(served.with(cell(1, "ok", Version.of(9))))).isEqualTo(Visibility.HIDDEN);
+  }
+
+  @Test
+  void anEarlierLifesTakedownHidesAHarmlessValue() {
+    Lineage.LastWrite takedown =
+        new Lineage.LastWrite(new Life(Version.of(1)), Version.of(9), true);
+    Marks marks = Marks.NONE.withLineage(Lineage.NONE.withEnded(List.of(takedown)));
+    assertThat(visibility(served.with(cell(1, "ok", null).withMarks(marks))))
+        .isEqualTo(Visibility.HIDDEN);
   }
 
   @Test

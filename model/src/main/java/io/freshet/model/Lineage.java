@@ -1,5 +1,7 @@
 package io.freshet.model;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,8 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param logged how far the row has come in its database's log
  * @param life in the owner's cell, that of the item; in any other, the one that its write quoted
  * @param refused the highest version that a tombstone has answered with {@code deleted}
+ * @param ended the last writes of earlier lives that no later life's version has passed
  */
-public record Lineage(Logged logged, @Nullable Life life, @Nullable Version refused) {
+public record Lineage(
+    Logged logged, @Nullable Life life, @Nullable Version refused, List<LastWrite> ended) {
+  /** What an earlier life last wrote to a group that can hide. */
+  public record LastWrite(Life life, Version version, boolean hides) {}
+
   /**
    * Each part is 0 if it is not known.
    *
@@ -33,22 +40,32 @@ public record Lineage(Logged logged, @Nullable Life life, @Nullable Version refu
     }
   }
 
-  public static final Lineage NONE = new Lineage(Logged.NOTHING, null, null);
+  public static final Lineage NONE = new Lineage(Logged.NOTHING, null, null, List.of());
 
   private static final int HAS_LOGGED = 1;
   private static final int HAS_LIFE = 2;
   private static final int HAS_REFUSED = 4;
+  private static final int HAS_ENDED = 8;
 
   public Lineage withLogged(Logged other) {
-    return new Lineage(other, life, refused);
+    return new Lineage(other, life, refused, ended);
   }
 
   public Lineage withLife(@Nullable Life other) {
-    return new Lineage(logged, other, refused);
+    return new Lineage(logged, other, refused, ended);
   }
 
   public Lineage withRefused(@Nullable Version other) {
-    return new Lineage(logged, life, other);
+    return new Lineage(logged, life, other, ended);
+  }
+
+  public Lineage withEnded(List<LastWrite> other) {
+    return new Lineage(logged, life, refused, other);
+  }
+
+  /** Whether an earlier life's takedown binds the item, whatever the cell's own value says. */
+  public boolean hasTakedown() {
+    return !ended.isEmpty() && ended.stream().anyMatch(LastWrite::hides);
   }
 
   public boolean isEmpty() {
@@ -62,7 +79,8 @@ public record Lineage(Logged logged, @Nullable Life life, @Nullable Version refu
   private int flags() {
     return (isLogged() ? HAS_LOGGED : 0)
         | (life != null ? HAS_LIFE : 0)
-        | (refused != null ? HAS_REFUSED : 0);
+        | (refused != null ? HAS_REFUSED : 0)
+        | (ended.isEmpty() ? 0 : HAS_ENDED);
   }
 
   void writeTo(ByteWriter out) {
@@ -76,6 +94,14 @@ public record Lineage(Logged logged, @Nullable Life life, @Nullable Version refu
     if (refused != null) {
       refused.writeTo(out);
     }
+    if (!ended.isEmpty()) {
+      out.varint(ended.size());
+      for (LastWrite write : ended) {
+        write.life().start().writeTo(out);
+        write.version().writeTo(out);
+        out.varint(write.hides() ? 1 : 0);
+      }
+    }
   }
 
   static Lineage readFrom(ByteReader in) {
@@ -83,6 +109,13 @@ public record Lineage(Logged logged, @Nullable Life life, @Nullable Version refu
     return new Lineage(
         Logged.of((flags & HAS_LOGGED) != 0 ? Version.readFrom(in) : null),
         (flags & HAS_LIFE) != 0 ? new Life(Version.readFrom(in)) : null,
-        (flags & HAS_REFUSED) != 0 ? Version.readFrom(in) : null);
+        (flags & HAS_REFUSED) != 0 ? Version.readFrom(in) : null,
+        (flags & HAS_ENDED) != 0
+            ? Stream.generate(() -> readLastWrite(in)).limit(in.varint32()).toList()
+            : List.of());
+  }
+
+  private static LastWrite readLastWrite(ByteReader in) {
+    return new LastWrite(new Life(Version.readFrom(in)), Version.readFrom(in), in.varint() != 0);
   }
 }

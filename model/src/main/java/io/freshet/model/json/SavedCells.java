@@ -66,6 +66,8 @@ public final class SavedCells {
     RecordWriter.writeVersion(out, "logged", lineage.isLogged() ? lineage.logged().asList() : null);
     RecordWriter.writeVersion(out, "life", lineage.life() == null ? null : lineage.life().start());
     RecordWriter.writeVersion(out, "refused", lineage.refused());
+    writeEnded(out, lineage.ended());
+    writeEnded(out, marks.lineage().ended());
     writeFlag(out, "withdrawn", marks.withdrawnAt() != 0);
     writeFlag(out, "replayed", marks.replayed());
     writeFlag(out, "gone", marks.gone());
@@ -144,6 +146,7 @@ public final class SavedCells {
     Fields fields = null;
     KnownFields known = null;
     List<Marks.Inherited> inherited = List.of();
+    List<Lineage.LastWrite> ended = List.of();
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       in.nextToken();
       switch (name) {
@@ -162,6 +165,7 @@ public final class SavedCells {
             "refused" ->
             versions.put(name, VersionJson.read(in));
         case "unknown" -> known = readUnknownFields(in, group);
+        case "ended" -> ended = readEnded(in);
         case "inherited" -> inherited = readInherited(in, configuration);
         case "width",
             "delete_epoch",
@@ -223,7 +227,8 @@ public final class SavedCells {
             new Lineage(
                 Lineage.Logged.of(versions.get("logged")),
                 life == null ? null : new Life(life),
-                versions.get("refused")),
+                versions.get("refused"),
+                ended),
             inherited,
             replaced(versions.get("replaced"), numbers),
             0);
@@ -272,6 +277,38 @@ public final class SavedCells {
           "a saved cell's inherited values are lists of a group and two versions");
     }
     return List.copyOf(inherited);
+  }
+
+  private static List<Lineage.LastWrite> readEnded(JsonParser in) {
+    List<Lineage.LastWrite> ended = new ArrayList<>();
+    boolean isList = in.isExpectedStartArrayToken();
+    while (isList && in.nextToken() == JsonToken.START_ARRAY) {
+      in.nextToken();
+      Life life = new Life(VersionJson.read(in));
+      in.nextToken();
+      Version version = VersionJson.read(in);
+      in.nextToken();
+      ended.add(new Lineage.LastWrite(life, version, ValueReader.flag(in)));
+      isList = in.nextToken() == JsonToken.END_ARRAY;
+    }
+    if (!isList || !in.hasToken(JsonToken.END_ARRAY)) {
+      throw new InvalidInputException(
+          "a saved cell's ended lives are lists of a life, a version and whether it hides");
+    }
+    return List.copyOf(ended);
+  }
+
+  private static void writeEnded(JsonGenerator out, List<Lineage.LastWrite> ended) {
+    if (!ended.isEmpty()) {
+      out.writeArrayPropertyStart("ended");
+      for (Lineage.LastWrite write : ended) {
+        out.writeStartArray();
+        VersionJson.write(out, write.life().start());
+        VersionJson.write(out, write.version());
+        out.writeBoolean(write.hides()).writeEndArray();
+      }
+      out.writeEndArray();
+    }
   }
 
   private static String text(JsonParser in) {

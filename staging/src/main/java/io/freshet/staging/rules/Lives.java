@@ -203,19 +203,19 @@ record Lives(Step step) {
     // A takedown outlasts its life, so its own source's later word on it must count too.
     boolean mayLift = cell.life() != null && cell.latest() != null && mayBeATakedown(cell);
     boolean mayHide = Overtaking.isUrgent(step.configuration(), change.stated());
-    if ((isOver || isReplaced) && !mayHide && (isReplaced || !mayLift)) {
-      return lost(cell);
+    boolean loses = (isOver || isReplaced) && !mayHide && (isReplaced || !mayLift);
+    Decision aside = new EndedLives(step, cell).decide(change, quoted, loses, lost(cell));
+    if (aside != null || loses) {
+      return requireNonNullElse(aside, lost(cell));
     }
     if (isReplaced || (isOver && cell.life() == null && cell.latest() != null)) {
       // The cell keeps its life, so that no word of the older one lifts a later takedown.
       return withinOneLife(change);
     }
     // Each life may start its versions again.
-    boolean isFirst =
-        cell.latest() == null
-            ? life != null && !isOver
-            : cell.life() != null && quoted.isAfter(cell.life());
-    Decision decision = quoting(quoted, isFirst ? withoutBar(cell, change) : cell, change);
+    boolean isLater = cell.life() != null && quoted.isAfter(cell.life());
+    boolean isFirst = isLater || (cell.latest() == null && life != null && !isOver);
+    Decision decision = quoting(quoted, isFirst ? withoutBar(cell, change, quoted) : cell, change);
     Row row = decision.row();
     if (row == null) {
       return decision;
@@ -236,19 +236,18 @@ record Lives(Step step) {
     return row == null ? decision : with(decision, withLife(row, cell.group(), quoted));
   }
 
-  /**
-   * A takedown is lifted only by a higher version, even from a later life. That life's own takedown
-   * takes its place at any version, or the older life could lift both.
-   */
-  private Cell withoutBar(Cell cell, Change change) {
-    GroupSpec group = step.groupOf(cell);
-    boolean hidesToo =
-        change.stated() instanceof Change.Valued value && group.hides(value.fields());
-    if ((group.hides(step.valueOf(cell)) && !hidesToo)
-        || change.stated() instanceof Change.Withhold) {
+  /** The cell as a later life finds it. A takedown in it goes on binding, from beside it. */
+  private Cell withoutBar(Cell cell, Change change, Life quoted) {
+    boolean hides = step.groupOf(cell).hides(step.valueOf(cell));
+    if (change.stated() instanceof Change.Withhold
+        || (hides && !(change.stated() instanceof Change.Versioned))) {
       return cell;
     }
-    Marks marks = cell.marks().lasting().withVersions(null, cell.highestShown());
+    Marks marks =
+        new EndedLives(step, cell)
+            .setAside(quoted)
+            .lasting()
+            .withVersions(null, cell.highestShown());
     return new Cell(cell.group(), cell.changedAt(), null, null, false, 0, null, marks);
   }
 
@@ -335,7 +334,7 @@ record Lives(Step step) {
   }
 
   private Decision withinOneLife(Change change) {
-    return new WriteRules(step).decideInPlace(change);
+    return EndedLives.afterWrite(step, change.group(), new WriteRules(step).decideInPlace(change));
   }
 
   /** Whether the owner's cell is now at the change's version. */

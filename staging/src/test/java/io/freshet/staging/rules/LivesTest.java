@@ -72,6 +72,10 @@ class LivesTest {
         : null;
   }
 
+  private boolean isTakenDown() {
+    return "down".equals(served(VERDICT)) || item.cell(VERDICT).marks().lineage().hasTakedown();
+  }
+
   private void restoreFromABackup() {
     Item restored = newItem();
     for (Cell cell : item.row.cells()) {
@@ -129,12 +133,50 @@ class LivesTest {
     assertThat(item.live(put(VERDICT, 5, "down").in(life(1)))).isEqualTo(APPLIED);
     assertThat(item.live(put(VERDICT, 6, "ok").in(life(0)))).isEqualTo(SUPERSEDED);
     item.live(put(OWNER, 1, "newer").in(life(3)));
-    assertThat(item.live(put(VERDICT, 1, "ok").in(life(3)))).isEqualTo(SUPERSEDED);
-    assertThat(served(VERDICT)).isEqualTo("down");
+    assertThat(item.live(put(VERDICT, 1, "ok").in(life(3)))).isEqualTo(APPLIED);
+    assertThat(isTakenDown()).isTrue();
     assertThat(item.live(put(VERDICT, 6, "ok").in(life(3)))).isEqualTo(APPLIED);
+    assertThat(isTakenDown()).isFalse();
 
     item.live(put(OWNER, 1, "newest").in(life(4)));
     assertThat(item.live(put(VERDICT, 1, "down").in(life(4)))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void takedownsAndTheLastLifesValueEndAlikeInAnyOrderThoughVersionsStartAgain() {
+    for (int seed = 0; seed < 20_000; seed++) {
+      Random random = new Random(seed);
+      item = newItem();
+      List<Change> writes = new ArrayList<>();
+      int boundUpTo = 0;
+      String last = null;
+      for (int life = 1; life <= 3; life++) {
+        writes.add(put(OWNER, 1, "item").in(life(life)));
+        if (life < 3 && random.nextBoolean()) {
+          writes.add(delete(2).in(life(life)));
+        }
+        last = null;
+        int versions = random.nextInt(4);
+        for (int version = 1; version <= versions; version++) {
+          last = random.nextBoolean() ? "down" : "ok " + life + "." + version;
+          Change write = put(VERDICT, version, last).in(life(life));
+          writes.addAll(Collections.nCopies(1 + random.nextInt(2), write));
+        }
+        boundUpTo = versions > boundUpTo ? 0 : boundUpTo;
+        boundUpTo = "down".equals(last) ? Math.max(boundUpTo, versions) : boundUpTo;
+      }
+      Collections.shuffle(writes, random);
+      for (Change write : writes) {
+        assertThat(item.live(write)).as("%s", writes).isNotIn(CONFLICT, INVALID);
+        if (random.nextInt(20) == 0) {
+          restoreFromABackup();
+        }
+      }
+      assertThat(isTakenDown()).as("%s", writes).isEqualTo(boundUpTo > 0);
+      if (boundUpTo == 0 || last != null) {
+        assertThat(served(VERDICT)).as("%s", writes).isEqualTo(last);
+      }
+    }
   }
 
   @Test

@@ -1,0 +1,145 @@
+package io.freshet.staging.rules;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Life;
+import io.freshet.model.Lineage.LastWrite;
+import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.VersionJson;
+import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a group that can hide remembers of an id's earlier lives. The cell holds the newest life's
+ * value. An earlier life's last write stays beside it, until a higher version of that life or of a
+ * later one passes it. So a takedown binds, and is lifted, in any order and at no value's cost.
+ */
+record EndedLives(Step step, Cell cell) {
+  /** A harmless write is remembered only so that a late copy of what it lifted loses. */
+  private static final int MOST_HARMLESS = 8;
+
+  /** Forgets the writes that the group's new value has passed. */
+  static Decision afterWrite(Step step, int group, Decision decision) {
+    Row row = decision.row();
+    Cell cell = row == null ? null : row.cell(group);
+    if (cell == null || cell.version() == null || cell.marks().lineage().ended().isEmpty()) {
+      return decision;
+    }
+    Version version = requireNonNull(cell.sourceVersion());
+    List<LastWrite> left =
+        cell.marks().lineage().ended().stream()
+            .filter(write ->
+                !version.isAfter(write.version())
+                    || (cell.life() != null && write.life().isAfter(cell.life())))
+            .toList();
+    return step.changed(
+        decision.outcome(),
+        requireNonNull(decision.version()),
+        requireNonNull(row).with(cell.withMarks(withEnded(cell.marks(), left))));
+  }
+
+  /** The cell's marks, with its own last write among those of the ended lives. */
+  Marks setAside(Life next) {
+    Life life = cell.life();
+    Version version = stated();
+    return life == null || !next.isAfter(life) || version == null || !remembers()
+        ? cell.marks()
+        : with(new LastWrite(life, version, step.groupOf(cell).hides(step.valueOf(cell))));
+  }
+
+  /**
+   * Null unless the write is one to keep beside the cell, or one that those have passed.
+   *
+   * @param isOver whether it has no use but to be remembered
+   * @param lost the answer to one that changes nothing that is served
+   */
+  @Nullable Decision decide(Change change, Life life, boolean isOver, Decision lost) {
+    if (!remembers() || !isWholeValue(change)) {
+      return null;
+    }
+    Change.Valued value = (Change.Valued) change.unplaced();
+    LastWrite write =
+        new LastWrite(life, value.version(), step.groupOf(cell).hides(value.fields()));
+    boolean isOlder = cell.life() != null && cell.life().isAfter(life);
+    if (cell.owed() != null && !cell.waitsForNextLife() && !cell.owed().isAfter(write.version())) {
+      return null;
+    }
+    if (ended().stream().anyMatch(other -> passes(other, write))) {
+      return isOlder || isOver || write.hides() ? lost : null;
+    }
+    if (!isOlder && !isOver) {
+      return null;
+    }
+    Version stated = stated();
+    if (isOlder && stated != null && stated.isAfter(write.version())) {
+      return lost;
+    }
+    Marks marks = with(write);
+    boolean counts =
+        !step.row().isDeleted()
+            && (write.hides()
+                || ended().stream().anyMatch(was -> was.hides() && passes(write, was)));
+    return step.set(
+        counts ? Outcome.APPLIED : lost.outcome(),
+        counts ? write.version() : requireNonNullElse(lost.version(), write.version()),
+        new SourceRules(step, cell).touched().withMarks(marks));
+  }
+
+  /** A floor may carry the stamp of a hold, which is no part of what the source said. */
+  private @Nullable Version stated() {
+    Version stated = cell.statedVersion();
+    return stated == null || !Tombstones.isJustAbove(stated)
+        ? stated
+        : stated.withPart(VersionJson.MAX_SOURCE_PARTS, 0);
+  }
+
+  private boolean remembers() {
+    GroupSpec group = step.groupOf(cell);
+    return !group.numberedByStaging() && new Tombstones(step).takesWrites(group);
+  }
+
+  /** A database's log orders one row's changes itself, whatever their lives. */
+  private static boolean isWholeValue(Change change) {
+    return !(change instanceof Change.Placed placed && placed.log() != null)
+        && change.unplaced() instanceof Change.Valued value
+        && !(value instanceof Change.Amend || value instanceof Change.Correct);
+  }
+
+  private static boolean passes(LastWrite write, LastWrite other) {
+    boolean isTie = write.version().equals(other.version());
+    return !other.life().isAfter(write.life())
+        && (isTie ? write.hides() || !other.hides() : write.version().isAfter(other.version()));
+  }
+
+  private List<LastWrite> ended() {
+    return cell.marks().lineage().ended();
+  }
+
+  private Marks with(LastWrite write) {
+    List<LastWrite> writes = new ArrayList<>(ended());
+    if (writes.stream().noneMatch(other -> passes(other, write))) {
+      writes.removeIf(other -> passes(write, other));
+      writes.add(write);
+    }
+    writes.sort(Comparator.comparing(each -> each.life().start()));
+    List<LastWrite> harmless = writes.stream().filter(each -> !each.hides()).toList();
+    if (harmless.size() > MOST_HARMLESS) {
+      writes.remove(harmless.getFirst());
+    }
+    return withEnded(cell.marks(), List.copyOf(writes));
+  }
+
+  private static Marks withEnded(Marks marks, List<LastWrite> ended) {
+    return marks.withLineage(marks.lineage().withEnded(ended));
+  }
+}
