@@ -1,6 +1,6 @@
 # replay-after-complete-import
 
-Status: open
+Status: fixed
 Rank: 2
 
 Replaying a Kafka dead letter from before an `import --complete` can still bring back a row that the import lacked, if the group can hide items, the import's fence was undated, or a backup was restored since.
@@ -15,12 +15,8 @@ A sweep leaves a debt that may be a takedown, and the replay pays it. An undated
 
 ## The fix
 
-There is none yet.
+A harmless letter of a row that the import lacked pays its debt as a removal at its own version, in one write. A cluster with a Kafka source refuses an undated fence for a complete import. A backup holds the import's time.
 
 ## The test
 
-There is none yet.
-
-## The cost
-
-The row is served until the next complete import.
+`KafkaDoubtsTest.letterOfAGroupThatCanHideBringsBackOnlyATakedown`, and two tests of `StaleRepliesTest`.

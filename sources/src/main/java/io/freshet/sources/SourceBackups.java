@@ -13,6 +13,7 @@ import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Stored;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,11 +85,34 @@ public final class SourceBackups {
   }
 
   public Optional<JsonNode> epoch(String source) throws InterruptedException {
-    return Optional.ofNullable(Epochs.of(context, source).get()).map(Json.MAPPER::valueToTree);
+    return time(Epochs.of(context, source));
   }
 
   public void restoreEpoch(String source, JsonNode value) throws InterruptedException {
-    Epochs.of(context, source).update(_ -> value.longValue());
+    restoreTime(Epochs.of(context, source), value);
+  }
+
+  /** When the group's last complete import was exported. Earlier letters may be of gone rows. */
+  public Optional<JsonNode> completeImport(GroupSpec group) throws InterruptedException {
+    return time(context.lastCompleteImport(group.id()));
+  }
+
+  public void restoreCompleteImport(String name, JsonNode value) throws InterruptedException {
+    GroupSpec group = configuration.group(name);
+    if (group != null) {
+      restoreTime(context.lastCompleteImport(group.id()), value);
+    }
+  }
+
+  private record Time(long millis) {}
+
+  private static Optional<JsonNode> time(Stored<Long> millis) throws InterruptedException {
+    return Optional.ofNullable(millis.get()).map(Time::new).map(Json.MAPPER::valueToTree);
+  }
+
+  private static void restoreTime(Stored<Long> millis, JsonNode value) throws InterruptedException {
+    Time saved = Json.MAPPER.treeToValue(value, Time.class);
+    millis.update(_ -> saved.millis());
   }
 
   public Optional<JsonNode> spelling(String source) throws InterruptedException {

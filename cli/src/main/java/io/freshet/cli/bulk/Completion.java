@@ -3,6 +3,7 @@ package io.freshet.cli.bulk;
 import io.freshet.cli.CommandException;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +19,14 @@ final class Completion {
 
   /**
    * @param fence from before the export; null if the user has none
+   * @param age of the files, and not their time, since the cluster has another clock
    * @param version as JSON, if all rows have the same
    */
   Completion(
       FreshetClient client,
       JobRecord job,
       @Nullable String fence,
+      Duration age,
       @Nullable String version,
       boolean approved) {
     this.client = client;
@@ -31,7 +34,11 @@ final class Completion {
     reload =
         job.reloadOr(() ->
             client
-                .call(Request.of("POST", "/v1/reloads").safeToRepeat().with("fence", fence))
+                .call(
+                    Request.of("POST", "/v1/reloads")
+                        .safeToRepeat()
+                        .with("fence", fence)
+                        .with("age_ms", age.toMillis()))
                 .path("reload")
                 .asString());
     sweep =

@@ -157,7 +157,9 @@ public final class ImportCommand extends RemoteCommand {
               group,
               path.toAbsolutePath().toString());
       completion =
-          complete ? new Completion(patient, job, asOf != null ? asOf : fence, version, yes) : null;
+          complete
+              ? new Completion(patient, job, asOf != null ? asOf : fence, input.age(), version, yes)
+              : null;
       done =
           new Importer(patient, input, target, correction, completion, job, bar)
               .run(() -> job.count(Outcome.INVALID) == 0 && !isLost(job));

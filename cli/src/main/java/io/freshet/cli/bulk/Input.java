@@ -1,5 +1,6 @@
 package io.freshet.cli.bulk;
 
+import com.google.common.collect.Comparators;
 import io.freshet.cli.files.Column;
 import io.freshet.cli.files.DataFiles;
 import io.freshet.cli.files.EmptyFileException;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -42,6 +45,18 @@ final class Input implements Closeable {
               : UUID.randomUUID());
     }
     return text.append(options).append(columns).toString();
+  }
+
+  /** How long ago the oldest file was last written. A pipe is being written now. */
+  Duration age() throws IOException {
+    Instant now = Instant.now();
+    Instant oldest = now;
+    for (Path file : files) {
+      if (Files.isRegularFile(file)) {
+        oldest = Comparators.min(oldest, Files.getLastModifiedTime(file).toInstant());
+      }
+    }
+    return Duration.between(oldest, now);
   }
 
   @Nullable Row next() {

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Ascii;
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
@@ -124,11 +124,15 @@ public final class Call {
 
   /** A whole number from {@code min} to {@code max}. */
   public int number(String name, int fallback, int min, int max) {
+    return (int) longNumber(name, fallback, min, max);
+  }
+
+  public long longNumber(String name, long fallback, long min, long max) {
     String text = parameter(name);
     if (text == null) {
       return fallback;
     }
-    Integer number = Ints.tryParse(text);
+    Long number = Longs.tryParse(text);
     if (number == null || number < min || number > max) {
       throw new InvalidInputException(
           name

@@ -159,7 +159,8 @@ paths:
       summary: Begins a complete import. Give the answer to its writes, and then to its sweep.
       x-roles: [write]
       parameters:
-        - {name: fence, in: query, schema: {type: string}, description: A dated fence from before the export. One without a date ends no gap. The default is one taken now.}
+        - {name: fence, in: query, schema: {type: string}, description: "A dated fence from before the export. With a Kafka source, one without a date is refused. The default is one taken now."}
+        - {name: age_ms, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "How long ago the export was written. It ends no gap that was noticed since."}
       responses:
         "200":
           description: The reload.
@@ -1015,7 +1016,7 @@ components:
       items:
         type: object
         required: [kind, name, value]
-        properties: {kind: {enum: [checkpoint, gap, key, letter, spelling, writer]}, name: {type: string}, value: {type: object}}
+        properties: {kind: {enum: [checkpoint, epoch, gap, import, key, letter, spelling, writer]}, name: {type: string}, value: {type: object}}
     Version:
       oneOf:
         - {type: integer, minimum: 0}

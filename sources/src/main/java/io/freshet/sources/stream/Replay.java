@@ -15,6 +15,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
@@ -141,10 +142,18 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
         result.done().add(attempt.letter());
       } else if (attempt.reading().rejection() != null) {
         failed.add(attempt);
-      } else if (change == null
-          || isOfARowThatIsGone(attempt, change)
-          || wasSwept(attempt, rows, imports)) {
+      } else if (change == null || isOfARowThatIsGone(attempt, change)) {
         result.done().add(attempt.letter());
+      } else if (change instanceof Change.Valued value && wasSwept(attempt, value, rows, imports)) {
+        Row row = requireNonNull(rows.get(Target.of(value)));
+        if (row.cell(value.group()).owed() == null) {
+          result.done().add(attempt.letter());
+        } else {
+          // The sweep left this debt, since it might have been a takedown.
+          Change removal = new Change.Remove(value.id(), value.group(), value.version());
+          sent.add(attempt);
+          changes.add(attempt.reading().event().placed(toSend(attempt, removal, row)));
+        }
       } else {
         Row row = requireNonNull(rows.get(Target.of(change)));
         if (!row.isDeleted() || !rivals.contains(attempt.letter())) {
@@ -207,19 +216,20 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
   }
 
   /** Whether a later complete import lacked the event's row. A takedown counts all the same. */
-  private boolean wasSwept(Attempt attempt, Map<Target, Row> rows, Map<Integer, Long> imports) {
-    if (!(attempt.reading().change() instanceof Change.Valued value)
-        || value instanceof Change.Remove
+  private boolean wasSwept(
+      Attempt attempt, Change.Valued value, Map<Target, Row> rows, Map<Integer, Long> imports) {
+    if (value instanceof Change.Remove
         || attempt.reading().event().inStream() == null
         || attempt.letter().atMillis() >= imports.getOrDefault(value.group(), 0L)) {
       return false;
     }
     Row row = requireNonNull(rows.get(Target.of(value)));
     Cell cell = row.cell(value.group());
+    GroupSpec group = requireNonNull(context.configuration().group(value.group()));
     return !row.isDeleted()
         && !cell.hasRow()
-        && cell.owed() == null
-        && !requireNonNull(context.configuration().group(value.group())).hides(value.fields());
+        && (cell.owed() == null || Sweep.mayHide(context, group))
+        && !group.hides(value.fields());
   }
 
   private static boolean isOfARowThatIsGone(Attempt attempt, Change change) {

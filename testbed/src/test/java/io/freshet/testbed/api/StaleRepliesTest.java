@@ -13,12 +13,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Replies say what they may lack, and a gap that may hold a takedown closes them. */
@@ -111,7 +114,44 @@ class StaleRepliesTest {
   }
 
   @Test
-  void completeImportBringsTheLostTakedownsAndOpensTheCluster() throws Exception {
+  void backupHoldsTheTimesOfAMoveAndOfACompleteImport() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (KafkaBroker broker = new KafkaBroker();
+        var producer = broker.producer()) {
+      broker.createTopic("quality", 1);
+      String event = "{\"op\":\"u\",\"after\":{\"id\":\"a\"},\"source\":{\"lsn\":%d,\"ts_ms\":%d}}";
+      producer.send(new ProducerRecord<>("quality", "a", event.formatted(900, 1))).get();
+      producer.send(new ProducerRecord<>("quality", "a", event.formatted(5, 2))).get();
+      List<JsonNode> times;
+      try (LocalCluster cluster = start("old", yaml(broker, ", format: debezium", "quality"))) {
+        Caller node = new Caller(cluster.url(0));
+        importAll(node, export("a,1,ok"));
+        eventually(() -> assertThat(savedTimes(node)).hasSize(2));
+        times = savedTimes(node);
+        assertThat(node.command("backup", backup).exitCode()).isZero();
+      }
+      broker.kill();
+      try (LocalCluster fresh = start("new", Caller.YAML)) {
+        Caller node = new Caller(fresh.url(0));
+        Caller.Run restore = node.command("restore", backup, "--open-early");
+        assertThat(restore.exitCode()).as(restore.err()).isZero();
+        assertThat(savedTimes(node)).isEqualTo(times);
+      }
+    }
+  }
+
+  private static List<JsonNode> savedTimes(Caller node) {
+    return node.get("/v1/backup/state")
+        .json()
+        .path("state")
+        .valueStream()
+        .filter(entry -> entry.path("kind").asString().matches("epoch|import"))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void completeImportBringsTheLostTakedownsAndOpensTheCluster(boolean withFence) throws Exception {
     try (KafkaBroker broker = new KafkaBroker()) {
       broker.createTopic("moderation", 1);
       try (LocalCluster cluster = start("only", yaml(broker, "", "moderation"))) {
@@ -121,6 +161,7 @@ class StaleRepliesTest {
         String early = node.send("POST", "/v1/reloads", "").json().get("reload").asString();
         String earlyFence = node.command("fence").out().strip();
         assertThat(node.get("/v1/feed/records?cursor=" + earlyFence).status()).isEqualTo(200);
+        Path earlyFile = export("bad,1,ok");
         String undated = node.get("/v1/fence").json().get("fence").asString();
         loseWhileDown(cluster, broker, "moderation");
         eventually(() -> assertClosed(node));
@@ -133,14 +174,15 @@ class StaleRepliesTest {
         assertClosed(node);
 
         // Nor can an export from before it, though its import begins later.
-        for (String fence : List.of(earlyFence, undated)) {
-          String report = importAll(node, "bad,1,ok", fence);
-          assertClosed(node);
-          assertThat(report).contains("gap stays open");
-        }
+        assertThat(importAll(node, export("bad,1,ok"), "--fence=" + earlyFence))
+            .contains("gap stays open");
+        assertThat(importAll(node, export("bad,1,ok"), "--fence=" + undated)).contains("no date");
+        assertThat(importAll(node, earlyFile)).contains("gap stays open");
+        assertThat(importAll(node, earlyFile, freshFence(node))).contains("gap stays open");
+        assertClosed(node);
 
-        assertThat(importAll(node, "bad,2,taken_down", node.command("fence").out().strip()))
-            .contains("gap has ended");
+        String[] flags = withFence ? new String[] {freshFence(node)} : new String[0];
+        assertThat(importAll(node, export("bad,2,taken_down"), flags)).contains("gap has ended");
         assertThat(node.get("/v1/items/bad").status()).isEqualTo(404);
         eventually(() -> assertNames(node));
       }
@@ -178,17 +220,18 @@ class StaleRepliesTest {
     }
   }
 
-  private String importAll(Caller node, String row, String fence) throws Exception {
-    Path file = Files.writeString(dir.resolve("all.csv"), "id,v,state\n" + row + "\n");
-    return node.command(
-            "import",
-            file,
-            "--group=moderation",
-            "--version-column=v",
-            "--complete",
-            "--fence",
-            fence)
-        .err();
+  private Path export(String row) throws IOException {
+    return Files.writeString(Files.createTempFile(dir, "all", ".csv"), "id,v,state\n" + row + "\n");
+  }
+
+  private static String freshFence(Caller node) {
+    return "--fence=" + node.command("fence").out().strip();
+  }
+
+  private static String importAll(Caller node, Path file, String... flags) {
+    Stream<Object> command =
+        Stream.of("import", file, "--group=moderation", "--version-column=v", "--complete");
+    return node.command(Stream.concat(command, Stream.of(flags)).toArray()).err();
   }
 
   private static void assertNames(Caller node, String... sources) {

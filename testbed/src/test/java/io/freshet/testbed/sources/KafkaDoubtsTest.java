@@ -11,6 +11,7 @@ import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.reload.ImportSweep;
 import io.freshet.sources.reload.Sweep;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +93,31 @@ class KafkaDoubtsTest extends KafkaFixture {
     assertThat(rig.shown("gone", "catalog")).isEqualTo("absent");
     assertThat(rig.shown("later", "catalog")).isEqualTo("{}");
     assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void letterOfAGroupThatCanHideBringsBackOnlyATakedown(boolean hadAValue) {
+    String verdict = "group: verdict, format: debezium";
+    start(verdict + ", paths: {fields: {state: after.state, reason: after.note}}");
+    for (String id : List.of("gone", "banned")) {
+      put(id, "catalog");
+      if (hadAValue) {
+        change(0, "c", 5, id, "'state':'ok'");
+      }
+    }
+    change(0, "u", 10, "gone", "'state':'ok','note':{'a':1}");
+    change(0, "u", 20, "banned", "'state':'taken_down','note':{'a':1}");
+    settle();
+    assertThat(rig.letters("events")).hasSize(2);
+    sweep("verdict", rig.staging.fence().join());
+
+    restart(yaml(verdict));
+    replay();
+    assertThat(rig.letters("events")).isEmpty();
+    assertThat(rig.shown("gone", "verdict")).isEqualTo("{}");
+    assertThat(rig.cell("gone", "verdict").owed()).isNull();
+    assertThat(rig.shown("banned", "verdict")).contains("taken_down");
   }
 
   private void inBinaryLog(String op, int pos, int row, String title) {

@@ -38,7 +38,8 @@ class LogOrderTest extends KafkaFixture {
     rig.expect("b", "catalog", "{'title':'moved'}");
 
     assertThat(rig.gaps()).singleElement().matches(gap -> !gap.accepted());
-    assertThat(rig.sources.backups().epoch("events").orElseThrow().longValue()).isEqualTo(3);
+    assertThat(rig.sources.backups().epoch("events").orElseThrow().path("millis").asLong())
+        .isEqualTo(3);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.freshet.server.routes.admin;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Bodies;
@@ -30,13 +31,14 @@ final class BackupState {
   private static final String CHECKPOINT = "checkpoint";
   private static final String EPOCH = "epoch";
   private static final String GAP = "gap";
+  private static final String IMPORT = "import";
   private static final String KEY = "key";
   private static final String LETTER = "letter";
   private static final String SPELLING = "spelling";
   private static final String WRITER = "writer";
 
   /**
-   * @param name of the source, the key or the writer
+   * @param name of the source, the group, the key or the writer
    */
   record Entry(String kind, String name, JsonNode value) {
     static boolean isWhole(@Nullable Entry given) {
@@ -104,6 +106,11 @@ final class BackupState {
             .spelling(source)
             .ifPresent(value -> entries.add(new Entry(SPELLING, source, value)));
       }
+      for (GroupSpec group : backend.configuration().groups()) {
+        sources
+            .completeImport(group)
+            .ifPresent(value -> entries.add(new Entry(IMPORT, group.name(), value)));
+      }
       sources
           .gaps()
           .forEach(value -> entries.add(new Entry(GAP, value.path("source").asString(), value)));
@@ -140,6 +147,7 @@ final class BackupState {
           case CHECKPOINT -> sources.restoreCheckpoint(entry.name(), entry.value());
           case EPOCH -> sources.restoreEpoch(entry.name(), entry.value());
           case GAP -> sources.restoreGap(entry.value());
+          case IMPORT -> sources.restoreCompleteImport(entry.name(), entry.value());
           case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
           case LETTER ->
               letters.computeIfAbsent(entry.name(), _ -> new ArrayList<>()).add(entry.value());
@@ -150,7 +158,7 @@ final class BackupState {
                   Names.unknown(
                       "kind",
                       entry.kind(),
-                      List.of(CHECKPOINT, EPOCH, GAP, KEY, LETTER, SPELLING, WRITER)));
+                      List.of(CHECKPOINT, EPOCH, GAP, IMPORT, KEY, LETTER, SPELLING, WRITER)));
         }
       }
       for (Map.Entry<String, List<JsonNode>> source : letters.entrySet()) {

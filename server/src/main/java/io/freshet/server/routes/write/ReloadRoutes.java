@@ -55,7 +55,7 @@ public final class ReloadRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.post("/v1/reloads", this::begin).allow(Permission.WRITE).taking("fence"),
+        Route.post("/v1/reloads", this::begin).allow(Permission.WRITE).taking("fence", "age_ms"),
         Route.post("/v1/sweep", this::sweep)
             .allow(Permission.WRITE)
             .taking("group", "reload", "version", "withdraw", "cursor"));
@@ -66,10 +66,7 @@ public final class ReloadRoutes {
     ClusterMap map = backend.map();
     Fence ofExport =
         given == null ? Fence.NONE : Fences.whole(map, "fence", Fences.read(map, given));
-    long began =
-        Math.min(
-            System.currentTimeMillis(),
-            given == null ? Long.MAX_VALUE : Fence.takenAtMillis(given));
+    long began = exportedAtMillis(call, given);
     return backend
         .staging()
         .fence()
@@ -79,6 +76,22 @@ public final class ReloadRoutes {
               new ReloadToken(given == null ? head : ofExport, began, given != null);
           return Reply.value(Map.of("reload", token.write(map)));
         });
+  }
+
+  /** An export counts as the oldest that its fence or its files say. */
+  private long exportedAtMillis(Call call, @Nullable String fence) {
+    long written =
+        Math.max(0, System.currentTimeMillis() - call.longNumber("age_ms", 0, 0, Long.MAX_VALUE));
+    long fenced = fence == null ? written : Fence.takenAtMillis(fence);
+    Configuration configuration = backend.configuration();
+    if (fenced == 0
+        && configuration.groups().stream()
+            .anyMatch(group -> "kafka".equals(configuration.connectorOf(group)))) {
+      throw new InvalidInputException(
+          "the fence has no date, so the export cannot be ordered against Kafka's gaps and dead"
+              + " letters. Take one with `freshet fence`, or use `dated` from GET /v1/fence");
+    }
+    return Math.min(written, fenced);
   }
 
   private CompletableFuture<Reply> sweep(Call call) {
