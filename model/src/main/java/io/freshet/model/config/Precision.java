@@ -17,22 +17,23 @@ public enum Precision {
   private static final float LEAST_HALF = 0x1p-14f;
   private static final float LARGEST_HALF = 65504;
 
-  /** Rounds in place. A vector that has been rounded stays as it is. */
+  /** Rounds in place. The result is accepted again and stays as it is, as a restore needs. */
   public float[] round(float[] vector) {
     float largest = this == FLOAT ? 0 : largestOf(vector);
     if (largest == 0) {
       return vector;
     }
-    if (largest < LEAST_HALF || largest > LARGEST_HALF) {
+    float step = Float.intBitsToFloat(Float.floatToIntBits(largest / MOST_STEPS) & ~LOW_BITS);
+    if ((this == HALF ? largest : MOST_STEPS * step) < LEAST_HALF || largest > LARGEST_HALF) {
       throw new InvalidInputException(
           "at this field's precision a vector's largest number must be from 0.0001 to 65504 in size, not "
               + largest);
     }
-    float step = Float.intBitsToFloat(Float.floatToIntBits(largest / MOST_STEPS) & ~LOW_BITS);
     for (int i = 0; i < vector.length; i++) {
+      // Adding zero turns -0.0 into 0.0, as reading it from a backup would.
       vector[i] =
           this == HALF
-              ? Float.float16ToFloat(Float.floatToFloat16(vector[i]))
+              ? Float.float16ToFloat(Float.floatToFloat16(vector[i])) + 0f
               : Math.round(vector[i] / step) * step;
     }
     return vector;

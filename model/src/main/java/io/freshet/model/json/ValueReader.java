@@ -188,7 +188,7 @@ public final class ValueReader {
       if (count == FieldSpec.MAX_DIMENSIONS) {
         throw new InvalidInputException("a vector may have at most " + count + " numbers");
       }
-      float component = (float) real(in);
+      float component = (float) real(in) + 0f; // Narrowing can give -0.0 again.
       squaredLength += component * component;
       vector = Floats.ensureCapacity(vector, count + 1, count);
       vector[count++] = component;

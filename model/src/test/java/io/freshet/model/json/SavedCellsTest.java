@@ -1,10 +1,13 @@
 package io.freshet.model.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
@@ -12,7 +15,9 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever staging can hold goes through a backup and back. */
@@ -24,6 +29,8 @@ class SavedCellsTest {
           groups:
             g:
               fields: {a: text, b: text, c: text, j: json, k: keyword, n: long, d: double, t: timestamp, v: vector}
+            rounded:
+              fields: {float: vector, half: {type: vector, precision: half}, byte: {type: vector, precision: byte}}
           """);
   private static final List<String> TEXTS =
       List.of(
@@ -54,12 +61,46 @@ class SavedCellsTest {
     Random random = new Random(seed * 7919);
     Fields value =
         Fields.of(EXTREMES.stream().map(all -> all.get(random.nextInt(all.size()))).toArray());
+    assertComesBack(0, value);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "float, 0.5, -1e-60",
+    "half, 0.5, -1e-9",
+    "byte, 0.5, -1e-9",
+    "half, 0.0001, -65504",
+    "byte, 0.0001, -65504",
+    "half, 0.0001, 0",
+    "byte, 0.0001, 0"
+  })
+  void roundedVectorsComeBack(String field, String first, String second) {
+    assertComesBack(1, vector(field, first, second));
+  }
+
+  @Test
+  void vectorThatRoundingWouldTakeOutOfItsRangeIsRefused() {
+    assertThatThrownBy(() -> vector("byte", "0.00006103515625", "0"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("from 0.0001");
+  }
+
+  private static Fields vector(String field, String first, String second) {
+    byte[] line =
+        "{'id':'a','group':'rounded','version':1,'fields':{'%s':[%s,%s]}}"
+            .formatted(field, first, second)
+            .replace('\'', '"')
+            .getBytes(UTF_8);
+    return ((Change.Valued) new ChangeReader(CONFIGURATION).read(line, 0, line.length)).fields();
+  }
+
+  private static void assertComesBack(int group, Fields value) {
     Change.RestoreCell saved =
         new Change.RestoreCell(
             ItemId.of("a"),
-            new Cell(0, 0, Version.of(Long.MAX_VALUE), null, false, 0, value),
+            new Cell(group, 0, Version.of(Long.MAX_VALUE), null, false, 0, value),
             null);
-    byte[] line = SavedCells.write(CONFIGURATION, CONFIGURATION.group(0), saved);
+    byte[] line = SavedCells.write(CONFIGURATION, CONFIGURATION.group(group), saved);
     Change read = ChangeReader.forBackup(CONFIGURATION).read(line, 0, line.length);
     // A failure would print megabytes.
     assertThat(read.equals(saved)).isTrue();
