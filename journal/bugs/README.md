@@ -8,12 +8,9 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | Rank | Bug | What happened |
 |---|---|---|
 | 2 | [compressed-transaction-unnoticed](compressed-transaction-unnoticed.md) | With MySQL's `binlog_transaction_compression` on, which is not supported, a row's change can still be lost without a gap, as when the source restarts in the middle of its transaction. |
-| 2 | [new-life-loses-to-old-takedown](new-life-loses-to-old-takedown.md) | If a group that can hide starts its versions again for each life, a new item's harmless value loses to the old item's takedown, and does not return when that is lifted. |
 | 2 | [reads-go-back-behind-blocking-snapshot](reads-go-back-behind-blocking-snapshot.md) | Around Debezium's blocking snapshot, or PostgreSQL's repeated initial one, a row can show older values until the stream catches up, if it changes as the snapshot begins, Kafka Connect stalls for over 20 seconds, or over 16 MB of changes wait; incremental snapshots avoid this. |
-| 2 | [replay-after-complete-import](replay-after-complete-import.md) | Replaying a Kafka dead letter from before an `import --complete` can still bring back a row that the import lacked, if the group can hide items, the import's fence was undated, or a backup was restored since. |
 | 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Without a `life`, a new item that comes in a Debezium snapshot can show the old item's row of another table, until that row's delete is read. |
 | 2 | [stored-padded-id-misses-takedown](stored-padded-id-misses-takedown.md) | An item that is already stored under a padded `char(n)` id from Debezium is hidden only by a takedown that spells the id with its padding. |
-| 2 | [undated-export-ends-gap](undated-export-ends-gap.md) | An `import --complete` without a fence counts as exported when the command starts, so an older file ends a gap whose takedowns it lacks. |
 
 ## Limits
 
@@ -29,6 +26,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [added-topic-never-read](added-topic-never-read.md) | A topic that was added to a Kafka source was never read. |
 | 1 | [announcement-swallows-ban](announcement-swallows-ban.md) | With `serve_stale`, a creator's ban that was followed at once by an announcement never reached its items. |
 | 1 | [background-audit-kills-idle-node](background-audit-kills-idle-node.md) | After a restart, the background audit ran an idle node with large items out of heap, at every start. |
+| 1 | [backup-after-move-cannot-be-restored](backup-after-move-cannot-be-restored.md) | A backup that was taken after a Debezium source's database had moved could not be restored. |
 | 1 | [backup-succeeds-on-missing-base](backup-succeeds-on-missing-base.md) | `backup` went on reporting success when a file that it builds on was gone. |
 | 1 | [bad-byte-wedges](bad-byte-wedges.md) | One byte that has no UTF-8 form, in any column of a mapped table, stopped the source for good. |
 | 1 | [bad-sector-in-log-stops-node](bad-sector-in-log-stops-node.md) | One unreadable sector in the log kept a node from ever starting, where wrong bytes in the same sector healed. |
@@ -280,6 +278,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [mysql-snapshot-json-spacing-withholds-rows](mysql-snapshot-json-spacing-withholds-rows.md) | A snapshot of unchanged MySQL rows with a JSON column made them pending. |
 | 2 | [new-backup-command-hides-points-from-old-cluster](new-backup-command-hides-points-from-old-cluster.md) | When this release's `backup` copied a cluster of 0.3.0, that release's `restore` saw only the first point, and after `--keep-days` none. |
 | 2 | [new-hide-rule-misses-reused-id](new-hide-rule-misses-reused-id.md) | If a table's group got its `hide_when` after an item was deleted, the id's next item never got its row in that table. |
+| 2 | [new-life-loses-to-old-takedown](new-life-loses-to-old-takedown.md) | If a group that can hide starts its versions again for each life, a new item's harmless value loses to the old item's takedown, and does not return when that is lifted. |
 | 2 | [new-link-token-misses-items](new-link-token-misses-items.md) | After a linked group was added, a ban's token was satisfied while nearly all the creator's items were still served. |
 | 2 | [new-snapshot-loses-lower-takedown](new-snapshot-loses-lower-takedown.md) | If a row was deleted and inserted again while Debezium had no slot, the new snapshot's row had a lower version and was dropped in silence, even a takedown. |
 | 2 | [notices-miss-takedown-of-reused-id](notices-miss-takedown-of-reused-id.md) | `/v1/feed/notices` never named a takedown that arrived between an id's delete and its new creation, although it hid the new item. |
@@ -309,7 +308,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [placeholder-letter-never-replays](placeholder-letter-never-replays.md) | A Debezium update with a placeholder could never be replayed, and its item stayed pending through all later updates. |
 | 2 | [prefix-completes-bare-word](prefix-completes-bare-word.md) | With `prefix`, a query that ended in `C++` matched every word that starts with `c`, and `it's` every word that starts with `it`. |
 | 2 | [prefix-lost-after-punctuation](prefix-lost-after-punctuation.md) | Search as one types lost the item at each apostrophe or decimal point, and within Thai words. |
-| 2 | [qualified-list-separator-lifts-takedown](qualified-list-separator-lifts-takedown.md) | An import with `--list-separator 'mod.labels=\|'` split no list, so `blocked\|spam` was stored as one keyword and lifted a takedown. |
+| 2 | [qualified-list-separator-lifts-takedown](qualified-list-separator-lifts-takedown.md) | An import with `--list-separator 'mod.labels=|'` split no list, so `blocked|spam` was stored as one keyword and lifted a takedown. |
 | 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut was cut failed its queries for that shard. |
 | 2 | [refused-creation-stays-deleted](refused-creation-stays-deleted.md) | If staging refused an `INSERT` under a deleted id, as for its size, correcting the row did not bring the item back. |
 | 2 | [reinsert-overtakes-nameless-delete](reinsert-overtakes-nameless-delete.md) | If a new row took an id before the old row's delete had been staged, the new item kept the old one's other groups, such as its approval. |
@@ -319,6 +318,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [renamed-source-respells-ids](renamed-source-respells-ids.md) | If a PostgreSQL source got a new name together with a second `citext` table, its items were renamed with no question asked, which lifts their takedowns. |
 | 2 | [renewal-makes-revoked-key-first-admin](renewal-makes-revoked-key-first-admin.md) | After a renewal of the certificate without `node/`, whatever key `admin.key` held became the first admin's, and went on working once it was revoked. |
 | 2 | [replaced-table-misses-events](replaced-table-misses-events.md) | When a table was replaced, the DELETEs and INSERTs that the slot still held for the old one were thrown away. |
+| 2 | [replay-after-complete-import](replay-after-complete-import.md) | Replaying a Kafka dead letter from before an `import --complete` can still bring back a row that the import lacked, if the group can hide items, the import's fence was undated, or a backup was restored since. |
 | 2 | [replay-brings-swept-row-back](replay-brings-swept-row-back.md) | After `import --complete`, replaying an earlier Kafka dead letter brought back a row that the import lacked. |
 | 2 | [replay-drops-updates-of-reused-id](replay-drops-updates-of-reused-id.md) | A plain replay threw away the updates of a reused id, so `--as-new` served the row as it was inserted. |
 | 2 | [replay-revives-row-deleted-with-item](replay-revives-row-deleted-with-item.md) | If a row and its delete were read between their item's delete and the id's next creation, a replay of the row's letter put it on the new item. |
@@ -404,6 +404,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [two-revocations-remove-last-admin](two-revocations-remove-last-admin.md) | Two revocations at once removed the last admin key. |
 | 2 | [two-swaps-delete-live-items](two-swaps-delete-live-items.md) | If two tables took turns under the mapped name while Freshet was stopped, reloading the idle one deleted the live items, with what other writers had given them. |
 | 2 | [uncommitted-state-flashes](uncommitted-state-flashes.md) | A row that a transaction inserted and then hid was served for a moment in its first state, which the database never committed. |
+| 2 | [undated-export-ends-gap](undated-export-ends-gap.md) | An `import --complete` without a fence counts as exported when the command starts, so an older file ends a gap whose takedowns it lacks. |
 | 2 | [unfit-takedown-at-stored-version-served](unfit-takedown-at-stored-version-served.md) | A garbled takedown at the stored version did not hide its item. |
 | 2 | [unreadable-version-delays-delete](unreadable-version-delays-delete.md) | Debezium's delete of an item became a dead letter if the made-up version in its old row could not be read. The id's next item then had the old one's other groups. |
 | 2 | [update-after-unfit-event-leaves-no-letter](update-after-unfit-event-leaves-no-letter.md) | A Debezium update with a placeholder that followed an unfit event in one poll was dropped with no letter. |
@@ -446,7 +447,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
 | 3 | [correction-across-split](correction-across-split.md) | A live correction of an owed or withdrawn group was refused under a fence from before a split. |
 | 3 | [credentials-renewal-makes-unusable-folder](credentials-renewal-makes-unusable-folder.md) | Renewing the certificate after `node/` was moved to the nodes reported success, and made a folder that no node starts with. |
-| 3 | [csv-braces-no-flag](csv-braces-no-flag.md) | A CSV file with keywords such as `{GUID}` beside a column of `a\|b` lists is refused under every flag that reads those lists, though 0.3.0 imports it. |
+| 3 | [csv-braces-no-flag](csv-braces-no-flag.md) | A CSV file with keywords such as `{GUID}` beside a column of `a|b` lists is refused under every flag that reads those lists, though 0.3.0 imports it. |
 | 3 | [csv-header-with-line-break-refused](csv-header-with-line-break-refused.md) | A CSV file whose header has a quoted cell with a line break, as a spreadsheet saves a wrapped heading, was refused as having no header. |
 | 3 | [csv-row-taken-for-header](csv-row-taken-for-header.md) | A CSV row such as `v4000,ID,country` under `id,country,genre` is taken for a changed header, and stops the import with exit 2. |
 | 3 | [csv-word-id-taken-for-header](csv-word-id-taken-for-header.md) | A CSV row with a word for an id, after numbered ids, stopped the import if another cell was `id`, such as a language. |
