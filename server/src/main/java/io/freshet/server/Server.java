@@ -150,7 +150,7 @@ public final class Server implements AutoCloseable {
                           indexes);
                   // In the same task, so that no heartbeat says otherwise.
                   made.control().publish(Warmth.COLD);
-                  made.shards().room().expectGrants();
+                  made.shards().room().expectReports();
                   NodeSizes.serve(environment, settings.data(), indexes);
                   RollCall.serve(environment.rpc());
                   return completedFuture(made);

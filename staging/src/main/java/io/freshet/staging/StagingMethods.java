@@ -2,14 +2,13 @@ package io.freshet.staging;
 
 import com.google.protobuf.BoolValue;
 import io.freshet.runtime.Rpc;
-import io.freshet.staging.wire.Allowance;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.FetchRequest;
 import io.freshet.staging.wire.Noticed;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Released;
-import io.freshet.staging.wire.Shortage;
+import io.freshet.staging.wire.RoomReport;
 import io.freshet.staging.wire.WriteReplies;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
@@ -39,11 +38,8 @@ public final class StagingMethods {
   public static final Rpc.Signal<Released> INDEXED =
       new Rpc.Signal<>("staging.indexed", Released.parser());
 
-  public static final Rpc.Signal<Shortage> SHORTAGE =
-      new Rpc.Signal<>("staging.shortage", Shortage.parser());
-
-  public static final Rpc.Signal<Allowance> ALLOWANCE =
-      new Rpc.Signal<>("staging.allowance", Allowance.parser());
+  public static final Rpc.Signal<RoomReport> ROOM =
+      new Rpc.Signal<>("staging.room", RoomReport.parser());
 
   /** The sender has many searches, and says whether they wait for a core. */
   public static final Rpc.Signal<BoolValue> CROWDED =

@@ -23,9 +23,9 @@ import io.freshet.runtime.memory.HeapShare;
 import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.leader.Crowding;
 import io.freshet.staging.leader.LeaderReads;
-import io.freshet.staging.leader.Room;
 import io.freshet.staging.leader.ShardLeader;
 import io.freshet.staging.links.LinkWork;
+import io.freshet.staging.room.Room;
 import io.freshet.staging.shard.RowFetcher;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.shard.Shard;
@@ -85,7 +85,7 @@ public final class StagingService {
     Executor writer = env.workers().serial("staging-write-back");
     this.replicas = host.host((shard, store) -> open(shard, store, writer));
     this.client = new StagingClient(env, cluster, this::knownLeader);
-    this.room = new Room(env, bypass, cluster);
+    this.room = new Room(bypass, cluster);
     this.crowding = new Crowding(env, cluster);
     this.splits = new Splits(env, cluster, replicas, fetcher, client, room);
     ShardExports exports = new ShardExports(env, fetcher);
@@ -315,7 +315,8 @@ public final class StagingService {
       return completedFuture(
           WriteReply.newBuilder().setThrottled("a backup is being loaded into it").build());
     }
-    return leader.afterReading(request, changes -> room.write(leader, request, changes));
+    return leader.afterReading(
+        request, changes -> room.admit(leader.shard(), request, changes, leader::write));
   }
 
   /** The first cell to arrive stays, and the sender may not have heard of the restore. */

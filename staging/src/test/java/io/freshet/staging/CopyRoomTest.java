@@ -7,8 +7,8 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.staging.rules.Parents;
-import io.freshet.staging.wire.Allowance;
-import io.freshet.staging.wire.Shortage;
+import io.freshet.staging.wire.Claim;
+import io.freshet.staging.wire.RoomReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +23,7 @@ class CopyRoomTest {
   private static final int WAITING = 2400;
   private static final int SHARDS = 3;
   private static final int CREATOR = 1;
-  private static final int BYTES_A_COPY = 2 * 48;
+  private static final int SLOTS_A_COPY = 2;
   private static final Fields OK = Fields.of("ok", 1L);
   private static final Fields BANNED = Fields.of("banned", 1L);
 
@@ -54,15 +54,20 @@ class CopyRoomTest {
     return new Change.Put(ItemId.of(name), CREATOR, Version.of(version), value);
   }
 
-  private void grant(long copiesAShard, boolean reserveIsSpent) {
-    Allowance allowance =
-        Allowance.newBuilder()
-            .setGrowthBytes(copiesAShard * BYTES_A_COPY * SHARDS)
-            .setItemBytes(1 << 20)
-            .setCopyBytes(reserveIsSpent ? 0 : SHARDS << 20)
-            .setReserveIsSpent(reserveIsSpent)
-            .build();
-    cluster.service(1).room().grant(allowance);
+  private void grant(long copiesAShard) {
+    report(RoomReport.newBuilder().setSlots(copiesAShard * SLOTS_A_COPY * SHARDS));
+  }
+
+  private void leaveOnlyTheReserve() {
+    report(RoomReport.newBuilder().setMemoryRefuses(Claim.CLAIM_VALUES).setSlots(1 << 20));
+  }
+
+  private void spendTheReserve() {
+    report(RoomReport.newBuilder().setMemoryRefuses(Claim.CLAIM_RESERVE));
+  }
+
+  private void report(RoomReport.Builder room) {
+    cluster.service(1).room().report(room.setItemBytes(1 << 20).build());
     cluster.world.runFor(Duration.ofMillis(100));
   }
 
@@ -77,55 +82,52 @@ class CopyRoomTest {
   void fanOutAddsNoMoreThanIsGrantedAndGoesOnWithTheNextGrant() {
     // Each new leader has a grant of its own to spend.
     cluster.world.runFor(Duration.ofSeconds(30));
-    grant(100, false);
+    grant(100);
     cluster.write(List.of(parent("ada", 1, OK)));
     assertThat(copiesOf(OK)).isBetween(290L, 300L);
 
-    grant(ITEMS, false);
+    grant(ITEMS);
     assertThat(copiesOf(OK)).isEqualTo(ITEMS);
 
-    grant(0, true);
+    spendTheReserve();
     cluster.write(List.of(parent("ada", 2, Fields.of("ok", 2L))));
     assertThat(copiesOf(Fields.of("ok", 2L))).isEqualTo(ITEMS);
   }
 
-  private void expectGrants() {
+  private void expectReports() {
     cluster.world.runFor(Duration.ofSeconds(30));
-    IntStream.range(0, SHARDS).forEach(node -> cluster.service(node).room().expectGrants());
+    IntStream.range(0, SHARDS).forEach(node -> cluster.service(node).room().expectReports());
   }
 
-  private void grantPlenty(int node, Allowance.Builder allowance) {
-    cluster
-        .service(node)
-        .room()
-        .grant(allowance.setGrowthBytes(1 << 30).setItemBytes(1 << 20).build());
+  private void grantPlenty(int node, RoomReport.Builder room) {
+    cluster.service(node).room().report(room.setSlots(1 << 30).setItemBytes(1 << 20).build());
   }
 
   @Test
   void fanOutWaitsUntilASearchNodeKnowsItsRoom() {
-    expectGrants();
+    expectReports();
     cluster.write(List.of(parent("ada", 1, OK)));
     assertThat(copiesOf(OK)).isZero();
 
-    grantPlenty(1, Allowance.newBuilder().setIsOpening(true));
+    grantPlenty(1, RoomReport.newBuilder().setIsOpening(true));
     assertThat(copiesOf(OK)).isZero();
-    grantPlenty(1, Allowance.newBuilder().addAllShardsBehind(List.of(0, 1, 2)));
+    grantPlenty(1, RoomReport.newBuilder().addAllShardsBehind(List.of(0, 1, 2)));
     assertThat(copiesOf(OK)).isZero();
 
     // One node that loads holds up nothing while another serves.
-    grantPlenty(1, Allowance.newBuilder().setIsOpening(true));
-    grantPlenty(2, Allowance.newBuilder());
+    grantPlenty(1, RoomReport.newBuilder().setIsOpening(true));
+    grantPlenty(2, RoomReport.newBuilder());
     assertThat(copiesOf(OK)).isEqualTo(ITEMS);
   }
 
   @Test
   void grantsGoAroundACutLink() {
-    expectGrants();
+    expectReports();
     cluster.world.network().partition(List.of(cluster.node(1).id()), List.of(cluster.node(2).id()));
     cluster.write(List.of(parent("ada", 1, OK)));
 
     for (int second = 0; second < 10; second++) {
-      grantPlenty(1, Allowance.newBuilder());
+      grantPlenty(1, RoomReport.newBuilder());
       cluster.world.runFor(Duration.ofSeconds(1));
     }
     assertThat(copiesOf(OK)).isEqualTo(ITEMS);
@@ -134,24 +136,24 @@ class CopyRoomTest {
   @Test
   void editsAndBansGoOnWhileNoSearchNodeKnowsItsRoom() {
     cluster.settle(cluster.write(List.of(parent("ada", 1, Fields.of("ok")))));
-    expectGrants();
+    expectReports();
     cluster.write(List.of(parent("ada", 2, Fields.of("fine"))));
     assertThat(copiesOf(Fields.of("fine"))).isEqualTo(ITEMS);
 
     cluster.write(List.of(parent("ada", 3, BANNED)));
     assertThat(waitingOutOfSight()).isEqualTo(ITEMS);
-    grant(ITEMS, false);
+    grant(ITEMS);
     assertThat(copiesOf(BANNED)).isEqualTo(ITEMS);
   }
 
   @Test
   void lateCopiesAreUnservedSinceTheirParentChanged() {
     cluster.world.runFor(Duration.ofSeconds(30));
-    grant(0, false);
+    leaveOnlyTheReserve();
     cluster.write(List.of(parent("ada", 1, OK)));
     cluster.world.runFor(Duration.ofSeconds(3));
     cluster.releases = false;
-    grant(ITEMS, false);
+    grant(ITEMS);
     assertThat(copiesOf(OK)).isEqualTo(ITEMS);
     assertThat(hasSpread()).isTrue();
     assertThat(unservedByShard()).allMatch(age -> age.compareTo(Duration.ofSeconds(5)) >= 0);
@@ -175,8 +177,7 @@ class CopyRoomTest {
   void importedParentWaitsWhileANodeIsShort() {
     Change row = parent("ada", 2, OK);
     cluster.settle(cluster.write(List.of(parent("ada", 1, Fields.EMPTY))));
-    cluster.service(1).room().report(Shortage.newBuilder().setResource("disk").build());
-    cluster.world.runFor(Duration.ofMillis(100));
+    report(RoomReport.newBuilder().setSlots(1 << 20).setDiskRefuses(Claim.CLAIM_BULK_ROWS));
     cluster.world.await(
         cluster.staging().write(cluster.configuration(), Origin.bulk("job"), List.of(row)));
     assertThat(copiesOf(OK)).isZero();
@@ -191,7 +192,7 @@ class CopyRoomTest {
     cluster.settle(cluster.write(others.stream().map(n -> link(n, 1, "c" + n)).toList()));
     cluster.settle(
         cluster.write(others.stream().map(n -> parent("c" + n, 1, Fields.EMPTY)).toList()));
-    grant(0, false);
+    leaveOnlyTheReserve();
     cluster.write(others.stream().map(n -> parent("c" + n, 2, OK)).toList());
 
     cluster.write(List.of(parent("ada", 1, BANNED)));
@@ -207,7 +208,7 @@ class CopyRoomTest {
     cluster.settle(
         cluster.write(others.stream().map(n -> parent("c" + n, 1, Fields.EMPTY)).toList()));
     cluster.settle(cluster.write(List.of(parent("ada", 1, Fields.of("ok", 2L)))));
-    grant(0, false);
+    leaveOnlyTheReserve();
     cluster.write(others.stream().map(n -> parent("c" + n, 2, OK)).toList());
   }
 
@@ -219,7 +220,7 @@ class CopyRoomTest {
     assertThat(copiesOf(edited)).isEqualTo(ITEMS);
     assertThat(copiesOf(OK)).isZero();
 
-    grant(WAITING, false);
+    grant(WAITING);
     cluster.settle(written);
     cluster.eventually(this::hasSpread);
     assertThat(copiesOf(OK)).isEqualTo(WAITING);
@@ -254,21 +255,21 @@ class CopyRoomTest {
   @ValueSource(booleans = {false, true})
   void banWithNoRoomHidesItsItemsUntilTheirCopiesFit(boolean isLifted) {
     cluster.world.runFor(Duration.ofSeconds(30));
-    grant(100, true);
+    grant(100);
     cluster.write(List.of(parent("ada", 1, BANNED)));
     assertThat(waitingOutOfSight()).isBetween(ITEMS - 300L, ITEMS - 290L);
-    grant(0, true);
+    spendTheReserve();
     assertThat(copiesOf(BANNED) + waitingOutOfSight()).isEqualTo(ITEMS);
     assertThat(hasSpread()).isFalse();
 
     // Their copies are still charged.
-    grant(50, true);
+    grant(50);
     assertThat(copiesOf(BANNED)).isBetween(435L, 450L);
 
     if (isLifted) {
       cluster.write(List.of(parent("ada", 2, OK)));
     }
-    grant(ITEMS, true);
+    grant(ITEMS);
     assertThat(copiesOf(isLifted ? OK : BANNED)).isEqualTo(ITEMS);
     assertThat(cluster.items())
         .extracting(item -> item.row().cell(CREATOR).latest())
@@ -279,15 +280,15 @@ class CopyRoomTest {
   @Test
   void anyNumberOfBansWithNoRoomHideTheirItems() {
     letManyFanOutsWait();
-    grant(0, true);
+    spendTheReserve();
     cluster.write(
         IntStream.range(ITEMS, ITEMS + WAITING).mapToObj(n -> parent("c" + n, 3, BANNED)).toList());
     cluster.eventually(() -> {
-      grant(0, true);
+      spendTheReserve();
       return waitingOutOfSight() == WAITING;
     });
 
-    grant(WAITING, false);
+    grant(WAITING);
     cluster.eventually(this::hasSpread);
     assertThat(copiesOf(BANNED)).isEqualTo(WAITING);
   }
@@ -295,26 +296,26 @@ class CopyRoomTest {
   @Test
   void itemThatChangesItsLinkDrawsOnTheReserveUntilThatIsSpent() {
     cluster.settle(cluster.write(List.of(parent("bo", 1, OK))));
-    grant(0, false);
+    leaveOnlyTheReserve();
     cluster.write(List.of(link(0, 2, "bo")));
     assertThat(copiesOf(OK)).isEqualTo(1);
 
-    grant(0, true);
+    spendTheReserve();
     cluster.write(List.of(link(1, 2, "bo")));
     assertThat(copiesOf(OK)).isEqualTo(1);
-    grant(0, false);
+    leaveOnlyTheReserve();
     assertThat(copiesOf(OK)).isEqualTo(2);
   }
 
   @Test
   void splitDropsTheItemsThatItMovedWhileAFanOutWaitsForTheirRoom() {
-    grant(0, false);
+    grant(0);
     cluster.write(List.of(parent("ada", 1, OK)));
     int home = cluster.map().shardOf(Parents.id(CREATOR, ItemId.of("ada").utf8()));
     cluster.requestShards(2 * SHARDS);
 
     cluster.eventually(() -> {
-      grant(0, false);
+      grant(0);
       return IntStream.range(0, SHARDS)
               .allMatch(shard ->
                   cluster.machine(shard).splits().handovers() == 0

@@ -8,7 +8,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.staging.rules.Parents;
-import io.freshet.staging.wire.Allowance;
+import io.freshet.staging.wire.RoomReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -151,7 +151,7 @@ class LargeCopiesTest {
     cluster
         .service(1)
         .room()
-        .grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(itemBytes).build());
+        .report(RoomReport.newBuilder().setSlots(1 << 30).setItemBytes(itemBytes).build());
     cluster.world.runFor(Duration.ofMillis(100));
   }
 

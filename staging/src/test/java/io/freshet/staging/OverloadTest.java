@@ -12,7 +12,6 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
-import io.freshet.staging.wire.Shortage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -66,7 +65,7 @@ class OverloadTest {
     StagingCluster cluster = new StagingCluster(1, YAML);
     cluster.world.runFor(Duration.ofSeconds(10));
     if (lacksRoom) {
-      cluster.service(1).room().report(Shortage.newBuilder().setOutOfHeap(true).build());
+      cluster.service(1).room().report(RoomTest.NO_MEMORY);
     } else {
       cluster.releases = false;
       cluster.write(IntStream.rangeClosed(1, 11_000).mapToObj(v -> patch(NOTES, "", v)).toList());
@@ -195,7 +194,7 @@ class OverloadTest {
   void approvalDoesNotPassTheEditThatItApproves(int bytesBetween) {
     StagingCluster cluster = new StagingCluster(1, YAML);
     cluster.world.runFor(Duration.ofSeconds(10));
-    cluster.service(1).room().report(Shortage.newBuilder().setOutOfHeap(true).build());
+    cluster.service(1).room().report(RoomTest.NO_MEMORY);
     cluster.world.runFor(Duration.ofMillis(100));
     List<Change> lines =
         List.of(
@@ -245,7 +244,7 @@ class OverloadTest {
   void lineWithoutRoomIsNotOvertakenInALongRequest() {
     StagingCluster cluster = new StagingCluster(1, YAML);
     cluster.world.runFor(Duration.ofSeconds(10));
-    cluster.service(1).room().report(Shortage.newBuilder().setOutOfHeap(true).build());
+    cluster.service(1).room().report(RoomTest.NO_MEMORY);
     cluster.world.runFor(Duration.ofMillis(100));
     // The review gives the item a row, so that there is room for the last line.
     List<Change> lines =

@@ -11,8 +11,8 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
-import io.freshet.staging.wire.Allowance;
-import io.freshet.staging.wire.Shortage;
+import io.freshet.staging.wire.Claim;
+import io.freshet.staging.wire.RoomReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,10 +25,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RoomTest {
-  private static final Shortage SHORT = Shortage.newBuilder().setResource("heap").build();
-  private static final Shortage NO_HEAP = SHORT.toBuilder().setOutOfHeap(true).build();
-  private static final Shortage NO_DISK =
-      Shortage.newBuilder().setResource("disk").setOutOfDisk(true).build();
+  private static final RoomReport PLENTY =
+      RoomReport.newBuilder().setSlots(1 << 30).setItemBytes(1 << 20).build();
+  private static final RoomReport SHORT = refusing(Claim.CLAIM_BULK_ROWS);
+  static final RoomReport NO_MEMORY = refusing(Claim.CLAIM_VALUES);
+  private static final RoomReport NO_RESERVE = refusing(Claim.CLAIM_RESERVE);
+  private static final RoomReport FULL = refusing(Claim.CLAIM_EDITS);
+  private static final RoomReport NO_DISK =
+      PLENTY.toBuilder().setDiskRefuses(Claim.CLAIM_ITEMS).build();
   private static final int SHARDS = 3;
   private static final Origin LIVE = Origin.live("test");
   private static final Origin BULK = Origin.bulk("test");
@@ -50,6 +54,10 @@ class RoomTest {
               hide_when: {state: [down]}
           """);
 
+  private static RoomReport refusing(Claim claim) {
+    return PLENTY.toBuilder().setMemoryRefuses(claim).build();
+  }
+
   @BeforeEach
   void fill() {
     cluster.write(List.of(put("old", "catalog", 1), put("doomed", "catalog", 1)));
@@ -64,12 +72,12 @@ class RoomTest {
         .containsExactly(THROTTLED, APPLIED, THROTTLED);
     assertThat(write(LIVE, put("new", "catalog", 1))).containsExactly(APPLIED);
     assertThat(cluster.world.await(cluster.staging().status(0)).noRoom())
-        .isEqualTo("there is no room for new bulk rows, because node c:1 is short of heap");
+        .startsWith("there is no room for new bulk rows, because node c:1 is short of memory");
   }
 
   @Test
   void nodeOutOfHeapStopsNewItemsButNoUpdateDeleteOrTakedown() {
-    report(1, NO_HEAP);
+    report(1, NO_MEMORY);
     assertThat(
             write(
                 LIVE,
@@ -103,8 +111,8 @@ class RoomTest {
   }
 
   @Test
-  void newValuesOfExistingItemsSpendTheAllowance() {
-    grant(Allowance.newBuilder().setGrowthBytes(100).setItemBytes(1 << 20));
+  void newValuesOfExistingItemsFillSlots() {
+    report(1, PLENTY.toBuilder().setSlots(2 * SHARDS).build());
     assertThat(write(LIVE, specs("old", 1, 1L, 2L, null), specs("old", 2, 1L, 2L, 3L)))
         .containsExactly(APPLIED, THROTTLED);
     assertThat(
@@ -116,17 +124,17 @@ class RoomTest {
                 put("unknown", "moderation", 1)))
         .containsExactly(APPLIED, THROTTLED, THROTTLED, APPLIED);
 
-    grant(Allowance.newBuilder().setItemBytes(1 << 20).setReserveIsSpent(true));
+    report(1, NO_RESERVE);
     assertThat(write(LIVE, put("other", "moderation", 1), put("unknown", "moderation", 2)))
         .containsExactly(THROTTLED, APPLIED);
 
-    grant(Allowance.newBuilder().setGrowthBytes(100).setItemBytes(1 << 20));
+    report(1, PLENTY.toBuilder().setSlots(2 * SHARDS).build());
     assertThat(write(LIVE, specs("old", 3, 5L, 6L, 7L))).containsExactly(APPLIED);
   }
 
   @Test
   void anItemGrowsNoLargerThanItsNodesCanIndex() {
-    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000));
+    limitItemsTo(10_000);
     assertThat(write(LIVE, text("catalog", 2, 6000), text("transcript", 1, 6000)))
         .containsExactly(APPLIED, THROTTLED);
     assertThat(write(LIVE, text("transcript", 1, 6000))).containsExactly(THROTTLED);
@@ -136,7 +144,7 @@ class RoomTest {
 
   @Test
   void aTakedownDoesNotPassAThrottledPatchWhoseResendWouldUndoIt() {
-    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000));
+    limitItemsTo(10_000);
     write(LIVE, text("catalog", 2, 6000));
     Change inReview = review(1, Fields.of("in_review", "e".repeat(6000)));
     Change down = review(2, Fields.of("down"));
@@ -149,7 +157,7 @@ class RoomTest {
 
   @Test
   void anApprovalPassesAThrottledEditOnlyTogetherWithALaterTakedown() {
-    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000));
+    limitItemsTo(10_000);
     Change edit = text("catalog", 2, 12_000);
     Change approval = review(1, Fields.of("up"));
 
@@ -162,7 +170,7 @@ class RoomTest {
 
   @Test
   void aReleaseWaitsWithTheNextRowOfItsItemThatCanHide() {
-    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000));
+    limitItemsTo(10_000);
     write(LIVE, takedown("old"));
     Change release = put("old", "moderation", 2);
 
@@ -250,7 +258,7 @@ class RoomTest {
 
   @Test
   void writesInFlightTogetherTakeNoItemPastItsLimit() {
-    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(10_000));
+    limitItemsTo(10_000);
 
     List<CompletableFuture<List<WriteResult>>> sent =
         Stream.of("catalog", "transcript")
@@ -268,7 +276,7 @@ class RoomTest {
 
   @Test
   void aPatchCountsWithTheValueThatItIsMergedInto() {
-    grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(100_000));
+    limitItemsTo(100_000);
     write(LIVE, text("catalog", 2, 97_500), review(1, Fields.of(null, "e".repeat(1400))));
 
     assertThat(write(LIVE, review(2, Fields.of("s".repeat(1400))))).containsExactly(THROTTLED);
@@ -277,8 +285,7 @@ class RoomTest {
 
   @Test
   void takedownsOutlastTheReserve() {
-    Allowance.Builder spent = Allowance.newBuilder().setItemBytes(1 << 20).setReserveIsSpent(true);
-    grant(spent);
+    report(1, NO_RESERVE);
     assertThat(
             write(
                 LIVE,
@@ -289,15 +296,33 @@ class RoomTest {
   }
 
   @Test
+  void takedownsOfUnknownIdsEndWithTheRoomAndThoseOfItemsNever() {
+    report(1, FULL);
+    assertThat(write(LIVE, takedown("unknown"), takedown("old"), put("unknown", "catalog", 1)))
+        .containsExactly(THROTTLED, APPLIED, THROTTLED);
+
+    report(1, NO_RESERVE);
+    assertThat(write(LIVE, takedown("unknown"), put("unknown", "catalog", 1)))
+        .containsExactly(APPLIED, THROTTLED);
+  }
+
+  @Test
+  void fullDisksStopNoValueOfAnItemThatExists() {
+    report(1, NO_DISK);
+    report(2, NO_DISK);
+    assertThat(write(LIVE, specs("old", 1, 1L), specs("new", 1, 1L)))
+        .containsExactly(APPLIED, THROTTLED);
+  }
+
+  @Test
   void nodeThatEditsHaveFilledStopsThemButNoDeleteOrTakedown() {
     Fields title = Fields.of("title");
     write(LIVE, specs("old", 1, 1L), put("doomed", "catalog", 2, title));
     write(LIVE, put("old", "moderation", 1, Fields.of("ok")));
-    Allowance.Builder spent = Allowance.newBuilder().setItemBytes(1 << 20).setReserveIsSpent(true);
-    grant(spent);
+    report(1, NO_RESERVE);
     assertThat(write(LIVE, specs("old", 2, 2L))).containsExactly(APPLIED);
 
-    grant(spent.setStopsEdits(true));
+    report(1, FULL);
     assertThat(write(LIVE, specs("old", 3, 3L), put("old", "moderation", 2, Fields.of("down"))))
         .containsExactly(THROTTLED, APPLIED);
     assertThat(write(LIVE, put("old", "moderation", 3, Fields.of("ok")), put("old", "specs", 4)))
@@ -320,10 +345,7 @@ class RoomTest {
             """);
     owned.write(List.of(put("a", "catalog", 1, Fields.of("ok"))));
     owned.write(List.of(put("b", "catalog", 1, Fields.of("ok"))));
-    owned
-        .service(1)
-        .room()
-        .grant(Allowance.newBuilder().setItemBytes(1 << 20).setStopsEdits(true).build());
+    owned.service(1).room().report(FULL);
     owned.world.runFor(Duration.ofMillis(100));
     List<Change> changes =
         List.of(
@@ -359,15 +381,12 @@ class RoomTest {
     return new Change.Put(ItemId.of(id), groupId, Version.of(version), fields);
   }
 
-  private void grant(Allowance.Builder allowance) {
-    long forEachShard = allowance.getGrowthBytes();
-    allowance.setGrowthBytes(forEachShard * SHARDS);
-    cluster.service(1).room().grant(allowance.build());
-    cluster.world.runFor(Duration.ofMillis(100));
+  private void limitItemsTo(long bytes) {
+    report(1, PLENTY.toBuilder().setItemBytes(bytes).build());
   }
 
-  private void report(int node, Shortage shortage) {
-    cluster.service(node).room().report(shortage);
+  private void report(int node, RoomReport room) {
+    cluster.service(node).room().report(room);
     cluster.world.runFor(Duration.ofMillis(100));
   }
 

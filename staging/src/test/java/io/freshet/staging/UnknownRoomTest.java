@@ -9,7 +9,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
-import io.freshet.staging.wire.Allowance;
+import io.freshet.staging.wire.RoomReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,44 +18,44 @@ import org.junit.jupiter.api.Test;
 
 /** Writes while each search replica of a shard is down or loading. */
 class UnknownRoomTest {
-  private static final Allowance PLENTY =
-      Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(1 << 20).build();
+  private static final RoomReport PLENTY =
+      RoomReport.newBuilder().setSlots(1 << 30).setItemBytes(1 << 20).build();
   private static final int SHARDS = 3;
   private static final int WIDE = 250;
   private static final Origin LIVE = Origin.live("test");
 
   @Test
   void shardThatMayBeFullGrowsLittleUntilASearchNodeKnowsItsRoom() {
-    StagingCluster small = clusterThatExpectsGrants(200);
+    StagingCluster small = clusterThatExpectsReports(200);
     int taken = fill(small, 1, 200);
     assertThat(taken).isBetween(1, 20);
 
-    small.service(1).room().grant(PLENTY.toBuilder().setIsOpening(true).build());
+    small.service(1).room().report(PLENTY.toBuilder().setIsOpening(true).build());
     assertThat(fill(small, 2, 200)).isEqualTo(taken);
     assertThat(applied(small, List.of(put("0", 2, 1, Fields.of("down"))))).isEqualTo(1);
 
-    small.service(1).room().grant(PLENTY);
+    small.service(1).room().report(PLENTY);
     assertThat(fill(small, 3, 200)).isEqualTo(200);
   }
 
   @Test
   void shardThatCannotBeFullTakesWritesBeforeAnyGrant() {
-    assertThat(fill(clusterThatExpectsGrants(30), 1, 30)).isEqualTo(30);
+    assertThat(fill(clusterThatExpectsReports(30), 1, 30)).isEqualTo(30);
   }
 
   @Test
   void rowsThatWaitForTheirOwnerCountTowardsHowFullAShardIs() {
-    assertThat(fill(clusterThatExpectsGrants(200, 1), 2, 200)).isBetween(1, 20);
-    assertThat(fill(clusterThatExpectsGrants(30, 1), 2, 30)).isEqualTo(30);
+    assertThat(fill(clusterThatExpectsReports(200, 1), 2, 200)).isBetween(1, 20);
+    assertThat(fill(clusterThatExpectsReports(30, 1), 2, 30)).isEqualTo(30);
   }
 
   @Test
   void editsThatAddNothingLeaveTheRoomForNewValues() {
-    StagingCluster edited = clusterThatExpectsGrants(200);
+    StagingCluster edited = clusterThatExpectsReports(200);
     for (int item = 0; item < 200; item++) {
       assertThat(applied(edited, List.of(put("" + item, 0, 2, Fields.EMPTY)))).isEqualTo(1);
     }
-    assertThat(addTitledItems(edited)).isEqualTo(addTitledItems(clusterThatExpectsGrants(200)));
+    assertThat(addTitledItems(edited)).isEqualTo(addTitledItems(clusterThatExpectsReports(200)));
   }
 
   private static int addTitledItems(StagingCluster small) {
@@ -68,12 +68,12 @@ class UnknownRoomTest {
     return taken;
   }
 
-  private static StagingCluster clusterThatExpectsGrants(int items) {
-    return clusterThatExpectsGrants(items, 0);
+  private static StagingCluster clusterThatExpectsReports(int items) {
+    return clusterThatExpectsReports(items, 0);
   }
 
   /** The widest values of 120 items would be all that its indexes may hold. */
-  private static StagingCluster clusterThatExpectsGrants(int items, int group) {
+  private static StagingCluster clusterThatExpectsReports(int items, int group) {
     String fields =
         IntStream.range(0, WIDE).mapToObj(n -> "f" + n + ": long").collect(joining(", "));
     StagingCluster small =
@@ -91,7 +91,7 @@ class UnknownRoomTest {
     small.world.runFor(Duration.ofSeconds(30));
     small.write(
         IntStream.range(0, items).mapToObj(n -> put("" + n, group, 1, Fields.EMPTY)).toList());
-    IntStream.range(0, SHARDS).forEach(node -> small.service(node).room().expectGrants());
+    IntStream.range(0, SHARDS).forEach(node -> small.service(node).room().expectReports());
     return small;
   }
 

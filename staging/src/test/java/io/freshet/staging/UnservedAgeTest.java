@@ -9,7 +9,7 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.staging.rules.Parents;
-import io.freshet.staging.wire.Allowance;
+import io.freshet.staging.wire.RoomReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -77,14 +77,14 @@ class UnservedAgeTest {
 
   /** While no search node knows its room, the first value of a parent does not spread. */
   private void holdCopies() {
-    IntStream.range(0, SHARDS).forEach(node -> cluster.service(node).room().expectGrants());
+    IntStream.range(0, SHARDS).forEach(node -> cluster.service(node).room().expectReports());
   }
 
   private void grantRoom() {
     cluster
         .service(1)
         .room()
-        .grant(Allowance.newBuilder().setGrowthBytes(1 << 30).setItemBytes(1 << 20).build());
+        .report(RoomReport.newBuilder().setSlots(1 << 30).setItemBytes(1 << 20).build());
   }
 
   private Duration unserved(int shard, int group) {

@@ -203,7 +203,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private void upkeep() throws IOException {
     bytesSinceUpkeep = 0;
-    heapBytes = fields.bytes() + records.bytes();
+    heapBytes = fields.bytes() + records.bytes() + vectors.bytes();
     records.upkeep(node.nanoTime.getAsLong());
     fields.upkeep(node.nanoTime.getAsLong(), node.overlayBudget(heapBytes), records::latest);
     if (checkpoint != null

@@ -5,6 +5,7 @@ import io.freshet.search.index.column.Column;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link SlotSections} of a shard's runs, on the heap. Only the writer calls it. */
@@ -55,6 +56,12 @@ final class RunSections {
         sections.noteMoved(run.slotOf(ordinal));
       }
     }
+  }
+
+  long bytes() {
+    return Stream.concat(filled.values().stream(), filling.values().stream())
+        .mapToLong(SlotSections::bytes)
+        .sum();
   }
 
   View view() {

@@ -34,6 +34,10 @@ final class SlotSections {
     words = new long[Math.ceilDiv(run.size(), Long.SIZE) * WORDS];
   }
 
+  long bytes() {
+    return (long) words.length * Long.BYTES;
+  }
+
   boolean isFilled() {
     return filled == run.size();
   }

@@ -138,6 +138,11 @@ public final class VectorIndex implements Closeable {
     sections.upkeep(masks, runs());
   }
 
+  /** The heap that it takes for its items. */
+  public long bytes() {
+    return sections.bytes();
+  }
+
   private List<Run> runs() {
     return stores.values().stream().flatMap(store -> store.runs().stream()).toList();
   }

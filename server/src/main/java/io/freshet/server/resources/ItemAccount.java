@@ -1,6 +1,8 @@
 package io.freshet.server.resources;
 
-import io.freshet.staging.wire.Allowance;
+import io.freshet.staging.room.ItemSlots;
+import io.freshet.staging.wire.Claim;
+import io.freshet.staging.wire.RoomReport;
 
 /**
  * How much of a node's room for items its indexes hold, by their own exact count.
@@ -10,14 +12,10 @@ import io.freshet.staging.wire.Allowance;
 record ItemAccount(long roomBytes, long heldBytes) {
   static final double SHORT = 0.78;
   static final double OUT = 0.85;
+  private static final double END_OF_RESERVE = 0.95;
 
-  /** Growth is granted up to here, so that it does reach {@link #OUT}, and status says so. */
-  private static final double GRANTED = 0.86;
-
-  /** One line makes any number of a parent's copies, so those get only half of the reserve. */
-  private static final double LAST_FOR_COPIES = 0.9;
-
-  private static final double LAST_FOR_RESERVE = 0.95;
+  /** Slots are granted this far past a limit, so that it is reached, and status says so. */
+  private static final double OVERSHOOT = 0.01;
 
   /** Changes that were acknowledged in the last few seconds may not be indexed yet. */
   private static final int SECONDS_OF_BACKLOG = 4;
@@ -26,17 +24,20 @@ record ItemAccount(long roomBytes, long heldBytes) {
     return (double) heldBytes / roomBytes;
   }
 
-  /** What may be added in the next second. */
-  Allowance.Builder allowance(boolean isOut) {
-    return Allowance.newBuilder()
-        .setGrowthBytes(isOut ? 0 : eachSecond(share(), GRANTED))
-        .setCopyBytes(eachSecond(Math.max(share(), OUT), LAST_FOR_COPIES))
-        .setReserveIsSpent(share() > LAST_FOR_RESERVE)
-        .setStopsEdits(share() > 1);
+  /** What the node refuses, and the slots that the other writes may fill in the next second. */
+  RoomReport.Builder report(ResourceWatch.Level level) {
+    double limit = (level == ResourceWatch.Level.OUT ? END_OF_RESERVE : OUT) + OVERSHOOT;
+    return RoomReport.newBuilder()
+        .setMemoryRefuses(refused(level))
+        .setSlots(
+            ItemSlots.in(Math.max(0, (long) (limit * roomBytes) - heldBytes)) / SECONDS_OF_BACKLOG);
   }
 
-  private long eachSecond(double from, double upTo) {
-    return Math.max(0, (long) ((upTo - from) * roomBytes) / SECONDS_OF_BACKLOG);
+  private Claim refused(ResourceWatch.Level level) {
+    if (share() > END_OF_RESERVE) {
+      return share() > 1 ? Claim.CLAIM_EDITS : Claim.CLAIM_RESERVE;
+    }
+    return level.refused(Claim.CLAIM_VALUES);
   }
 
   /** What the indexes may hold before the node is short. */

@@ -7,8 +7,8 @@ import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.search.index.ShardIndexes;
 import io.freshet.search.replica.Loading;
-import io.freshet.staging.leader.Room;
-import io.freshet.staging.wire.Shortage;
+import io.freshet.staging.room.Room;
+import io.freshet.staging.wire.Claim;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
@@ -26,16 +26,12 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Samples the items' memory and the disk, grants the shards room to grow, and reports a shortage
- * for as long as it lasts.
- */
+/** Samples the items' memory and the disk, and reports the node's room each second. */
 public final class ResourceWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ResourceWatch.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int SAMPLES_PER_FOLDER_WALK = 15;
   private static final double MARGIN = 1.05;
-  private static final String MEMORY = "memory for items, whose limit follows its heap";
 
   /** One group's values, and a little besides, always fit in an item. */
   private static final long LEAST_ITEM_BYTES = 3 << 20;
@@ -79,6 +75,14 @@ public final class ResourceWatch implements AutoCloseable {
      */
     Level next(Level measured, Level withMargin) {
       return Comparators.max(measured, Comparators.min(this, withMargin));
+    }
+
+    Claim refused(Claim whenOut) {
+      return switch (this) {
+        case ENOUGH -> Claim.CLAIM_UNSPECIFIED;
+        case SHORT -> Claim.CLAIM_BULK_ROWS;
+        case OUT -> whenOut;
+      };
     }
 
     int severity() {
@@ -147,16 +151,9 @@ public final class ResourceWatch implements AutoCloseable {
         liveShare = (double) liveHeap.sample() / heapBytes;
         memory =
             logged(
-                MEMORY,
+                Room.MEMORY_FOR_ITEMS,
                 memory,
                 memory.next(Level.ofItems(now.share()), Level.ofItems(now.share() * MARGIN)));
-        room.grant(
-            now.allowance(memory == Level.OUT)
-                .setItemBytes(
-                    Math.clamp(HeapShare.ONE_ITEM.of(heapBytes), LEAST_ITEM_BYTES, MOST_ITEM_BYTES))
-                .setIsOpening(unfinished.isOpening())
-                .addAllShardsBehind(unfinished.behind())
-                .build());
         long free = environment.disk().freeBytes();
         disk =
             logged(
@@ -165,17 +162,14 @@ public final class ResourceWatch implements AutoCloseable {
                 disk.next(
                     Level.ofDisk(free, dataBytes),
                     Level.ofDisk((long) (free / MARGIN), dataBytes)));
-        if (memory != Level.ENOUGH || disk != Level.ENOUGH) {
-          room.report(
-              Shortage.newBuilder()
-                  .setResource(
-                      memory == disk
-                          ? "disk and " + MEMORY
-                          : memory.compareTo(disk) > 0 ? MEMORY : "disk")
-                  .setOutOfHeap(memory == Level.OUT)
-                  .setOutOfDisk(disk == Level.OUT)
-                  .build());
-        }
+        room.report(
+            now.report(memory)
+                .setDiskRefuses(disk.refused(Claim.CLAIM_ITEMS))
+                .setItemBytes(
+                    Math.clamp(HeapShare.ONE_ITEM.of(heapBytes), LEAST_ITEM_BYTES, MOST_ITEM_BYTES))
+                .setIsOpening(unfinished.isOpening())
+                .addAllShardsBehind(unfinished.behind())
+                .build());
         Thread.sleep(PERIOD);
       }
     } catch (InterruptedException closed) {

@@ -68,7 +68,10 @@ public final class Crowding {
     meanCalls += WEIGHT * (calls - meanCalls);
     ClusterMap map = cluster.map();
     if ((waited || meanCalls > MANY_CALLS) && map != null) {
-      Allowances.stagingNodesOf(Allowances.searchedOn(env.self(), map))
+      map.placements().stream()
+          .filter(shard -> shard.search().contains(env.self()))
+          .flatMap(shard -> shard.staging().stream())
+          .distinct()
           .forEach(node -> env.rpc().send(node, StagingMethods.CROWDED, BoolValue.of(waited)));
     }
   }

@@ -1,4 +1,4 @@
-package io.freshet.staging.leader;
+package io.freshet.staging.room;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -16,6 +16,7 @@ import io.freshet.staging.links.ParentSpreader;
 import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.shard.Shard;
+import io.freshet.staging.wire.Claim;
 import io.freshet.staging.wire.Inheritance;
 import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ParentValue;
@@ -27,41 +28,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
- * Cuts a batch of work on linked groups down to the copies of parents that a shard has {@link Room}
- * for. A ban is urgent, and so is the answer for an item that is out of sight until it comes.
- *
- * @param isUnknown whether no search replica can tell its room. None could serve a copy either, so
- *     those that would grow the shard wait
+ * Cuts a batch of work on linked groups down to the copies of parents that a shard's {@link
+ * Account} has room for. A ban draws on the reserve, and so does the answer for an item that is out
+ * of sight until it comes.
  */
-record CopyRoom(
-    ShardLeader leader,
-    Room.@Nullable Limit limit,
-    Allowances.@Nullable Spending spending,
-    boolean isUnknown) {
+record CopyGate(Shard shard, Account account) {
   /** A copy that is longer by this much grows its shard, though it may have no more values. */
   private static final int MUCH_LONGER_BYTES = 4 << 10;
 
   private static final long NO_COPY = -1;
 
-  private record Cost(long heapBytes, boolean grows) {}
+  private record Cost(long slots, boolean grows) {}
 
-  CompletableFuture<WriteReply> write(WriteRequest request) {
+  CompletableFuture<WriteReply> admit(
+      WriteRequest request, Function<WriteRequest, CompletableFuture<WriteReply>> leader) {
     LinkBatch whole = request.getBatch().getLinks();
     LinkBatch.Builder kept = whole.toBuilder().clearSpreads().clearInheritances();
-    kept.setItemBytes(spending == null ? 0 : spending.itemBytes());
-    Map<ByteString, Long> growths = new HashMap<>();
+    kept.setItemBytes(account.itemBytes());
+    Map<ByteString, Cost> costs = new HashMap<>();
     for (Inheritance answer : whole.getInheritancesList()) {
-      long growth =
-          growths.computeIfAbsent(
-              answer.getValue().getRow(),
-              _ -> Growth.between(Fields.EMPTY, valueIn(answer.getValue())));
-      boolean isWide =
-          growth > Allowances.TAKEDOWN_BYTES
-              || answer.getValue().getRow().size() > MUCH_LONGER_BYTES;
-      if (!(isUnknown && isWide) && (spending == null || spending.paysForAnswer(growth))) {
+      ParentValue parent = answer.getValue();
+      if (takeForAnswer(
+          costs.computeIfAbsent(parent.getRow(), _ -> cost(Fields.EMPTY, valueIn(parent))),
+          parent.getRow().size())) {
         kept.addInheritances(answer);
       }
     }
@@ -81,7 +73,7 @@ record CopyRoom(
               : withHeld(WriteReply.getDefaultInstance(), whole, held));
     }
     return leader
-        .write(request.toBuilder().setBatch(request.getBatch().toBuilder().setLinks(kept)).build())
+        .apply(request.toBuilder().setBatch(request.getBatch().toBuilder().setLinks(kept)).build())
         .thenApply(reply ->
             held.isEmpty() || reply.hasRedirect() || !reply.getThrottled().isEmpty()
                 ? reply
@@ -90,7 +82,7 @@ record CopyRoom(
 
   /** The spread's own limit, if all fit. */
   private int itemsWithRoom(Spread spread) {
-    Shard shard = leader.shard();
+
     GroupSpec group = shard.linkedGroup(spread.getValue().getGroup());
     if (group == null || spread.getOnlyHides()) {
       return spread.getLimit();
@@ -98,8 +90,10 @@ record CopyRoom(
     Row parent = Row.wrap(spread.getValue().getRow().toByteArray());
     Cell stated = parent.cell(group.id());
     Fields value = requireNonNullElse(stated.fields(), Fields.EMPTY);
-    boolean hides = LinkRules.mayBan(group, stated);
-    boolean mayGrow = !isUnknown && (hides || limit == null || !(limit.live() || stated.bulk()));
+    Claim claim =
+        LinkRules.mayBan(group, stated)
+            ? Claim.CLAIM_RESERVE
+            : stated.bulk() ? Claim.CLAIM_BULK_ROWS : Claim.CLAIM_ITEMS;
     List<ItemId> items =
         shard
             .links()
@@ -119,7 +113,7 @@ record CopyRoom(
           && shard.splits().owns(items.get(at))) {
         long copy = cell.version() == null ? NO_COPY : cell.precedence();
         Cost cost = costs.computeIfAbsent(copy, _ -> cost(cell.valueOrEmpty(item), value));
-        if ((cost.grows() && !mayGrow) || !pays(cost.heapBytes(), hides)) {
+        if (!take(claim, cost)) {
           return at;
         }
       }
@@ -128,14 +122,25 @@ record CopyRoom(
   }
 
   private static Cost cost(Fields before, Fields after) {
-    long heapBytes = Growth.between(before, after);
+    long slots = ItemSlots.between(before, after);
     return new Cost(
-        heapBytes,
-        heapBytes > 0 || after.bytes().length - before.bytes().length > MUCH_LONGER_BYTES);
+        slots, slots > 0 || after.bytes().length - before.bytes().length > MUCH_LONGER_BYTES);
   }
 
-  private boolean pays(long growth, boolean isUrgent) {
-    return spending == null || spending.paysForCopy(growth, isUrgent);
+  /** While no search replica can tell its room, none could serve the copy either. */
+  private boolean take(Claim claim, Cost cost) {
+    return !cost.grows() || (account.isMeasured() && account.take(claim, cost.slots()) == null);
+  }
+
+  /** Setting the link took a write, so a small answer counts as a write that can hide. */
+  private boolean takeForAnswer(Cost cost, int bytes) {
+    if (cost.slots() > ItemSlots.OF_A_TAKEDOWN
+        || bytes > MUCH_LONGER_BYTES
+        || !account.isOpen(Claim.CLAIM_RESERVE)) {
+      return take(Claim.CLAIM_RESERVE, cost);
+    }
+    account.fill(cost.slots());
+    return true;
   }
 
   private static Fields valueIn(ParentValue parent) {
