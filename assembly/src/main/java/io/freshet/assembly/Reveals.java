@@ -120,21 +120,7 @@ public final class Reveals {
    */
   private static RecordBuilder onceDerived(Configuration present, Configuration target) {
     return new RecordBuilder(
-        new Configuration(
-            target.version(),
-            target.owner(),
-            target.groups().stream()
-                .filter(group -> group.derive() == null || present.group(group.id()) != null)
-                .toList(),
-            target.sources(),
-            target.synonyms(),
-            target.yaml(),
-            target.servedYaml(),
-            target.fieldIdsUsed(),
-            target.indexing(),
-            target.transition(),
-            target.epoch(),
-            target.restoring()));
+        target.onlyWith((group, _) -> group.derive() == null || present.group(group.id()) != null));
   }
 
   /** Whether a plan could serve an item that the rules in force hide, now or before its switch. */

@@ -152,6 +152,11 @@ public final class FreshetClient implements AutoCloseable {
     return readItem(Request.of("GET", "/v1/items/%s", id));
   }
 
+  /** As {@link #item}, but it gives a hidden item too. The key needs the role {@code hidden}. */
+  public Optional<Item> itemEvenIfHidden(String id) {
+    return readItem(Request.of("GET", "/v1/items/%s", id).with("include_hidden", "true"));
+  }
+
   /** As {@link #item}, but it also says whether the answer may be stale. */
   public ItemReply get(String id) {
     JsonNode reply;

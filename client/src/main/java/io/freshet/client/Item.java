@@ -11,6 +11,9 @@ import tools.jackson.databind.JsonNode;
  * @param score a search hit's score
  * @param visibility in the feed: {@code visible}, {@code hidden} or {@code deleted}
  * @param explanation why a hit has its score, if the query asked for that
+ * @param hidden in a search with {@code include_hidden}: whether others do not see it
+ * @param idSha256 in the feed, in place of the id, of an item that is {@code outside} the key's
+ *     filter
  */
 public record Item(
     String id,
@@ -18,7 +21,9 @@ public record Item(
     double score,
     @Nullable JsonNode highlights,
     @Nullable String visibility,
-    @Nullable JsonNode explanation) {
+    @Nullable JsonNode explanation,
+    boolean hidden,
+    @Nullable String idSha256) {
   public Item {
     groups = Objects.requireNonNullElse(groups, Map.of());
   }

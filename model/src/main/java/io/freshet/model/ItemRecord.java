@@ -23,6 +23,14 @@ public record ItemRecord(ItemId id, Visibility visibility, Row row) {
     DELETED
   }
 
+  /** Whether its owner has it, or has announced it. Any other record is shown to nobody. */
+  public boolean exists(int owner) {
+    Cell cell = row.cell(owner);
+    return visibility != Visibility.DELETED
+        && !cell.isWithdrawn()
+        && (cell.version() != null || cell.owed() != null);
+  }
+
   /** Without the fields that are not returned, and the groups that have no others. */
   public ItemRecord returned(Configuration configuration) {
     Row part = row;

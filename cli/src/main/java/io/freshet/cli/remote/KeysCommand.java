@@ -1,13 +1,20 @@
 package io.freshet.cli.remote;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.json.Json;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "keys",
@@ -28,7 +35,7 @@ public final class KeysCommand extends CommandGroup {
         required = true,
         split = ",",
         paramLabel = "ROLE",
-        description = "Any of search, write, feed, monitor, admin.")
+        description = "Any of search, hidden, write, feed, monitor, admin.")
     private List<String> roles = new ArrayList<>();
 
     @Option(
@@ -38,11 +45,33 @@ public final class KeysCommand extends CommandGroup {
         description = "The groups that it may write.")
     private List<String> groups = new ArrayList<>();
 
+    @Option(
+        names = "--filter",
+        paramLabel = "JSON",
+        description = "It reads only the items that pass this filter, as /v1/search takes it.")
+    private @Nullable String filter;
+
+    @Option(
+        names = "--field",
+        split = ",",
+        paramLabel = "FIELD",
+        description = "It reads only these groups and fields, such as catalog.title.")
+    private @Nullable List<String> fields;
+
     @Override
     protected int run(FreshetClient client) {
-      Request request =
-          Request.of("POST", "/v1/keys")
-              .withJson(Map.of("name", name, "roles", roles, "groups", groups));
+      Map<String, Object> key =
+          new HashMap<>(Map.of("name", name, "roles", roles, "groups", groups));
+      if (filter != null) {
+        if (!(Json.readTree(filter.getBytes(UTF_8)) instanceof ObjectNode object)) {
+          throw new InvalidInputException("--filter must be a JSON object");
+        }
+        key.put("filter", object);
+      }
+      if (fields != null) {
+        key.put("fields", fields);
+      }
+      Request request = Request.of("POST", "/v1/keys").withJson(key);
       return print(client.call(request), reply -> say(reply.path("key").asString()));
     }
   }
@@ -58,7 +87,7 @@ public final class KeysCommand extends CommandGroup {
           client.call(Request.of("GET", "/v1/keys")),
           reply ->
               new TextTable()
-                  .properties("name", "roles", "groups")
+                  .properties("name", "roles", "groups", "filter", "fields")
                   .print(reply.path("keys"), out()));
     }
   }

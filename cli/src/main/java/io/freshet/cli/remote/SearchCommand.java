@@ -50,6 +50,9 @@ public final class SearchCommand extends RemoteCommand {
       description = "Waits until this write is searchable.")
   private @Nullable String token;
 
+  @Option(names = "--include-hidden", description = "Finds hidden items too, if the key may.")
+  private boolean includeHidden;
+
   @Override
   protected int run(FreshetClient client) {
     ObjectNode query = Json.MAPPER.createObjectNode().put("limit", limit);
@@ -61,6 +64,9 @@ public final class SearchCommand extends RemoteCommand {
     }
     if (!sort.isEmpty()) {
       query.putPOJO("sort", sort);
+    }
+    if (includeHidden) {
+      query.put("include_hidden", true);
     }
     if (token != null) {
       query.put("wait_for", token);
@@ -83,7 +89,12 @@ public final class SearchCommand extends RemoteCommand {
       say("No hits.");
     }
     for (JsonNode hit : reply.path("hits")) {
-      say("%s  (score %.3f)".formatted(hit.path("id").asString(), hit.path("score").asDouble()));
+      say(
+          "%s  (score %.3f%s)"
+              .formatted(
+                  hit.path("id").asString(),
+                  hit.path("score").asDouble(),
+                  hit.has("hidden") ? ", hidden" : ""));
       hit.path("groups")
           .forEachEntry((name, group) -> say("  %-14s %s".formatted(name, describeGroup(group))));
     }

@@ -7,6 +7,7 @@ import io.freshet.model.InvalidInputException;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -282,15 +283,31 @@ public record Configuration(
     return at(version, indexing, transition, newEpoch, step);
   }
 
+  /** For reading a request and writing its reply as if there were no other fields. */
+  public Configuration onlyWith(BiPredicate<GroupSpec, FieldSpec> isKept) {
+    List<GroupSpec> narrowed =
+        groups.stream()
+            .map(group ->
+                group.withFields(
+                    group.fields().stream().filter(field -> isKept.test(group, field)).toList()))
+            .filter(group -> !group.fields().isEmpty())
+            .toList();
+    return with(narrowed, fieldIdsUsed);
+  }
+
   /** The same, but that it never gives out the ids of the groups which another one has added. */
   Configuration withGroupIdsOf(Configuration other) {
     List<Integer> used =
         Stream.concat(fieldIdsUsed.stream(), other.fieldIdsUsed.stream().skip(fieldIdsUsed.size()))
             .toList();
+    return with(groups, used);
+  }
+
+  private Configuration with(List<GroupSpec> newGroups, List<Integer> used) {
     return new Configuration(
         version,
         owner,
-        groups,
+        newGroups,
         sources,
         synonyms,
         yaml,

@@ -66,6 +66,21 @@ public record GroupSpec(
         id, name + NEXT, stored, false, Map.of(), false, false, derive, null, false, null);
   }
 
+  GroupSpec withFields(List<FieldSpec> some) {
+    return new GroupSpec(
+        id,
+        name,
+        some,
+        numberedByStaging,
+        hideWhen,
+        required,
+        serveStale,
+        derive,
+        link,
+        deletePardons,
+        lookup);
+  }
+
   public @Nullable FieldSpec field(String fieldName) {
     for (FieldSpec field : fields) {
       if (field.name().equals(fieldName)) {

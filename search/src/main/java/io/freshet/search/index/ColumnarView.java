@@ -44,6 +44,7 @@ final class ColumnarView implements SearchView {
   private final int[] segmentIds;
 
   private final Map<Integer, SearchView> narrowed = new ConcurrentHashMap<>();
+  private volatile @Nullable SearchView withHidden;
 
   ColumnarView(
       long sequence,
@@ -87,6 +88,16 @@ final class ColumnarView implements SearchView {
                 segments.stream()
                     .map(own -> fields.foreign().without(own, lastHash, hashes))
                     .toList()));
+  }
+
+  @Override
+  public SearchView withHidden() {
+    SearchView wider = withHidden;
+    if (wider == null) {
+      wider = new ColumnarView(this, segments.stream().map(SegmentView::withHidden).toList());
+      withHidden = wider;
+    }
+    return wider;
   }
 
   @Override

@@ -10,12 +10,14 @@ import com.google.common.primitives.Ints;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
+import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.packing.CodedText;
 import io.freshet.packing.Vocabulary;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.records.StoredRecord;
+import io.freshet.search.index.terms.Audience;
 import io.freshet.search.index.terms.FieldLengths;
 import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
@@ -88,6 +90,10 @@ final class FieldIndexes implements Closeable {
   private static final int DOCS_SAMPLED_FOR_SIZES = 200;
   private static final int TEXT_BYTES_PER_CODED_BYTE = 3;
 
+  /** By their numbers in the column of hidden items. */
+  private static final List<Audience> AUDIENCES =
+      List.of(Audience.ALL, Audience.PRIVILEGED, Audience.NONE);
+
   final PendingGroups pending;
 
   private final Workspace space;
@@ -110,6 +116,7 @@ final class FieldIndexes implements Closeable {
   private final Map<WordAnalysis, WordAnalysis> analyses = new LinkedHashMap<>();
   private ImmutableMap<FieldRef, NumberColumn> numbers = ImmutableMap.of();
   private int[] textGroups = {};
+  private int owner;
   private ImmutableIntArray textFields = ImmutableIntArray.of();
 
   FieldIndexes(Workspace space, VectorIndex vectors, Vocabulary vocabulary, long overlayBudget) {
@@ -129,7 +136,7 @@ final class FieldIndexes implements Closeable {
   void open(@Nullable ByteReader saved, Configuration configuration, Records records)
       throws IOException {
     text.weigh(IndexedField.weights(configuration));
-    BitSet lostText = text.open(saved, this::isVisible);
+    BitSet lostText = text.open(saved, this::audience);
     for (int left = saved == null ? 0 : saved.varint32(); left > 0; left--) {
       IndexedField field = IndexedField.readFrom(requireNonNull(saved));
       FieldRef ref = field.ref();
@@ -162,6 +169,7 @@ final class FieldIndexes implements Closeable {
 
   /** Starts to index the fields that are new. No item has a value for them yet. */
   void extendTo(Configuration configuration) throws IOException {
+    owner = configuration.owner();
     text.weigh(IndexedField.weights(configuration));
     for (IndexedField field : IndexedField.of(configuration)) {
       if (!fields.containsKey(field.ref())) {
@@ -325,7 +333,7 @@ final class FieldIndexes implements Closeable {
       }
     }
     overlays.makeRoom(bytes + held.size() + 1);
-    text.startDocument(ordinal, isVisible(ordinal));
+    text.startDocument(ordinal, audience(ordinal));
     for (int i = 0; i < held.size(); i++) {
       text.addText(
           held.get(i).key(), new CodedText(words.get(i)), vocabulary, held.get(i).analysis());
@@ -334,9 +342,13 @@ final class FieldIndexes implements Closeable {
   }
 
   /** Hides or shows an item that has a text document. */
-  void setHidden(int ordinal, boolean isHidden) {
-    hidden.set(ordinal, isHidden ? 1 : 0);
-    text.show(ordinal, !isHidden);
+  void setAudienceOf(int ordinal, ItemRecord record) {
+    Audience audience =
+        record.visibility() == ItemRecord.Visibility.VISIBLE
+            ? Audience.ALL
+            : record.exists(owner) ? Audience.PRIVILEGED : Audience.NONE;
+    hidden.set(ordinal, AUDIENCES.indexOf(audience));
+    text.show(ordinal, audience);
   }
 
   /** Takes the item out of every index. */
@@ -351,8 +363,8 @@ final class FieldIndexes implements Closeable {
     text.remove(ordinal);
   }
 
-  private boolean isVisible(int ordinal) {
-    return hidden.get(ordinal) == 0;
+  private Audience audience(int ordinal) {
+    return AUDIENCES.get((int) hidden.get(ordinal));
   }
 
   /**

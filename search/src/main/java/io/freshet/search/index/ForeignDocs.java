@@ -40,8 +40,7 @@ final class ForeignDocs {
     for (int doc = 0; doc < segment.maxDoc(); doc += Long.SIZE) {
       own.setWord(doc, segment.docs().word(doc) & ~foreign[doc / Long.SIZE]);
     }
-    return new SegmentView(
-        segment.id(), segment.maxDoc(), segment.dictionary(), segment.ordinals(), own.freeze());
+    return segment.withDocs(own.freeze());
   }
 
   private static Found extend(

@@ -40,6 +40,11 @@ public abstract class ItemFilter {
     return new KeywordFilter(field, new KeywordFilter.Between(lower, upper));
   }
 
+  /** Whether {@link #keywordRange} would accept an item with this keyword. */
+  public static boolean isBetween(String keyword, @Nullable Bound lower, @Nullable Bound upper) {
+    return new KeywordFilter.Between(lower, upper).includes(keyword);
+  }
+
   /** Items whose number, as {@link IndexFields#toLong} gives it, is from min to max inclusive. */
   public static ItemFilter numberRange(FieldRef field, long min, long max) {
     return new NumberFilter(field, min, max);

@@ -7,6 +7,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.terms.Audience;
 import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
@@ -125,7 +126,7 @@ final class KeywordIndex {
       return;
     }
     overlays.makeRoom(rareBytes);
-    rare.startDocument(ordinal, true);
+    rare.startDocument(ordinal, Audience.ALL);
     for (int at = 0; at < rareValues.length(); at += 2) {
       rare.addKeyword(keywords.bytes(), rareValues.intAt(at), rareValues.intAt(at + 1));
     }
@@ -152,6 +153,6 @@ final class KeywordIndex {
     for (int left = saved == null ? 0 : saved.varint32(); left > 0; left--) {
       addCommon(requireNonNull(saved).string());
     }
-    return rare.open(saved, _ -> true);
+    return rare.open(saved, _ -> Audience.ALL);
   }
 }

@@ -257,8 +257,8 @@ final class RecordIndexer {
     if (!held.isNew()) {
       records.amend(held, record, replacement.changed, replacement::coded);
     }
-    if (record.visibility() != held.visibility()) {
-      fields.setHidden(ordinal, record.visibility() == Visibility.HIDDEN);
+    if (record.visibility() == Visibility.HIDDEN || held.visibility() == Visibility.HIDDEN) {
+      fields.setAudienceOf(ordinal, record);
     }
   }
 

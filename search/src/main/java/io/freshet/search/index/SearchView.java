@@ -36,6 +36,12 @@ public interface SearchView extends IndexView {
   SearchView upTo(int lastHash);
 
   /**
+   * This view as if the hidden items that exist were visible. It lasts as {@link #upTo} does, which
+   * must come second.
+   */
+  SearchView withHidden();
+
+  /**
    * The docs of each segment that pass a filter, for one thread.
    *
    * @param checkTime is run now and then, and may throw

@@ -34,6 +34,9 @@ public final class IndexRanker implements Ranker {
       QueryReply.Builder reply)
       throws IOException {
     SortedMap<Integer, IndexView> own = new TreeMap<>(views);
+    if (search.getIncludeHidden()) {
+      own.replaceAll((_, view) -> ((SearchView) view).withHidden());
+    }
     for (ShardCut cut : asked) {
       if (cut.hasLastHash()) {
         own.computeIfPresent(

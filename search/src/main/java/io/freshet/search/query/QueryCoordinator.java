@@ -26,14 +26,18 @@ import io.freshet.search.query.StepTimes.Step;
 import io.freshet.search.query.admission.SearchAdmission;
 import io.freshet.search.query.admission.SearchAdmission.Ticket;
 import io.freshet.search.query.execute.RecordFetcher;
+import io.freshet.search.query.execute.RecordFilter;
+import io.freshet.search.query.request.ForbiddenReadException;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.request.Sight;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.Hub;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.statistics.WordTables;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
+import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Search;
@@ -117,18 +121,19 @@ public final class QueryCoordinator {
    *
    * @param memory holds the hits, until the caller closes it
    */
-  public CompletableFuture<SearchResult> search(JsonNode body, Reservation memory) {
-    return search(body, memory, ShardsInPlay::of);
+  public CompletableFuture<SearchResult> search(JsonNode body, Sight sight, Reservation memory) {
+    return search(body, sight, memory, ShardsInPlay::of);
   }
 
   /** For the node's own searches, whose hits it does not keep. */
   public CompletableFuture<SearchResult> search(JsonNode body) {
-    return briefly(memory -> search(body, memory));
+    return briefly(memory -> search(body, Sight.ALL, memory));
   }
 
   /** For a rehearsal, which should cost other nodes next to nothing. */
   public CompletableFuture<SearchResult> searchOwnShards(JsonNode body) {
-    return briefly(memory -> search(body, memory, (_, map) -> ShardsInPlay.on(self, map)));
+    return briefly(
+        memory -> search(body, Sight.ALL, memory, (_, map) -> ShardsInPlay.on(self, map)));
   }
 
   private <T> CompletableFuture<T> briefly(Function<Reservation, CompletableFuture<T>> query) {
@@ -139,7 +144,10 @@ public final class QueryCoordinator {
   }
 
   private CompletableFuture<SearchResult> search(
-      JsonNode body, Reservation memory, BiFunction<Search, ClusterMap, BitSet> shards) {
+      JsonNode body,
+      Sight sight,
+      Reservation memory,
+      BiFunction<Search, ClusterMap, BitSet> shards) {
     ClusterMap map = cluster.map();
     Configuration configuration = map == null ? null : map.configuration();
     if (configuration == null) {
@@ -148,7 +156,7 @@ public final class QueryCoordinator {
     try {
       // A refusal should cost next to nothing, so it comes before the parsing.
       Ticket early = body.path("filter").has("id") ? null : admission.admit(body);
-      SearchRequest request = RequestParser.parse(body, configuration, loop.wallMillis());
+      SearchRequest request = sight.read(body, configuration, loop.wallMillis());
       Ticket ticket =
           early == null && ShardsInPlay.namedItems(request.search()).isEmpty()
               ? admission.admit(body)
@@ -159,7 +167,8 @@ public final class QueryCoordinator {
               cluster,
               cuts,
               request.timeout(),
-              attempt -> answer(forIndexOf(attempt, request, body), attempt, shards, memory));
+              attempt ->
+                  answer(forIndexOf(attempt, request, body, sight), attempt, shards, memory));
       CompletableFuture<Answer> answer =
           start(
               query,
@@ -172,7 +181,7 @@ public final class QueryCoordinator {
                       .thenCompose(_ -> route(request, shards, query, memory)));
       return Futures.cancelling(
           answer, answer.thenApply(found -> SearchResult.of(found.request(), found.page())));
-    } catch (InvalidInputException | OverloadedException e) {
+    } catch (InvalidInputException | ForbiddenReadException | OverloadedException e) {
       return failedFuture(e);
     }
   }
@@ -285,27 +294,53 @@ public final class QueryCoordinator {
   }
 
   /** A search that is open while the cluster switches to a new index is read anew for that one. */
-  private SearchRequest forIndexOf(Attempt attempt, SearchRequest request, JsonNode body) {
+  private SearchRequest forIndexOf(
+      Attempt attempt, SearchRequest request, JsonNode body, Sight sight) {
     return attempt.index() == request.configuration().index()
         ? request
-        : RequestParser.parse(
-            body, requireNonNull(attempt.map().configuration()), loop.wallMillis());
+        : sight.read(body, requireNonNull(attempt.map().configuration()), loop.wallMillis());
   }
 
-  /** The served record: none if the item is absent, hidden or deleted. */
-  public CompletableFuture<ItemLookup> get(ItemId id, Fence waitFor, Reservation memory) {
-    return lookUp(id, waitFor, Fetch.getDefaultInstance(), memory);
+  /**
+   * The served record, with every field: none if the item is absent, deleted or out of sight, or if
+   * it is hidden and those are not included.
+   */
+  public CompletableFuture<ItemLookup> get(
+      ItemId id, Fence waitFor, Sight sight, boolean includeHidden, Reservation memory) {
+    if (includeHidden) {
+      sight.requireHidden();
+    }
+    Fetch fetch = Fetch.newBuilder().setUnserved(includeHidden).build();
+    return readOne(
+        waitFor,
+        attempt ->
+            lookUp(id, fetch, attempt, memory).thenApply(found -> inSight(found, sight, attempt)));
+  }
+
+  private ItemLookup inSight(ItemLookup found, Sight sight, Attempt attempt) {
+    ItemRecord record = found.record();
+    Configuration configuration = attempt.map().configuration();
+    if (configuration == null) {
+      return found;
+    }
+    Filter scope = sight.scope(configuration, loop.wallMillis());
+    return record == null
+            || ((record.visibility() == ItemRecord.Visibility.VISIBLE
+                    || record.exists(configuration.owner()))
+                && RecordFilter.passes(record, scope))
+        ? found
+        : new ItemLookup(null, found.shard(), found.sequence());
   }
 
   /** For the node's own reads, whose record it does not keep. */
   public CompletableFuture<ItemLookup> get(ItemId id, Fence waitFor) {
-    return briefly(memory -> get(id, waitFor, memory));
+    return briefly(memory -> get(id, waitFor, Sight.ALL, false, memory));
   }
 
   /** The record as the index holds it, also if it is hidden or deleted. For administrators. */
   public CompletableFuture<ItemLookup> inspect(ItemId id) {
-    return briefly(
-        memory -> lookUp(id, Fence.NONE, Fetch.newBuilder().setUnserved(true).build(), memory));
+    Fetch fetch = Fetch.newBuilder().setUnserved(true).build();
+    return briefly(memory -> readOne(Fence.NONE, attempt -> lookUp(id, fetch, attempt, memory)));
   }
 
   /** Gives a cut that covers the fence. From then on, every query reflects the fence. */
@@ -321,13 +356,13 @@ public final class QueryCoordinator {
                 : completedFuture(attempt.cut()));
   }
 
-  private CompletableFuture<ItemLookup> lookUp(
-      ItemId id, Fence waitFor, Fetch fetch, Reservation memory) {
+  private CompletableFuture<ItemLookup> readOne(
+      Fence waitFor, Function<Attempt, CompletableFuture<ItemLookup>> read) {
     Duration timeout =
         waitFor.equals(Fence.NONE)
             ? RequestParser.DEFAULT_TIMEOUT
             : RequestParser.DEFAULT_WAITING_TIMEOUT;
-    return atCut(waitFor, timeout, attempt -> lookUp(id, fetch, attempt, memory));
+    return atCut(waitFor, timeout, read);
   }
 
   private CompletableFuture<ItemLookup> lookUp(

@@ -120,6 +120,7 @@ public record SearchResult(
   public void writeHit(JsonGenerator out, Hit hit) {
     out.writeStartObject();
     RecordWriter.writeRecordProperties(out, configuration, hit.record());
+    writeHidden(out, hit.record());
     out.writeNumberProperty("score", hit.score());
     writeHighlights(out, hit.highlights());
     if (hit.explanation() != null) {
@@ -194,6 +195,12 @@ public record SearchResult(
     if (value != null) {
       out.writeName(name);
       RecordWriter.writeValue(out, field.spec(), value);
+    }
+  }
+
+  public static void writeHidden(JsonGenerator out, ItemRecord record) {
+    if (record.visibility() == ItemRecord.Visibility.HIDDEN) {
+      out.writeBooleanProperty("hidden", true);
     }
   }
 

@@ -84,12 +84,7 @@ class AgainstBruteForceTest {
   }
 
   private static void change(RandomSearches changes, int count) {
-    List<ItemRecord> changed = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      changed.add(changes.change(cluster));
-      cluster.records.put(changed.getLast().id(), changed.getLast());
-    }
-    cluster.commit(changed);
+    cluster.commit(changes.changes(cluster, count));
   }
 
   @AfterParameterizedClassInvocation

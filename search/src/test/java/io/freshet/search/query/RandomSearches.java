@@ -4,6 +4,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.json.Json;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,15 @@ final class RandomSearches {
     // These are synonyms, or one another's parts.
     vocabulary =
         Stream.concat(Stream.of("ab", "cc", "ba", "ccba", "bcb", "baab"), invented).toList();
+  }
+
+  List<ItemRecord> changes(TestCluster cluster, int count) {
+    List<ItemRecord> changed = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      changed.add(change(cluster));
+      cluster.records.put(changed.getLast().id(), changed.getLast());
+    }
+    return changed;
   }
 
   ItemRecord change(TestCluster cluster) {

@@ -122,6 +122,15 @@ public final class Call {
     return agent == null ? "" : agent;
   }
 
+  /** False if the parameter is absent. */
+  public boolean flag(String name) {
+    String text = requireNonNullElse(parameter(name), "false");
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new InvalidInputException(name + " must be true or false, not " + Names.quote(text));
+    }
+    return text.equals("true");
+  }
+
   /** A whole number from {@code min} to {@code max}. */
   public int number(String name, int fallback, int min, int max) {
     return (int) longNumber(name, fallback, min, max);

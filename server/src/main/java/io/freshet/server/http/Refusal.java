@@ -5,6 +5,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.OverloadedException;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.CutTimeoutException;
+import io.freshet.search.query.request.ForbiddenReadException;
 import io.vertx.ext.web.handler.HttpException;
 import java.util.Locale;
 import java.util.concurrent.CancellationException;
@@ -35,6 +36,7 @@ public final class Refusal extends RuntimeException {
         switch (cause) {
           case Refusal given -> given;
           case InvalidInputException _ -> new Refusal(ErrorCode.INVALID, message);
+          case ForbiddenReadException _ -> new Refusal(ErrorCode.FORBIDDEN, message);
           case CutTimeoutException _ -> new Refusal(ErrorCode.TIMEOUT, message);
           case OverloadedException _ -> new Refusal(ErrorCode.THROTTLED, message);
           case CancellationException _ -> new Refusal(ErrorCode.TOO_SLOW, "the client has left");

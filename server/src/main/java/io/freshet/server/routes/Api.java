@@ -63,7 +63,7 @@ public final class Api {
       gateway.addAll(new SourceRoutes(backend).routes());
       gateway.addAll(new BackupRoutes(backend).routes());
       gateway.addAll(new RestoreRoutes(backend).routes());
-      gateway.addAll(new KeyRoutes(keys).routes());
+      gateway.addAll(new KeyRoutes(backend, keys).routes());
       gateway.forEach(route -> routes.add(route.provided(warmUp::admit)));
       routes.addAll(BundledFiles.routes());
     }

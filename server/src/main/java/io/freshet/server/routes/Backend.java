@@ -1,5 +1,7 @@
 package io.freshet.server.routes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.freshet.assembly.Rebuilds;
 import io.freshet.assembly.audit.Audits;
 import io.freshet.consensus.Consensus;
@@ -13,11 +15,14 @@ import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Restoring;
+import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.QueryCoordinator;
+import io.freshet.search.query.request.Sight;
+import io.freshet.server.http.Call;
 import io.freshet.sources.SourceStatus;
 import io.freshet.sources.Sources;
 import io.freshet.staging.ShardBackups;
@@ -152,5 +157,15 @@ public record Backend(
     CompletableFuture<Optional<T>> result =
         future.thenApply(Optional::of).exceptionally(_ -> Optional.empty());
     return result.completeOnTimeout(Optional.empty(), 2, TimeUnit.SECONDS);
+  }
+
+  /** What the caller's key may see, with its filter's values spelled as they are staged. */
+  public CompletableFuture<Sight> sightOf(Call call) {
+    Sight sight = call.grant().sight();
+    return sight.filter() == null
+        ? completedFuture(sight)
+        : sources
+            .spellFilter(Json.MAPPER.createObjectNode().set("filter", sight.filter()))
+            .thenApply(_ -> sight);
   }
 }

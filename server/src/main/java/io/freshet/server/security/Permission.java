@@ -7,8 +7,10 @@ import java.util.stream.Stream;
 
 /** A role that an API key may hold. */
 public enum Permission {
-  /** Queries. They never show hidden items. */
+  /** Queries. They show no hidden item. */
   SEARCH,
+  /** With {@link #SEARCH}: queries that ask for hidden items too. */
+  HIDDEN,
   /** Changes, bulk jobs and staging rows, for the key's groups only. */
   WRITE,
   /** The feed of notices and records, hidden items included. */

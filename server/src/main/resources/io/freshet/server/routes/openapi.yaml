@@ -55,6 +55,7 @@ paths:
         - {$ref: "#/components/parameters/id"}
         - {$ref: "#/components/parameters/wait_for"}
         - {name: max_lag_ms, in: query, schema: {$ref: "#/components/schemas/MaxLag"}}
+        - {name: include_hidden, in: query, schema: {type: boolean}, description: Gives a hidden item too. It needs the role hidden.}
       responses:
         "200":
           description: The record.
@@ -66,7 +67,7 @@ paths:
     get:
       operationId: getCut
       summary: The sequences that queries see, once they cover a token.
-      x-roles: [search, write, feed, monitor, admin]
+      x-roles: [search, hidden, write, feed, monitor, admin]
       parameters:
         - {$ref: "#/components/parameters/wait_for"}
         - {name: timeout_ms, in: query, schema: {type: integer, minimum: 1, maximum: 60000, default: 5000}}
@@ -304,7 +305,15 @@ paths:
                 type: object
                 required: [entries, cursor]
                 properties:
-                  entries: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  entries:
+                    type: array
+                    items:
+                      oneOf:
+                        - {$ref: "#/components/schemas/Record"}
+                        - type: object
+                          description: An item that is deleted, or does not pass the key's filter.
+                          required: [id_sha256, visibility]
+                          properties: {id_sha256: {type: string}, visibility: {const: outside}}
                   cursor: {type: string}
         default: {$ref: "#/components/responses/Error"}
 
@@ -374,7 +383,7 @@ paths:
     get:
       operationId: getSchema
       summary: The groups and their fields, without the settings of sources.
-      x-roles: [search, write, feed, monitor, admin]
+      x-roles: [search, hidden, write, feed, monitor, admin]
       responses:
         "200":
           description: The schema.
@@ -1080,6 +1089,7 @@ components:
         highlights: {type: object, description: In a search hit.}
         explanation: {type: object, description: In a search hit.}
         visibility: {enum: [visible, hidden, deleted], description: In the feed.}
+        hidden: {const: true, description: In a get or a search hit with include_hidden.}
     StagingRow:
       type: object
       required: [id, groups]
@@ -1115,6 +1125,7 @@ components:
         match: {enum: [all, any, best]}
         min_match: {type: number, description: The share of the words that must match.}
         suggest: {type: boolean}
+        include_hidden: {type: boolean, description: It needs the role hidden.}
         explain: {type: boolean}
         search_in: {type: [array, object]}
         without: {type: string}
@@ -1206,8 +1217,10 @@ components:
       additionalProperties: false
       properties:
         name: {type: string}
-        roles: {type: array, items: {enum: [search, write, feed, monitor, admin]}}
+        roles: {type: array, items: {enum: [search, hidden, write, feed, monitor, admin]}}
         groups: {$ref: "#/components/schemas/Names"}
+        filter: {type: object, description: "As in a search. The key reads only the items that pass it."}
+        fields: {$ref: "#/components/schemas/Names"}
     Source:
       type: object
       required: [name, kind, state]

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import io.freshet.client.Change;
 import io.freshet.client.ChangeWriter;
 import io.freshet.client.ClientBuilder;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
+import io.freshet.client.Item;
 import io.freshet.client.Request;
 import io.freshet.client.Version;
 import io.freshet.client.WriteResult;
@@ -142,6 +144,54 @@ class SecureClusterTest {
       assertRefused(() -> viewer.records(null), "forbidden");
       assertRefused(() -> viewer.write(Change.delete("banned", Version.of(9))), "forbidden");
       assertRefused(() -> viewer.call(Request.of("GET", "/v1/keys")), "forbidden");
+    }
+  }
+
+  @Test
+  void aKeysFilterAndFieldsBindItsSearchesGetsAndFeed() {
+    admin.write(
+        Change.put("unrelated", "catalog", Version.of(1), Map.of("title", "another title")));
+    admin.awaitSearchable(admin.fence());
+    Map<String, Object> all = Map.of("include_hidden", true);
+    try (FreshetClient viewer = client(createKey("plain", "--role", "search"));
+        FreshetClient moderator =
+            client(
+                createKey(
+                    "moderator",
+                    "--role",
+                    "search,hidden,feed",
+                    "--filter",
+                    "{\"moderation.state\":\"taken_down\"}",
+                    "--field",
+                    "catalog"))) {
+      assertRefused(() -> viewer.search(all), "forbidden");
+      assertRefused(() -> viewer.itemEvenIfHidden("banned"), "forbidden");
+
+      assertThat(moderator.search(Map.of("q", "secret")).hits()).isEmpty();
+      assertThat(moderator.item("banned")).isEmpty();
+      assertThat(moderator.itemEvenIfHidden("unrelated")).isEmpty();
+      assertThat(moderator.search(all).hits()).hasSize(1);
+      for (Item item :
+          List.of(
+              moderator.search(all).hits().getFirst(),
+              moderator.itemEvenIfHidden("banned").orElseThrow())) {
+        assertThat(item.hidden()).isTrue();
+        assertThat(item.groups()).containsOnlyKeys("catalog");
+      }
+      assertRefused(
+          () -> moderator.search(Map.of("facets", List.of("moderation.state"))), "forbidden");
+      assertRefused(() -> moderator.call(Request.of("GET", "/v1/feed/notices")), "forbidden");
+      assertThat(moderator.call(Request.of("GET", "/v1/feed/records")).toString())
+          .contains("banned", Hashing.sha256().hashString("unrelated", UTF_8).toString())
+          .doesNotContain("unrelated", "another title", "taken_down");
+    }
+    for (Map<String, ?> key :
+        List.<Map<String, ?>>of(
+            Map.of("name", "k", "roles", List.of("admin"), "fields", List.of("catalog")),
+            Map.of("name", "k", "roles", List.of("search"), "fields", List.of("catalog.titel")),
+            Map.of("name", "k", "roles", List.of("search"), "filter", Map.of("catalog.title", "a")),
+            Map.of("name", "k", "roles", List.of("hidden")))) {
+      assertRefused(() -> admin.call(Request.of("POST", "/v1/keys").withJson(key)), "invalid");
     }
   }
 

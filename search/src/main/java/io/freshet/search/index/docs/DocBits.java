@@ -89,6 +89,17 @@ public final class DocBits extends DocSet {
     }
   }
 
+  /** It costs a step for each page, and a copy of those in which the other has a bit. */
+  public DocBits union(DocBits other) {
+    Builder both = toBuilder();
+    for (int page = 0; page < other.pages.length; page++) {
+      for (int i = 0; other.sizes[page] > 0 && i < WINDOW_LONGS; i++) {
+        both.add((page << WINDOW_BITS) + Long.SIZE * i, other.pages[page][i]);
+      }
+    }
+    return both.freeze();
+  }
+
   public Builder toBuilder() {
     Builder builder = new Builder();
     builder.pages = pages.clone();

@@ -22,6 +22,7 @@ final class Segment {
   private FixedBitSet current;
 
   private final DocBits.Builder shown = new DocBits.Builder();
+  private final DocBits.Builder hidden = new DocBits.Builder();
   private int currentCount;
   private @Nullable SegmentView view;
 
@@ -73,26 +74,27 @@ final class Segment {
   }
 
   /** Makes a doc its item's current one. */
-  void assign(int doc, int ordinal, boolean show) {
+  void assign(int doc, int ordinal, Audience audience) {
     ordinals[doc] = ordinal;
     current.set(doc);
     currentCount++;
-    show(doc, show);
+    show(doc, audience);
   }
 
   void discard(int doc) {
     current.clear(doc);
     currentCount--;
-    show(doc, false);
+    show(doc, Audience.NONE);
   }
 
-  void show(int doc, boolean show) {
-    shown.set(doc, show);
+  void show(int doc, Audience audience) {
+    shown.set(doc, audience == Audience.ALL);
+    hidden.set(doc, audience == Audience.PRIVILEGED);
     view = null;
   }
 
-  boolean isShown(int doc) {
-    return shown.get(doc);
+  Audience audience(int doc) {
+    return shown.get(doc) ? Audience.ALL : hidden.get(doc) ? Audience.PRIVILEGED : Audience.NONE;
   }
 
   /** Some of the items whose current documents are here. */
@@ -123,6 +125,7 @@ final class Segment {
   }
 
   private SegmentView freeze(DocBits docs) {
-    return new SegmentView(id, maxDoc, contents.dictionary(maxDoc), ordinals, docs);
+    return new SegmentView(
+        id, maxDoc, contents.dictionary(maxDoc), ordinals, docs, hidden.freeze());
   }
 }

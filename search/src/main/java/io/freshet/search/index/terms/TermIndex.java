@@ -18,7 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -117,10 +117,11 @@ public final class TermIndex implements Closeable {
   /**
    * Opens what {@link #checkpoint} described, or an empty index.
    *
-   * @param isShown whether queries see an item's document
+   * @param audiences gives that of an item's document
    * @return the items whose documents were in an overlay, and must be given again
    */
-  public BitSet open(@Nullable ByteReader saved, IntPredicate isShown) throws IOException {
+  public BitSet open(@Nullable ByteReader saved, IntFunction<Audience> audiences)
+      throws IOException {
     if (saved != null) {
       nextId = saved.varint32();
       for (int left = saved.varint32(); left > 0; left--) {
@@ -136,7 +137,7 @@ public final class TermIndex implements Closeable {
       long location = locations.get(ordinal);
       Segment segment = holder(segments, location);
       if (segment != null) {
-        segment.assign(docOf(location), ordinal, isShown.test(ordinal));
+        segment.assign(docOf(location), ordinal, audiences.apply(ordinal));
       } else if (location != 0) {
         lost.set(ordinal);
         locations.set(ordinal, 0);
@@ -147,13 +148,13 @@ public final class TermIndex implements Closeable {
   }
 
   /** Replaces the item's document by an empty one, to which text or keywords are then added. */
-  public void startDocument(int ordinal, boolean show) {
+  public void startDocument(int ordinal, Audience audience) {
     if (segments.getLast().maxDoc() >= PostingPool.MAX_DOCS || showsOtherLengths()) {
       closeOverlay();
     }
     discard(ordinal);
     Segment overlay = segments.getLast();
-    place(overlay, overlay.addDoc(), ordinal, show);
+    place(overlay, overlay.addDoc(), ordinal, audience);
   }
 
   /** The first overlay starts with guessed lengths, and its drain would have to redo every code. */
@@ -199,9 +200,9 @@ public final class TermIndex implements Closeable {
     locations.set(ordinal, 0);
   }
 
-  public void show(int ordinal, boolean show) {
+  public void show(int ordinal, Audience audience) {
     long location = locations.get(ordinal);
-    requireNonNull(holder(segments, location)).show(docOf(location), show);
+    requireNonNull(holder(segments, location)).show(docOf(location), audience);
   }
 
   private void discard(int ordinal) {
@@ -211,8 +212,8 @@ public final class TermIndex implements Closeable {
     }
   }
 
-  private void place(Segment segment, int doc, int ordinal, boolean show) {
-    segment.assign(doc, ordinal, show);
+  private void place(Segment segment, int doc, int ordinal, Audience audience) {
+    segment.assign(doc, ordinal, audience);
     locations.set(ordinal, ((long) segment.id << 32) | doc);
   }
 
@@ -407,7 +408,7 @@ public final class TermIndex implements Closeable {
       long location = locations.get(ordinal);
       Segment source = holder(rewrite.sources(), location);
       if (source != null) {
-        place(written, doc, ordinal, source.isShown(docOf(location)));
+        place(written, doc, ordinal, source.audience(docOf(location)));
       }
     }
     listener.rewritten(result.order(), written.id);

@@ -28,7 +28,7 @@ import java.util.function.Function;
  * it negates cannot <em>possibly</em> hold.
  */
 final class FilterConditions {
-  private enum Holds {
+  enum Holds {
     SURELY,
     POSSIBLY;
 
@@ -148,7 +148,7 @@ final class FilterConditions {
     return segment -> DocSets.not(condition.in(segment));
   }
 
-  private static ItemFilter.Bound bound(KeywordBound bound) {
+  static ItemFilter.Bound bound(KeywordBound bound) {
     return new ItemFilter.Bound(bound.getValue(), bound.getInclusive());
   }
 }

@@ -47,6 +47,7 @@ public final class RequestParser {
           "prefix",
           "typos",
           "filter",
+          "include_hidden",
           "boost",
           "boost_when",
           "pin",
@@ -126,7 +127,7 @@ public final class RequestParser {
               q -> search.setProofread(WordsParser.proofread(q, body.flag("prefix"), words)));
     }
 
-    search.setCount(body.flag("count"));
+    search.setCount(body.flag("count")).setIncludeHidden(body.flag("include_hidden"));
     List<FacetRequest> facets =
         body.optional("facets").map(new FacetParser(configuration)::parse).orElse(List.of());
     facets.forEach(facet -> FacetParser.add(facet, search));
@@ -220,7 +221,7 @@ public final class RequestParser {
   }
 
   private @Nullable Fetch fetch(Words words) {
-    Fetch.Builder fetch = Fetch.newBuilder();
+    Fetch.Builder fetch = Fetch.newBuilder().setUnserved(body.flag("include_hidden"));
     body.optional("fields")
         .map(this::chosenFields)
         .or(this::returnedFields)
@@ -228,7 +229,7 @@ public final class RequestParser {
     body.optional("highlight").map(at -> highlight(at, words)).ifPresent(fetch::setHighlight);
     boolean idsOnly =
         fetch.hasChosen() && fetch.getChosen().getFieldsCount() == 0 && !fetch.hasHighlight();
-    return idsOnly ? null : fetch.build();
+    return idsOnly && !fetch.getUnserved() ? null : fetch.build();
   }
 
   /** Empty if all are. */

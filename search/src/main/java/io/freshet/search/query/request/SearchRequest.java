@@ -4,6 +4,7 @@ import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.search.query.wire.Fetch;
+import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.Search;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +42,13 @@ public record SearchRequest(
   public SearchRequest with(Search other) {
     return new SearchRequest(
         configuration, other, fetch, offset, limit, facets, waitFor, timeout, partial);
+  }
+
+  /** The same among only the items that pass a further filter, which no facet ignores. */
+  public SearchRequest within(Filter scope) {
+    Search.Builder narrowed = search.toBuilder().clearFilter();
+    narrowed.getFilterBuilder().getAllBuilder().addFilters(search.getFilter()).addFilters(scope);
+    return with(narrowed.build());
   }
 
   /**

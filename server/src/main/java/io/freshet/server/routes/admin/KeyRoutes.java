@@ -9,11 +9,13 @@ import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.Permission;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,14 +23,26 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Making, listing and revoking API keys. */
 public final class KeyRoutes {
   private static final int MAX_GROUPS = 64;
 
+  /** Every node reads all keys each second. */
+  private static final int MAX_BOUND_CHARS = 4096;
+
+  /** The others show staging's rows or the cluster's state, which no filter binds. */
+  private static final Set<Permission> BINDABLE =
+      EnumSet.of(Permission.SEARCH, Permission.HIDDEN, Permission.FEED);
+
   /** A key as users describe it. Its secret is shown once, when it is made. */
   private record Key(
-      @Nullable String name, @Nullable List<String> roles, @Nullable List<String> groups) {}
+      @Nullable String name,
+      @Nullable List<String> roles,
+      @Nullable List<String> groups,
+      @Nullable ObjectNode filter,
+      @Nullable List<String> fields) {}
 
   /**
    * @param unconfirmed the nodes that may not have heard of it
@@ -38,7 +52,10 @@ public final class KeyRoutes {
 
   private final @Nullable Keys keys;
 
-  public KeyRoutes(@Nullable Keys keys) {
+  private final Backend backend;
+
+  public KeyRoutes(Backend backend, @Nullable Keys keys) {
+    this.backend = backend;
     this.keys = keys;
   }
 
@@ -80,7 +97,7 @@ public final class KeyRoutes {
         });
   }
 
-  private static Grant toGrant(Key key) {
+  private Grant toGrant(Key key) {
     if (key.roles() == null || key.roles().isEmpty()) {
       throw new InvalidInputException("a key needs at least one of \"roles\"");
     }
@@ -94,14 +111,41 @@ public final class KeyRoutes {
           "the role write, and only that role, needs 1 to " + MAX_GROUPS + " \"groups\"");
     }
     groups.forEach(Call::groupName);
-    return new Grant(Call.name("key", key.name()), permissions, Set.copyOf(groups));
+    if (permissions.contains(Permission.HIDDEN) && !permissions.contains(Permission.SEARCH)) {
+      throw new InvalidInputException("the role hidden goes with the role search");
+    }
+    Grant grant =
+        new Grant(
+            Call.name("key", key.name()),
+            permissions,
+            Set.copyOf(groups),
+            key.filter(),
+            key.fields());
+    if (key.filter() != null || key.fields() != null) {
+      checkBounds(grant);
+    }
+    return grant;
+  }
+
+  private void checkBounds(Grant grant) {
+    if (!BINDABLE.containsAll(grant.permissions())) {
+      throw new InvalidInputException(
+          "a key with a \"filter\" or \"fields\" can have only the roles search, hidden and feed");
+    }
+    if ((grant.filter() + " " + grant.fields()).length() > MAX_BOUND_CHARS) {
+      throw new InvalidInputException(
+          "a key's \"filter\" and \"fields\" may have at most " + MAX_BOUND_CHARS + " characters");
+    }
+    grant.sight().check(backend.configuration());
   }
 
   private static Key describe(Grant grant) {
     return new Key(
         grant.name(),
         grant.permissions().stream().sorted().map(Permission::label).toList(),
-        grant.groups().stream().sorted().toList());
+        grant.groups().stream().sorted().toList(),
+        grant.filter(),
+        grant.fields());
   }
 
   private Keys keys() {

@@ -1,6 +1,5 @@
 package io.freshet.server.routes.admin;
 
-import io.freshet.model.InvalidInputException;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
@@ -41,7 +40,7 @@ public final class SourceRoutes {
                 "/v1/sources/{source}/dead-letters/replay",
                 call ->
                     sources
-                        .replay(call.path("source"), selection(call), isAsNew(call))
+                        .replay(call.path("source"), selection(call), call.flag("as_new"))
                         .thenApply(Reply::value))
             .taking("position", "after", "limit", "as_new"));
   }
@@ -52,14 +51,6 @@ public final class SourceRoutes {
         sources
             .acceptGaps(call.path("source"))
             .thenCompose(count -> backend.admin().catchUp().thenApply(_ -> count)));
-  }
-
-  private static boolean isAsNew(Call call) {
-    return switch (Objects.requireNonNullElse(call.parameter("as_new"), "false")) {
-      case "true" -> true;
-      case "false" -> false;
-      default -> throw new InvalidInputException("as_new must be true or false");
-    };
   }
 
   private CompletableFuture<Reply> list(Call call) {

@@ -2,12 +2,17 @@ package io.freshet.server.routes.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.hash.Hashing;
 import io.freshet.assembly.RecordBuilder;
+import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Notice;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.search.query.execute.RecordFilter;
+import io.freshet.search.query.request.Sight;
+import io.freshet.search.query.wire.Filter;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
@@ -62,6 +67,11 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<Reply> notices(Call call) {
+    if (call.grant().filter() != null || call.grant().fields() != null) {
+      throw new Refusal(
+          ErrorCode.FORBIDDEN,
+          "notices have no values to hold against this key's filter and fields; read /v1/feed/records");
+    }
     boolean hasPassedOver = RecordsCursor.namesIndex(call.parameter("cursor"));
     RecordsCursor cursor = cursorOf(call).under(backend.configuration());
     Feed source = hasPassedOver ? feed.beginningByScan() : feed;
@@ -88,6 +98,10 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<Reply> records(Call call) {
+    return backend.sightOf(call).thenCompose(sight -> records(call, sight));
+  }
+
+  private CompletableFuture<Reply> records(Call call, Sight sight) {
     NoticedRows noticed = new NoticedRows(backend.staging(), backend::map, turns, call.memory());
     // An index that takes over while this request waits is noticed by the next.
     RecordsCursor cursor = cursorOf(call).under(backend.configuration());
@@ -95,10 +109,21 @@ public final class FeedRoutes {
         .thenApply(page -> {
           Configuration configuration = backend.configuration();
           RecordBuilder builder = new RecordBuilder(configuration);
+          Filter scope = sight.scope(configuration, backend.environment().loop().wallMillis());
+          Configuration shown = sight.narrow(configuration);
           return reply(
               new RecordsCursor(page.next(), cursor.index()).toString(configuration.epoch()),
               Stream.concat(noticed.rows().stream(), page.scanned().stream()).toList(),
-              (out, item) -> writeRecord(out, configuration, builder.build(item.id(), item.row())));
+              (out, item) -> {
+                ItemRecord record = builder.build(item.id(), item.row());
+                if (sight.filter() == null
+                    || (record.visibility() != ItemRecord.Visibility.DELETED
+                        && RecordFilter.passes(record, scope))) {
+                  writeRecord(out, shown, record);
+                } else {
+                  writeOutside(out, item.id());
+                }
+              });
         });
   }
 
@@ -154,6 +179,14 @@ public final class FeedRoutes {
     out.writeStartObject();
     RecordWriter.writeRecordProperties(out, configuration, record);
     out.writeStringProperty("visibility", record.visibility().name().toLowerCase(Locale.ROOT));
+    out.writeEndObject();
+  }
+
+  /** A reader that holds the item must drop it, and no other learns its id. */
+  private static void writeOutside(JsonGenerator out, ItemId id) {
+    out.writeStartObject();
+    out.writeStringProperty("id_sha256", Hashing.sha256().hashBytes(id.utf8()).toString());
+    out.writeStringProperty("visibility", "outside");
     out.writeEndObject();
   }
 }

@@ -4,10 +4,12 @@ import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.search.query.SearchResult;
+import io.freshet.search.query.request.Sight;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
@@ -44,7 +46,7 @@ public final class QueryRoutes {
             .provided(backend::requireOpenToViewers),
         Route.get("/v1/items/{id}", this::item)
             .allow(Permission.SEARCH)
-            .taking("wait_for", MAX_LAG)
+            .taking("wait_for", MAX_LAG, "include_hidden")
             .provided(backend::requireOpenToViewers),
         Route.get("/v1/cut", this::cut).allowAnyKey().taking("wait_for", "timeout_ms"));
   }
@@ -68,7 +70,11 @@ public final class QueryRoutes {
       staleness.requireWithin(most.intValue());
     }
     return new MapProof(backend.view(), backend.admin())
-        .guard(() -> call.whileClientWaits(backend.queries().search(query, call.memory())))
+        .guard(() ->
+            backend
+                .sightOf(call)
+                .thenCompose(sight ->
+                    call.whileClientWaits(backend.queries().search(query, sight, call.memory()))))
         .thenApply(this::ifStillOpen)
         .handle((result, failure) ->
             failure == null
@@ -94,6 +100,10 @@ public final class QueryRoutes {
   }
 
   private CompletableFuture<Reply> item(Call call) {
+    return backend.sightOf(call).thenCompose(sight -> item(call, sight));
+  }
+
+  private CompletableFuture<Reply> item(Call call, Sight sight) {
     Staleness staleness = backend.staleness();
     if (call.parameter(MAX_LAG) != null) {
       staleness.requireWithin(call.number(MAX_LAG, 1, 1, Integer.MAX_VALUE));
@@ -104,7 +114,15 @@ public final class QueryRoutes {
           staleness.writeSources(out);
         };
     String id = call.path("id");
-    return call.whileClientWaits(backend.queries().get(ItemId.of(id), awaited(call), call.memory()))
+    return call.whileClientWaits(
+            backend
+                .queries()
+                .get(
+                    ItemId.of(id),
+                    awaited(call),
+                    sight,
+                    call.flag("include_hidden"),
+                    call.memory()))
         .thenApply(this::ifStillOpen)
         .thenApply(found -> {
           ItemRecord record = found.record();
@@ -114,9 +132,10 @@ public final class QueryRoutes {
                     "the item " + Names.quote(id) + " is absent, deleted or hidden")
                 .toReply(marks);
           }
+          Configuration shown = sight.narrow(backend.configuration());
           return Reply.object(out -> {
-            RecordWriter.writeRecordProperties(
-                out, backend.configuration(), record.returned(backend.configuration()));
+            RecordWriter.writeRecordProperties(out, shown, record.returned(shown));
+            SearchResult.writeHidden(out, record);
             marks.accept(out);
           });
         });
