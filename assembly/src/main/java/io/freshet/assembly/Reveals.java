@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
@@ -11,6 +12,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Plan;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
+import io.freshet.search.query.DueItems;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -65,7 +67,7 @@ public final class Reveals {
       Collection<Integer> shards) {
     this.loop = loop;
     this.staging = staging;
-    isRevealed = between(present, target);
+    isRevealed = between(present, target).or(bySchedule(present, target, loop.wallMillis()));
     shardsLeft = new ArrayDeque<>(shards);
     deadline = loop.nanoTime() + TIME_TO_COUNT.toNanos();
   }
@@ -93,6 +95,19 @@ public final class Reveals {
             && before.whyHidden(row) != null
             && (after.whyHidden(row) == null
                 || (exists(row.cell(present.owner())) && onlyWaits(row, before, after)));
+  }
+
+  private static Predicate<Row> bySchedule(
+      Configuration present, Configuration target, long millis) {
+    RecordBuilder before = new RecordBuilder(present);
+    RecordBuilder after = onceDerived(present, target);
+    DueItems wasDue = new DueItems(present.schedule(), millis);
+    DueItems isDue = new DueItems(target.schedule(), millis);
+    ItemId any = ItemId.of("any");
+    return row ->
+        !target.schedule().keeps(present.schedule())
+            && wasDue.judge(before.build(any, row)).visibility() == ItemRecord.Visibility.HIDDEN
+            && isDue.judge(after.build(any, row)).visibility() == ItemRecord.Visibility.VISIBLE;
   }
 
   /** The row of a parent, or of a takedown that came before its item, has no owner's cell. */
@@ -129,7 +144,8 @@ public final class Reveals {
   }
 
   private static boolean loosens(Configuration present, Configuration target) {
-    return present.groups().stream().anyMatch(was -> hidesLess(was, target.group(was.name())));
+    return !target.schedule().keeps(present.schedule())
+        || present.groups().stream().anyMatch(was -> hidesLess(was, target.group(was.name())));
   }
 
   private static boolean hidesLess(GroupSpec was, @Nullable GroupSpec now) {

@@ -2,8 +2,10 @@ package io.freshet.control;
 
 import io.freshet.consensus.Consensus;
 import io.freshet.consensus.StateMachine;
+import io.freshet.control.cut.CutClock;
 import io.freshet.control.cut.KeeperService;
 import io.freshet.control.cut.QuorumCuts;
+import io.freshet.control.cut.Sealing;
 import io.freshet.control.group.ControlServer;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.node.AdminClient;
@@ -67,9 +69,7 @@ public final class Control {
     ControlSeat seat = new ControlSeat(env, consensus, local, link, node, cluster);
     Deputy deputy = new Deputy(env, local, link);
     Reception reception = new Reception(env, local, link, seat, deputy);
-    new ControlServer(
-            env, seat, reception, watermarks::answer, cluster, shard -> heads.apply(shard))
-        .start();
+    new ControlServer(env, seat, reception, watermarks::answer, cluster, this::head).start();
     heartbeats =
         new Heartbeats(
             env, local, link, deputy, node, cluster.configuration(), incarnation, consensus);
@@ -78,7 +78,27 @@ public final class Control {
     local.onChange(() -> cuts.follow(local.latest().epochs()));
     metadata = new MetadataClient(env, link);
     admin = new AdminClient(env, local, link, seat, validator);
+    new CutClock(
+        env,
+        metadata,
+        cuts,
+        local::latest,
+        this::hasSchedule,
+        () -> seat.replica() != null && seat.replica().isLeader());
     env.loop().repeat(COMPLAINT_PERIOD, this::complainUntilJoined);
+  }
+
+  private CompletableFuture<Long> head(int shard) {
+    return shard == Sealing.CLOCK
+        ? CutClock.committed(metadata).thenApplyAsync(millis -> millis, env.loop())
+        : heads.apply(shard);
+  }
+
+  private boolean hasSchedule() {
+    ClusterMap map = local.map();
+    Configuration configuration = map == null ? null : map.configuration();
+    return configuration != null
+        && configuration.indexes().stream().anyMatch(index -> index.schedule().isSet());
   }
 
   /** Until then the node can check no API key, so its log is the only place to say why. */

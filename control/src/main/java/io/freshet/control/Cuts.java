@@ -18,6 +18,12 @@ public interface Cuts {
   CompletableFuture<Fence> read();
 
   /**
+   * The time of the cut, in milliseconds since 1970. Once a {@link #read} has ended, it is at or
+   * past the time that any node knew when that read began. It is 0 until a configuration needs it.
+   */
+  long millis();
+
+  /**
    * Raises a shard's cut to at least {@code sequence}, for good, and gives that shard's cut. It may
    * be higher: another assembler may have released more, and after most keepers restart it jumps to
    * staging's head. The sequence must be committed. Fails as {@link #read} does.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Fence;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.simulation.Conditions;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,14 +27,25 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CutTest {
   private static final Duration PAUSE_BETWEEN_CALLS = Duration.ofMillis(15);
 
+  private static final Configuration SCHEDULED =
+      Configuration.parse(
+          "{owner: a, groups: {a: {fields: {at: timestamp}}}, serve: {from: a.at}}");
+
   private TestCluster cluster;
   private World world;
   private Fence seen = Fence.NONE;
   private final List<String> violations = new ArrayList<>();
   private int answers;
+  private long seenMillis;
+  private @Nullable Configuration configuration;
 
   private void start(long seed, int nodes, int shards) {
-    cluster = TestCluster.unstarted(seed, nodes, ClusterSettings.of(nodes).withShards(shards));
+    ClusterSettings settings = ClusterSettings.of(nodes).withShards(shards);
+    cluster =
+        TestCluster.unstarted(
+            seed,
+            nodes,
+            configuration == null ? settings : settings.withConfiguration(configuration));
     world = cluster.world;
     IntStream.range(0, nodes).forEach(cluster::add);
     cluster.settle();
@@ -59,6 +73,46 @@ class CutTest {
     world.runUntil(() -> answers > before + 500);
 
     assertThat(violations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theTimeNeverGoesBackWhileClocksJump(int seed) {
+    configuration = SCHEDULED;
+    start(seed, seed % 2 == 0 ? 3 : 9, 2);
+    callForever();
+    for (int faults = 0; faults < 15; faults++) {
+      fault();
+      cluster
+          .nodes
+          .keySet()
+          .forEach(name ->
+              world.node(name).jumpClock(Duration.ofSeconds(world.random().nextInt(-30, 30))));
+      world.runFor(Duration.ofMillis(world.random().nextInt(2500)));
+    }
+    heal();
+    cluster.nodes.keySet().forEach(name -> world.node(name).jumpClock(Duration.ofHours(1)));
+    long before = seenMillis;
+    world.runUntil(() -> seenMillis > before + Duration.ofMinutes(30).toMillis());
+
+    assertThat(before).isPositive();
+    assertThat(violations).isEmpty();
+  }
+
+  @Test
+  void oneWrongClockNeitherHurriesNorHoldsTheTime() {
+    configuration = SCHEDULED;
+    start(1, 3, 1);
+    for (String name : cluster.running()) {
+      for (int days : new int[] {365, -365}) {
+        Loop loop = world.node(name).environment().loop();
+        world.node(name).jumpClock(Duration.ofDays(days));
+        world.runFor(Duration.ofSeconds(2));
+        world.node(name).jumpClock(Duration.ofDays(-days));
+        world.await(cluster.control(name).cuts().read());
+        assertThat(loop.wallMillis() - cluster.control(name).cuts().millis()).isBetween(0L, 300L);
+      }
+    }
   }
 
   private void fault() {
@@ -105,7 +159,16 @@ class CutTest {
   private void call(Cuts cuts) {
     Fence before = seen;
     if (world.random().nextInt(3) > 0) {
-      cuts.read().thenAccept(cut -> check(before, cut));
+      long millis = seenMillis;
+      cuts.read()
+          .thenAccept(cut -> {
+            check(before, cut);
+            if (cuts.millis() < millis) {
+              violations.add(
+                  "at " + world.now() + " the time was " + cuts.millis() + " after " + millis);
+            }
+            seenMillis = Math.max(seenMillis, cuts.millis());
+          });
     } else {
       int shard = world.random().nextInt(2);
       long sequence = cluster.commit(shard);

@@ -24,7 +24,7 @@ final class Answers {
   }
 
   void add(int keeper, List<Long> answer) {
-    List<Long> sequences = Sequences.max(answer, epoch.getFloorList());
+    List<Long> sequences = Sequences.max(answer, Sequences.floorOf(epoch));
     first.putIfAbsent(keeper, sequences);
     latest.merge(keeper, sequences, Sequences::max);
   }
@@ -66,12 +66,12 @@ final class Answers {
   }
 
   private List<Long> ranked(Collection<List<Long>> answers, int rank) {
-    long[] ranked = new long[epoch.getFloorCount()];
+    long[] ranked = new long[answers.stream().mapToInt(List::size).max().orElseThrow()];
     long[] column = new long[answers.size()];
     for (int shard = 0; shard < ranked.length; shard++) {
       int row = 0;
       for (List<Long> answer : answers) {
-        column[row++] = answer.get(shard);
+        column[row++] = Sequences.at(answer, shard);
       }
       Arrays.sort(column);
       ranked[shard] = column[rank];

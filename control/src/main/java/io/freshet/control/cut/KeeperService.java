@@ -8,6 +8,7 @@ import io.freshet.control.wire.KeeperCall;
 import io.freshet.control.wire.KeeperReply;
 import io.freshet.control.wire.KeeperReply.Standing;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import java.time.Duration;
@@ -22,11 +23,13 @@ public final class KeeperService {
       new Rpc.Method<>("cut.keeper", KeeperCall.parser(), KeeperReply.parser());
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  private final Loop loop;
   private final long incarnation;
   private final Map<Integer, List<Long>> sequences = new HashMap<>();
   private final Map<Integer, Long> sealedEpochs = new HashMap<>();
 
   public KeeperService(Environment env) {
+    loop = env.loop();
     incarnation = env.loop().random().nextLong();
     env.rpc().serve(CALL, (_, call) -> completedFuture(answer(call)));
   }
@@ -46,6 +49,9 @@ public final class KeeperService {
 
   private KeeperReply answer(KeeperCall call) {
     KeeperReply.Builder reply = KeeperReply.newBuilder();
+    if (call.getAskClock()) {
+      return reply.setClockMillis(loop.wallMillis()).build();
+    }
     if (call.getIncarnation() != incarnation) {
       return reply.setStanding(Standing.STANDING_RESTARTED).build();
     }

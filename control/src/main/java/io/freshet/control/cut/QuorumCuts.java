@@ -73,6 +73,16 @@ public final class QuorumCuts implements Cuts {
         });
   }
 
+  @Override
+  public long millis() {
+    return registers.isEmpty() ? 0 : registers.getFirst().millis();
+  }
+
+  /** As {@link #release}, for the time. */
+  CompletableFuture<List<Long>> releaseTime(long millis) {
+    return registers.getFirst().join(round -> round.raise(KeeperPlanner.TIME_PLACE, millis));
+  }
+
   private static <T> CompletableFuture<T> notPlaced() {
     return failedFuture(
         new UnavailableException("this node does not know the cluster's shards yet"));

@@ -32,6 +32,7 @@ final class Register {
   private boolean nextIsShared;
   private boolean wakeSet;
   private long startedAtNanos;
+  private long millis;
 
   /** A keeper's place in the epoch, modulo their number. */
   private int deputy;
@@ -53,6 +54,10 @@ final class Register {
     }
   }
 
+  long millis() {
+    return millis;
+  }
+
   /** Adds to the next round, and gives its result. */
   CompletableFuture<List<Long>> join(Consumer<Round> addition) {
     nextIsOwn = true;
@@ -68,12 +73,12 @@ final class Register {
           if (epoch.getNumber() != epochNumber) {
             throw new UnavailableException("the cut is in another epoch here");
           }
-          return Releases.newBuilder().addAllSequences(sequences).build();
+          return Releases.newBuilder().addAllSequences(sequences).setMillis(millis).build();
         });
   }
 
   private CompletableFuture<List<Long>> add(Consumer<Round> addition) {
-    Round round = next == null ? new Round(env) : next;
+    Round round = next == null ? new Round(env, found -> millis = Math.max(millis, found)) : next;
     next = round;
     addition.accept(round);
     startNext();

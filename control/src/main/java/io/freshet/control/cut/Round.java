@@ -2,7 +2,6 @@ package io.freshet.control.cut;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Longs;
 import io.freshet.control.Cuts;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.layout.KeeperPlanner;
@@ -25,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One read of a range, which may raise it too. It goes on across epochs until it has a result. */
@@ -43,6 +43,7 @@ final class Round {
 
   final CompletableFuture<List<Long>> result = new CompletableFuture<>();
   private final Environment env;
+  private final LongConsumer onTime;
   private final BitSet shards = new BitSet();
   private final BitSet asked = new BitSet();
   private List<Long> raise = List.of();
@@ -54,8 +55,12 @@ final class Round {
   private boolean disagreed;
   private int resends;
 
-  Round(Environment env) {
+  /**
+   * @param onTime hears the time of the cut, just before the result
+   */
+  Round(Environment env, LongConsumer onTime) {
     this.env = env;
+    this.onTime = onTime;
   }
 
   /**
@@ -63,13 +68,11 @@ final class Round {
    * before the start.
    */
   void read() {
-    shards.set(0, KeeperPlanner.SHARDS_A_RANGE);
+    shards.set(0, KeeperPlanner.TIME_PLACE + 1);
   }
 
   void raise(int place, long sequence) {
-    long[] sequences = new long[place + 1];
-    sequences[place] = sequence;
-    raise = Sequences.max(raise, Longs.asList(sequences));
+    raise = Sequences.max(raise, Sequences.only(place, sequence));
     shards.set(place);
     onlyReads = false;
   }
@@ -91,7 +94,7 @@ final class Round {
                 DEPUTY_TIMEOUT),
         read -> {
           if (in.getNumber() == epoch.getNumber()) {
-            finish(read.getSequencesList());
+            finish(read.getSequencesList(), read.getMillis());
           }
         },
         _ -> {
@@ -135,7 +138,8 @@ final class Round {
     return answers.keepers().stream().findFirst();
   }
 
-  private void finish(List<Long> sequences) {
+  private void finish(List<Long> sequences, long millis) {
+    onTime.accept(millis);
     requireNonNull(timer).cancel();
     List<Long> known = new ArrayList<>(sequences);
     epoch.getUnknownList().forEach(place -> known.set(place, Cuts.UNKNOWN));
@@ -194,7 +198,9 @@ final class Round {
     List<Long> needed = answers.needed();
     List<Long> held = answers.held();
     if (Answers.covers(held, needed, shards)) {
-      finish(held);
+      finish(
+          held.subList(0, epoch.getFloorCount()),
+          shards.get(KeeperPlanner.TIME_PLACE) ? Sequences.at(held, KeeperPlanner.TIME_PLACE) : 0);
     } else if (!writingBack) {
       writingBack = true;
       disagreed = true;

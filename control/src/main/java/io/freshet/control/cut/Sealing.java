@@ -1,5 +1,7 @@
 package io.freshet.control.cut;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.freshet.control.Cuts;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.layout.KeeperPlanner;
@@ -20,6 +22,9 @@ import java.util.stream.IntStream;
 
 /** Ends an epoch, and finds a floor for the next: at or above every cut that it gave out. */
 public final class Sealing {
+  /** Stands for a shard, to ask for the last time that was committed. */
+  public static final int CLOCK = -1;
+
   // The heads are ahead of what search holds, so a floor from the keepers is worth a short wait.
   private static final Duration WAIT_FOR_THE_REST = Duration.ofMillis(100);
 
@@ -38,11 +43,11 @@ public final class Sealing {
     this.epoch = epoch;
     this.heads = heads;
     majority = epoch.getKeepersCount() / 2 + 1;
-    floor = epoch.getFloorList();
+    floor = Sequences.floorOf(epoch);
   }
 
   /**
-   * @param heads reads a shard's last committed sequence, linearizably
+   * @param heads reads a shard's last committed sequence, or the {@link #CLOCK}, linearizably
    * @return the floor, with {@link Cuts#UNKNOWN} where none was found, or an {@link
    *     UnavailableException} after which it may be tried again
    */
@@ -74,11 +79,25 @@ public final class Sealing {
               WAIT_FOR_THE_REST,
               () -> {
                 if (intact < majority) {
-                  List<Integer> all = IntStream.range(0, floor.size()).boxed().toList();
-                  takeHeads(all, all);
+                  takeAllHeads();
                 }
               });
     }
+  }
+
+  private void takeAllHeads() {
+    List<Integer> all = IntStream.range(0, epoch.getFloorCount()).boxed().toList();
+    Callbacks.whenDone(
+        env.loop(),
+        epoch.getRange() == 0 ? heads.apply(CLOCK) : completedFuture(0L),
+        millis -> {
+          floor =
+              millis == 0
+                  ? floor
+                  : Sequences.max(floor, Sequences.only(KeeperPlanner.TIME_PLACE, millis));
+          takeHeads(all, all);
+        },
+        result::completeExceptionally);
   }
 
   private void unanswered(UnavailableException failure) {

@@ -14,6 +14,8 @@
  * are ever released, so no cut was past them. A shard without a leader has no cut until it has one.
  * No keeper reads a disk, so an empty or an old disk cannot take the cut back.
  *
+ * <p>The first range also holds the cut's time, whose head is a value in the control group.
+ *
  * <p>Everything runs on the loop.
  */
 package io.freshet.control.cut;

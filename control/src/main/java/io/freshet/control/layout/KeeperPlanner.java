@@ -27,6 +27,9 @@ public final class KeeperPlanner {
   /** A keeper then takes about 1,300 releases a second, however large the cluster is. */
   public static final int SHARDS_A_RANGE = 32;
 
+  /** Where the first range's vectors hold the time of the cut, once there is one. */
+  public static final int TIME_PLACE = SHARDS_A_RANGE;
+
   /**
    * Nodes of one speed get shards in the order of addresses. In that order the busy keepers of a
    * large cluster would hold all the copies of the same shards, and searches could not turn to a
@@ -154,8 +157,11 @@ public final class KeeperPlanner {
     return 2 * reachable > epoch.getKeepersCount();
   }
 
-  private Epoch successor(Epoch epoch, List<Long> floor) {
+  private Epoch successor(Epoch epoch, List<Long> found) {
+    boolean hasTime = found.size() > TIME_PLACE;
+    List<Long> floor = hasTime ? found.subList(0, epoch.getFloorCount()) : found;
     return Epoch.newBuilder()
+        .setFloorMillis(hasTime ? found.get(TIME_PLACE) : 0)
         .setRange(epoch.getRange())
         .setNumber(epoch.getNumber() + 1)
         .addAllKeepers(keepers(epoch))

@@ -31,6 +31,7 @@ public record Configuration(
     List<GroupSpec> groups,
     SortedMap<String, JsonNode> sources,
     Synonyms synonyms,
+    Schedule schedule,
     String yaml,
     String servedYaml,
     List<Integer> fieldIdsUsed,
@@ -100,6 +101,7 @@ public record Configuration(
     return group.id() == owner
         || group.canHide()
         || group.required()
+        || schedule.reads(group.id())
         || groups.stream()
             .anyMatch(other -> other.dependsOn(group.id()) && decidesWhatIsServed(other));
   }
@@ -310,6 +312,7 @@ public record Configuration(
         newGroups,
         sources,
         synonyms,
+        schedule,
         yaml,
         servedYaml,
         used,
@@ -331,6 +334,7 @@ public record Configuration(
         groups,
         sources,
         synonyms,
+        schedule,
         yaml,
         servedYaml,
         fieldIdsUsed,

@@ -77,7 +77,7 @@ final class ConfigurationReader {
 
   static Configuration read(long version, String yaml, String servedYaml, Ids ids) {
     Setting root = Setting.root(servedYaml);
-    root.allowOnly("owner", "groups", "sources", "synonyms");
+    root.allowOnly("owner", "groups", "sources", "synonyms", "serve");
     ConfigurationReader reader = new ConfigurationReader(root.get("groups"), ids, Set.of());
     List<GroupSpec> nextModels = yaml.equals(servedYaml) ? List.of() : reader.nextModelsIn(yaml);
     List<GroupSpec> groups =
@@ -85,13 +85,14 @@ final class ConfigurationReader {
                 reader.fieldsByGroup.keySet().stream().map(reader::group), nextModels.stream())
             .sorted(Comparator.comparingInt(GroupSpec::id))
             .toList();
-    int owner = reader.writtenGroup(root.get("owner"), root.get("owner").text());
+    int owner = reader.writtenGroup(root.get("owner"), root.get("owner").text(), "derive", "link");
     return new Configuration(
         version,
         owner,
         groups,
         sources(root.get("sources")),
         new Synonyms(root.get("synonyms")),
+        reader.schedule(root.get("serve")),
         yaml,
         servedYaml,
         ids.fieldIdsUsed(),
@@ -253,7 +254,7 @@ final class ConfigurationReader {
     JsonNode settings = block(derive);
     List<FieldRef> from =
         derive.get("from").values().stream()
-            .map(input -> reference(input, EnumSet.allOf(FieldType.class)))
+            .map(input -> reference(input, EnumSet.allOf(FieldType.class), "derive", "link"))
             .distinct()
             .toList();
     if (from.stream().anyMatch(input -> input.group() != from.getFirst().group())) {
@@ -267,17 +268,49 @@ final class ConfigurationReader {
     return model.isGiven() ? model.integer(0, Long.MAX_VALUE) : 0;
   }
 
-  private FieldRef link(Setting link) {
-    return reference(link, EnumSet.of(FieldType.KEYWORD));
+  private Schedule schedule(Setting serve) {
+    if (!serve.isGiven()) {
+      return Schedule.ALWAYS;
+    }
+    block(serve);
+    serve.allowOnly("from", "until");
+    return new Schedule(bound(serve.get("from")), bound(serve.get("until")));
   }
 
-  private FieldRef reference(Setting place, Set<FieldType> types) {
+  private @Nullable FieldRef bound(Setting place) {
+    if (!place.isGiven()) {
+      return null;
+    }
+    FieldRef bound = reference(place, EnumSet.of(FieldType.TIMESTAMP), "derive");
+    if (!groups.get(groupIn(place)).get("fields").get(fieldIn(place)).get("index").flagOr(true)) {
+      throw place.error(place.text() + " has index: false, and searches must filter on it");
+    }
+    return bound;
+  }
+
+  private FieldRef link(Setting link) {
+    return reference(link, EnumSet.of(FieldType.KEYWORD), "derive", "link");
+  }
+
+  private static String groupIn(Setting reference) {
+    return partsOf(reference)[0];
+  }
+
+  private static String fieldIn(Setting reference) {
+    return partsOf(reference)[1];
+  }
+
+  private static String[] partsOf(Setting place) {
     String[] parts = place.text().split("\\.", -1);
     if (parts.length != 2) {
       throw place.error("expected group.field, but found " + Names.quote(place.text()));
     }
-    int group = writtenGroup(place, parts[0]);
-    FieldSpec field = fieldOf(place, parts[0], parts[1]);
+    return parts;
+  }
+
+  private FieldRef reference(Setting place, Set<FieldType> types, String... barredKeys) {
+    int group = writtenGroup(place, groupIn(place), barredKeys);
+    FieldSpec field = fieldOf(place, groupIn(place), fieldIn(place));
     if (!types.contains(field.type())) {
       String needed = types.stream().map(FieldType::label).collect(Collectors.joining(" or "));
       throw place.error(place.text() + " must be a " + needed + ", not " + field.type().label());
@@ -285,12 +318,12 @@ final class ConfigurationReader {
     return new FieldRef(group, field.id());
   }
 
-  /** The id of a group that is neither derived nor linked. This also rules out cycles. */
-  private int writtenGroup(Setting place, String name) {
+  /** The id of a group that has none of some keys. */
+  private int writtenGroup(Setting place, String name, String... barredKeys) {
     if (!fieldsByGroup.containsKey(name)) {
       throw place.error(Names.unknown("group", name, fieldsByGroup.keySet()));
     }
-    if (groups.get(name).get("derive").isGiven() || groups.get(name).get("link").isGiven()) {
+    if (Stream.of(barredKeys).anyMatch(key -> groups.get(name).get(key).isGiven())) {
       throw place.error(
           "needs a group that a source writes, but " + name + " is derived or linked");
     }

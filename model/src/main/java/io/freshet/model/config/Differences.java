@@ -33,6 +33,9 @@ final class Differences {
       if (!before.synonyms().equals(after.synonyms())) {
         found.inPlace("change the synonyms");
       }
+      if (!before.schedule().equals(after.schedule())) {
+        found.inPlace("change when items are served");
+      }
     }
     return List.copyOf(found.steps);
   }

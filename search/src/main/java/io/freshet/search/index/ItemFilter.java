@@ -50,6 +50,16 @@ public abstract class ItemFilter {
     return new NumberFilter(field, min, max);
   }
 
+  /** The same for a range that is not worth keeping as bits, however often it is used. */
+  public static ItemFilter fleetingRange(FieldRef field, long min, long max) {
+    return new NumberFilter(field, min, max) {
+      @Override
+      boolean isWorthKeeping() {
+        return false;
+      }
+    };
+  }
+
   /** Items whose {@link ItemId#hash}, unsigned, is below a limit. */
   public static ItemFilter hashBelow(long limit) {
     return new HashFilter(limit);
@@ -66,6 +76,10 @@ public abstract class ItemFilter {
 
   void list(ColumnarView view, DocList docs) {}
 
+  boolean isWorthKeeping() {
+    return true;
+  }
+
   final DocSet[] in(ColumnarView view, Runnable checkTime) {
     checkTime.run();
     DocList listed = new DocList(view, checkTime);
@@ -75,7 +89,7 @@ public abstract class ItemFilter {
     if (test == null) {
       return docs;
     }
-    DocBits[] kept = view.fields.filters().docs(test);
+    DocBits[] kept = isWorthKeeping() ? view.fields.filters().docs(test) : null;
     IntPredicate passes = kept == null ? new SweepingTest(test, view.snapshot) : _ -> false;
     for (int leaf = 0; leaf < docs.length; leaf++) {
       int[] ordinals = view.segments().get(leaf).ordinals();

@@ -4,7 +4,7 @@ import io.freshet.model.config.FieldRef;
 import org.jspecify.annotations.Nullable;
 
 /** Items whose number lies in a range, ends included. */
-final class NumberFilter extends ItemFilter {
+class NumberFilter extends ItemFilter {
   private final FieldRef field;
   private final long min;
   private final long max;

@@ -40,6 +40,11 @@ final class CutReader {
     this.batchNanos = loop.nanoTime();
   }
 
+  /** The time of the last cut that was read. */
+  long millis() {
+    return cuts.millis();
+  }
+
   CompletableFuture<Fence> now() {
     return times.time(Step.CUT, cuts.read());
   }

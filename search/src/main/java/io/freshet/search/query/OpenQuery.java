@@ -7,6 +7,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.route.Attempt;
@@ -158,6 +159,12 @@ final class OpenQuery<T> {
     if (named >= shards) {
       throw new InvalidInputException(
           "the token names shard " + named + ", but this cluster has only " + shards);
+    }
+    Configuration configuration = map.configuration();
+    if (configuration != null && configuration.schedule().isSet() && cuts.millis() == 0) {
+      obstacle = () -> late("the control group has not set the time by which items are served");
+      useCut(cuts.soon());
+      return;
     }
     if (!cut.covers(waitFor)) {
       obstacle = () -> new CutTimeoutException(waitFor, cut, timeout);

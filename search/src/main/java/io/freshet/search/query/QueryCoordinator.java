@@ -14,6 +14,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Schedule;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -286,11 +287,28 @@ public final class QueryCoordinator {
     BitSet asked = shards.apply(request.search(), attempt.map());
     SearchBatches shared =
         isWide(asked, attempt.map()) && SearchBatches.suits(request) ? batches : null;
+    DueItems due = dueAt(attempt);
     return statistics
         .complete(request.search(), attempt)
         .thenCompose(search ->
-            new SearchRun(request.with(search), means, shared, attempt, asked, memory).run())
+            new SearchRun(due.bind(request.with(search)), means, shared, attempt, asked, memory)
+                .run())
         .thenApply(page -> new Answer(request, page));
+  }
+
+  /** On the loop, once the attempt has its cut. */
+  private DueItems dueAt(Attempt attempt) {
+    Configuration configuration = attempt.map().configuration();
+    return new DueItems(
+        configuration == null ? Schedule.ALWAYS : configuration.schedule(), cuts.millis());
+  }
+
+  /** By the time of the cut, which it reads only if there is a schedule. */
+  public CompletableFuture<DueItems> due(Configuration configuration) {
+    return configuration.schedule().isSet()
+        ? atCut(
+            Fence.NONE, RequestParser.DEFAULT_TIMEOUT, attempt -> completedFuture(dueAt(attempt)))
+        : completedFuture(new DueItems(Schedule.ALWAYS, 0));
   }
 
   /** A search that is open while the cluster switches to a new index is read anew for that one. */
@@ -314,10 +332,12 @@ public final class QueryCoordinator {
     return readOne(
         waitFor,
         attempt ->
-            lookUp(id, fetch, attempt, memory).thenApply(found -> inSight(found, sight, attempt)));
+            lookUp(id, fetch, attempt, memory)
+                .thenApply(found -> inSight(found, sight, includeHidden, attempt)));
   }
 
-  private ItemLookup inSight(ItemLookup found, Sight sight, Attempt attempt) {
+  private ItemLookup inSight(
+      ItemLookup found, Sight sight, boolean includeHidden, Attempt attempt) {
     ItemRecord record = found.record();
     Configuration configuration = attempt.map().configuration();
     if (configuration == null) {
@@ -326,7 +346,7 @@ public final class QueryCoordinator {
     Filter scope = sight.scope(configuration, loop.wallMillis());
     return record == null
             || ((record.visibility() == ItemRecord.Visibility.VISIBLE
-                    || record.exists(configuration.owner()))
+                    || (includeHidden && record.exists(configuration.owner())))
                 && RecordFilter.passes(record, scope))
         ? found
         : new ItemLookup(null, found.shard(), found.sequence());
@@ -370,11 +390,12 @@ public final class QueryCoordinator {
     int shard = attempt.map().shardOf(id);
     ShardItem item =
         ShardItem.newBuilder().setShard(shard).setId(ByteString.copyFrom(id.utf8())).build();
+    DueItems due = dueAt(attempt);
     return new PageFetch(replicas, null, attempt, memory, () -> 0)
         .fetch(fetch, List.of(item))
         .thenApply(page -> {
           FetchedItem found = page.get(item.getId());
-          ItemRecord record = found == null ? null : RecordFetcher.decode(found);
+          ItemRecord record = found == null ? null : due.judge(RecordFetcher.decode(found));
           return new ItemLookup(record, shard, attempt.cut().sequence(shard));
         });
   }

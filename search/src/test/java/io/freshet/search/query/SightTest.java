@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.freshet.model.Cell;
 import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
@@ -11,14 +12,21 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.request.ForbiddenReadException;
 import io.freshet.search.query.request.Sight;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -245,6 +253,53 @@ class SightTest {
     assertThat(TestCluster.ids(search(sight, TestCluster.json("{}")))).isEmpty();
     assertThat(get("a", sight, false)).isNull();
     assertThat(get("a", VIEWER, false)).isNotNull();
+  }
+
+  @Test
+  void anItemIsServedOnlyFromOrUntilItsTimeByTheCut() {
+    Random random = new Random(3);
+    long hour = Duration.ofHours(1).toMillis();
+    Map<String, Long> times = new HashMap<>();
+    for (String bound : List.of("from", "until")) {
+      cluster.configure(
+          Configuration.parse(
+              TestCluster.CONFIGURATION.yaml() + "serve: {" + bound + ": catalog.at}"));
+      for (int round = 0; round < 60; round++) {
+        cluster.cutMillis += 1 + random.nextLong(hour / 20);
+        List<ItemRecord> changed = new ArrayList<>(List.of(cluster.titled("timeless", "loaf")));
+        for (int i = 0; i < 40; i++) {
+          String id = "i" + random.nextInt(900);
+          times.put(id, cluster.cutMillis + (i < 3 ? i - 1 : random.nextLong(-hour, hour)));
+          changed.add(
+              cluster.record(
+                  id,
+                  Map.of(
+                      "catalog.title", "loaf", "catalog.at", Instant.ofEpochMilli(times.get(id)))));
+        }
+        cluster.commit(changed);
+        cluster.tidy();
+        Set<String> due = new HashSet<>(Set.of("timeless"));
+        due.addAll(
+            Maps.filterValues(times, at -> (at <= cluster.cutMillis) == bound.equals("from"))
+                .keySet());
+
+        assertThat(
+                Set.copyOf(
+                    TestCluster.ids(search(VIEWER, TestCluster.json("{'q':'loaf','limit':1000}")))))
+            .isEqualTo(due);
+        JsonNode all =
+            search(Sight.ALL, TestCluster.json("{'include_hidden':true,'limit':1000,'fields':[]}"));
+        assertThat(all.get("hits"))
+            .hasSize(times.size() + 1)
+            .allMatch(hit -> hit.has("hidden") != due.contains(hit.get("id").asString()));
+        for (ItemRecord item : changed) {
+          String id = item.id().toString();
+          assertThat(get(id, VIEWER, false) != null).isEqualTo(due.contains(id));
+          assertThat(get(id, Sight.ALL, true).visibility() == Visibility.VISIBLE)
+              .isEqualTo(due.contains(id));
+        }
+      }
+    }
   }
 
   private ItemRecord item(String id, String category, String title) {

@@ -94,6 +94,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
   boolean cutUnreadable;
   int barredRankings;
   int shardsCounted;
+  long cutMillis;
 
   private final SortedMap<Integer, Long> cut = new TreeMap<>();
   private final long indexHeapBytes;
@@ -187,6 +188,11 @@ final class TestCluster implements AutoCloseable, ClusterView {
                 }
               });
       return read;
+    }
+
+    @Override
+    public long millis() {
+      return cutMillis;
     }
 
     @Override
@@ -353,6 +359,16 @@ final class TestCluster implements AutoCloseable, ClusterView {
         new ClusterMap(
             map.version() + 1, "test", map.nodes(), placements, CONFIGURATION, new TreeMap<>());
     commit(records.values().stream().filter(record -> map.shardOf(record.id()) == child).toList());
+  }
+
+  void configure(Configuration next) {
+    map =
+        new ClusterMap(map.version() + 1, "test", map.nodes(), map.shards(), next, new TreeMap<>());
+  }
+
+  /** Lets every index do its upkeep now, such as making bit sets of the filters in use. */
+  void tidy() {
+    nodes.forEach(node -> node.indexes.values().forEach(ShardIndex::tidy));
   }
 
   void declareDead(Node node) {

@@ -83,6 +83,10 @@ public final class DocBits extends DocSet {
   /** In rising order. */
   public void forEach(IntConsumer each) {
     for (int base = 0; base < pages.length << WINDOW_BITS; base += Long.SIZE) {
+      if (sizes[base >>> WINDOW_BITS] == 0) {
+        base += WINDOW - Long.SIZE;
+        continue;
+      }
       for (long word = word(base); word != 0; word &= word - 1) {
         each.accept(base + Long.numberOfTrailingZeros(word));
       }

@@ -86,11 +86,16 @@ final class FilterConditions {
                           filter.getIds().getIdsList(), id -> ItemId.fromUtf8(id.toByteArray())))));
       case NUMBERS -> {
         NumberRange range = filter.getNumbers();
-        addField(
-            range.getField(),
-            field -> ItemFilter.numberRange(field, range.getMin(), range.getMax()),
-            holds,
-            ways);
+        if (range.getMoves()) {
+          ways.addAll(MovingRange.ways(range, deadline));
+          addPending(range.getField(), holds, ways);
+        } else {
+          addField(
+              range.getField(),
+              field -> ItemFilter.numberRange(field, range.getMin(), range.getMax()),
+              holds,
+              ways);
+        }
       }
       case KEYWORDS ->
           addField(
@@ -116,6 +121,10 @@ final class FilterConditions {
   private void addField(
       FieldId field, Function<FieldRef, ItemFilter> filter, Holds holds, Set<Condition> ways) {
     ways.add(passing(filter.apply(Segment.ref(field))));
+    addPending(field, holds, ways);
+  }
+
+  private void addPending(FieldId field, Holds holds, Set<Condition> ways) {
     if (holds == Holds.POSSIBLY) {
       ways.add(pending(field));
     }

@@ -52,6 +52,12 @@ public final class RecordFetcher {
         .getHighlight()
         .getFieldsList()
         .forEach(text -> neededGroups.set(text.getField().getGroup()));
+    fetch
+        .getDue()
+        .getNot()
+        .getAny()
+        .getFiltersList()
+        .forEach(bound -> neededGroups.set(bound.getNumbers().getField().getGroup()));
   }
 
   /** The record that {@link #fetch} sent. */
@@ -125,7 +131,10 @@ public final class RecordFetcher {
             .setId(id)
             .setRow(UnsafeByteOperations.unsafeWrap(row.bytes()))
             .setState(
-                switch (record.visibility()) {
+                switch ((fetch.hasDue()
+                        ? RecordFilter.hiddenUnless(record, fetch.getDue())
+                        : record)
+                    .visibility()) {
                   case VISIBLE -> FetchedItem.State.VISIBLE;
                   case HIDDEN -> FetchedItem.State.HIDDEN;
                   case DELETED -> FetchedItem.State.DELETED;

@@ -25,6 +25,12 @@ public final class RecordFilter {
     return holds(record, filter, Holds.SURELY);
   }
 
+  public static ItemRecord hiddenUnless(ItemRecord record, Filter filter) {
+    return record.visibility() != ItemRecord.Visibility.VISIBLE || passes(record, filter)
+        ? record
+        : new ItemRecord(record.id(), ItemRecord.Visibility.HIDDEN, record.row());
+  }
+
   private static boolean holds(ItemRecord record, Filter filter, Holds how) {
     return switch (filter.getKindCase()) {
       case KIND_NOT_SET, ALL ->

@@ -154,6 +154,9 @@ final class FilterParser {
     NumberRange.Builder range =
         NumberRange.newBuilder()
             .setField(field.id())
+            .setMoves(
+                Stream.of(lower, upper)
+                    .anyMatch(end -> end != null && Times.isRelative(end.value())))
             .setMin(above ? min + 1 : min)
             .setMax(below ? max - 1 : max);
     return counted(Filter.newBuilder().setNumbers(range), at);

@@ -44,6 +44,11 @@ public record SearchRequest(
         configuration, other, fetch, offset, limit, facets, waitFor, timeout, partial);
   }
 
+  public SearchRequest with(Fetch other) {
+    return new SearchRequest(
+        configuration, search, other, offset, limit, facets, waitFor, timeout, partial);
+  }
+
   /** The same among only the items that pass a further filter, which no facet ignores. */
   public SearchRequest within(Filter scope) {
     Search.Builder narrowed = search.toBuilder().clearFilter();

@@ -28,9 +28,13 @@ final class Times {
     return wasAsked;
   }
 
+  static boolean isRelative(Input given) {
+    return given.json().asString("").startsWith(NOW);
+  }
+
   /** A value of any field. */
   Object value(Input given, NamedField field) {
-    if (field.spec().type() != FieldType.TIMESTAMP || !given.json().asString("").startsWith(NOW)) {
+    if (field.spec().type() != FieldType.TIMESTAMP || !isRelative(given)) {
       return given.value(field.spec());
     }
     String shift = given.text().substring(NOW.length());

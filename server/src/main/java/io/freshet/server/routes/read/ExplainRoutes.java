@@ -54,15 +54,17 @@ public final class ExplainRoutes {
             cells.stream()
                 .map(cell -> backend.staging().age(served.shard(), cell.changedAt()))
                 .toList())
-        .thenApply(ages -> {
-          Instant now = Instant.ofEpochMilli(backend.environment().loop().wallMillis());
-          Map<Integer, Instant> times = new HashMap<>();
-          for (int i = 0; i < cells.size(); i++) {
-            int group = cells.get(i).group();
-            ages.get(i).ifPresent(age -> times.put(group, now.minusMillis(age.toMillis())));
-          }
-          return Reply.object(
-              new Explanation(backend.configuration(), id, row, served, times)::write);
-        });
+        .thenCombine(
+            backend.queries().due(backend.configuration()),
+            (ages, due) -> {
+              Instant now = Instant.ofEpochMilli(backend.environment().loop().wallMillis());
+              Map<Integer, Instant> times = new HashMap<>();
+              for (int i = 0; i < cells.size(); i++) {
+                int group = cells.get(i).group();
+                ages.get(i).ifPresent(age -> times.put(group, now.minusMillis(age.toMillis())));
+              }
+              return Reply.object(
+                  new Explanation(backend.configuration(), id, row, served, times, due)::write);
+            });
   }
 }

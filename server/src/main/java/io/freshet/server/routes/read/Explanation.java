@@ -1,6 +1,7 @@
 package io.freshet.server.routes.read;
 
 import static io.freshet.model.json.RecordWriter.writeVersion;
+import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.assembly.RecordBuilder;
 import io.freshet.model.Cell;
@@ -10,6 +11,7 @@ import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.search.query.DueItems;
 import io.freshet.search.query.ItemLookup;
 import io.freshet.staging.rules.Holds;
 import java.time.Instant;
@@ -28,7 +30,8 @@ record Explanation(
     ItemId id,
     Row staged,
     ItemLookup served,
-    Map<Integer, Instant> times) {
+    Map<Integer, Instant> times,
+    DueItems due) {
 
   void write(JsonGenerator out) {
     ItemRecord record = served.record();
@@ -37,13 +40,16 @@ record Explanation(
     out.writeNumberProperty("shard", served.shard());
     out.writeNumberProperty("sequence", staged.sequence());
     out.writeNumberProperty("cut", served.sequence());
-    out.writeStringProperty(
-        "staged", state(staged.sequence() == 0 ? null : builder.build(id, staged)));
+    ItemRecord built = staged.sequence() == 0 ? null : due.judge(builder.build(id, staged));
+    out.writeStringProperty("staged", state(built));
     out.writeStringProperty("served", state(record));
     writeVersion(out, "deleted_at", staged.deletedAt());
-    String why = staged.sequence() == 0 || staged.isDeleted() ? null : builder.whyHidden(staged);
-    if (why != null) {
-      out.writeStringProperty("hidden_because", why);
+    if (built != null && built.visibility() == ItemRecord.Visibility.HIDDEN) {
+      out.writeStringProperty(
+          "hidden_because",
+          requireNonNullElse(
+              builder.whyHidden(staged),
+              "the time is not between its serve.from and serve.until, or one of them is owed"));
     }
     out.writeObjectPropertyStart("groups");
     for (GroupSpec group : configuration.groups()) {

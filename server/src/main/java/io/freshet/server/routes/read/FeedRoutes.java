@@ -106,25 +106,31 @@ public final class FeedRoutes {
     // An index that takes over while this request waits is noticed by the next.
     RecordsCursor cursor = cursorOf(call).under(backend.configuration());
     return page(feed, call, cursor.place(), MAX_RECORDS, noticed)
-        .thenApply(page -> {
-          Configuration configuration = backend.configuration();
-          RecordBuilder builder = new RecordBuilder(configuration);
-          Filter scope = sight.scope(configuration, backend.environment().loop().wallMillis());
-          Configuration shown = sight.narrow(configuration);
-          return reply(
-              new RecordsCursor(page.next(), cursor.index()).toString(configuration.epoch()),
-              Stream.concat(noticed.rows().stream(), page.scanned().stream()).toList(),
-              (out, item) -> {
-                ItemRecord record = builder.build(item.id(), item.row());
-                if (sight.filter() == null
-                    || (record.visibility() != ItemRecord.Visibility.DELETED
-                        && RecordFilter.passes(record, scope))) {
-                  writeRecord(out, shown, record);
-                } else {
-                  writeOutside(out, item.id());
-                }
-              });
-        });
+        .thenCompose(page ->
+            backend
+                .queries()
+                .due(backend.configuration())
+                .thenApply(due -> {
+                  Configuration configuration = backend.configuration();
+                  RecordBuilder builder = new RecordBuilder(configuration);
+                  Filter scope =
+                      sight.scope(configuration, backend.environment().loop().wallMillis());
+                  Configuration shown = sight.narrow(configuration);
+                  return reply(
+                      new RecordsCursor(page.next(), cursor.index())
+                          .toString(configuration.epoch()),
+                      Stream.concat(noticed.rows().stream(), page.scanned().stream()).toList(),
+                      (out, item) -> {
+                        ItemRecord record = due.judge(builder.build(item.id(), item.row()));
+                        if (sight.filter() == null
+                            || (record.visibility() != ItemRecord.Visibility.DELETED
+                                && RecordFilter.passes(record, scope))) {
+                          writeRecord(out, shown, record);
+                        } else {
+                          writeOutside(out, item.id());
+                        }
+                      });
+                }));
   }
 
   private RecordsCursor cursorOf(Call call) {
