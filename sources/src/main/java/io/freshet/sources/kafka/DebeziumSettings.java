@@ -33,20 +33,27 @@ final class DebeziumSettings {
     }
   }
 
+  private static final String JSON = "org.apache.kafka.connect.json.JsonConverter";
+  private static final String AVRO = "io.confluent.connect.avro.AvroConverter";
+  private static final String PROTOBUF = "io.confluent.connect.protobuf.ProtobufConverter";
+  private static final String DEFAULT_FOR_NULL = "a column's default is sent in place of NULL";
+
+  private static final Rule JSON_NULLS =
+      new Rule(CONVERTER + ".replace.null.with.default", "true", DEFAULT_FOR_NULL, "false");
+  private static final Rule REGISTRY_NULLS =
+      new Rule(CONVERTER + ".ignore.default.for.nullables", "false", DEFAULT_FOR_NULL, "true");
+  private static final Rule PROTOBUF_NULLS =
+      new Rule(
+          CONVERTER + ".optional.for.nullables",
+          "false",
+          "a zero or an empty string is sent in place of NULL",
+          "true");
+
   private static final List<Rule> RULES =
       List.of(
           new Rule("skipped.operations", "t", "truncations or other changes are not sent", "none"),
           // Connect ignores a connector's settings for a converter that it does not name.
-          new Rule(
-              CONVERTER,
-              "",
-              "events are not known to be JSON that keeps NULLs",
-              "org.apache.kafka.connect.json.JsonConverter"),
-          new Rule(
-              CONVERTER + ".replace.null.with.default",
-              "true",
-              "a column's default is sent in place of NULL",
-              "false"),
+          new Rule(CONVERTER, "", "events are not known to keep NULLs", JSON, AVRO, PROTOBUF),
           new Rule("event.processing.failure.handling.mode", "fail", SKIPS_UNREADABLE, "fail"),
           new Rule("event.deserialization.failure.handling.mode", "fail", SKIPS_UNREADABLE, "fail"),
           new Rule("inconsistent.schema.handling.mode", "fail", SKIPS_UNREADABLE, "fail"),
@@ -74,17 +81,32 @@ final class DebeziumSettings {
 
   /** The settings whose defaults lose changes, each with the value that it needs. */
   static String needed() {
-    return RULES.stream()
+    return rulesFor(Map.of()).stream()
         .filter(rule -> !rule.allows(rule.unset()))
         .map(Rule::wanted)
         .collect(Collectors.joining(", "));
+  }
+
+  private static List<Rule> rulesFor(Map<String, String> settings) {
+    boolean wrapsNulls =
+        Boolean.parseBoolean(
+            settings.getOrDefault(CONVERTER + ".wrapper.for.nullables", "").strip());
+    List<Rule> rules = new ArrayList<>(RULES);
+    rules.addAll(
+        switch (settings.getOrDefault(CONVERTER, "").strip()) {
+          case AVRO -> List.of(REGISTRY_NULLS);
+          case PROTOBUF ->
+              wrapsNulls ? List.of(REGISTRY_NULLS) : List.of(REGISTRY_NULLS, PROTOBUF_NULLS);
+          default -> List.of(JSON_NULLS);
+        });
+    return rules;
   }
 
   /** It quotes no value but those that it judges, since others are passwords. */
   static List<Problem> losses(String connector, Map<String, String> settings, String topic) {
     String subject = "the connector " + Names.quote(connector);
     List<Problem> problems = new ArrayList<>();
-    for (Rule rule : RULES) {
+    for (Rule rule : rulesFor(settings)) {
       String value = settings.get(rule.key());
       if (!rule.allows(value == null ? rule.unset() : value)) {
         String has =

@@ -146,6 +146,9 @@ final class EventReader {
     }
 
     Change change() {
+      if (event.flaw() != null) {
+        throw new InvalidInputException(event.flaw());
+      }
       byte[] value = event.value();
       if (value == null) {
         return format == Format.DEBEZIUM ? loneTombstone() : removal(id(), version());

@@ -27,6 +27,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param value null in a tombstone
  * @param keyChanged whether Debezium made this insert from an update of a row's key
  * @param fromDebezium whether it has Debezium's headers, which outlast the removal of its envelope
+ * @param flaw why its value could not be {@linkplain Framing turned into JSON}; null if it was, or
+ *     is
  */
 record KafkaEvent(
     String topic,
@@ -39,7 +41,8 @@ record KafkaEvent(
     byte @Nullable [] value,
     boolean keyChanged,
     boolean fromDebezium,
-    boolean canBeReadAgain)
+    boolean canBeReadAgain,
+    @Nullable String flaw)
     implements Event {
   private static final Pattern POSITION =
       Pattern.compile("(?:.*:)?(.+)-(\\d{1,9})-(\\d{12,15})(-\\p{XDigit}{16})*");
@@ -74,12 +77,13 @@ record KafkaEvent(
         record.offset(),
         record.leaderEpoch().orElse(-1) + 1,
         past,
-        record.key(),
+        Framing.keyOf(record),
         version == null ? null : version.value(),
-        record.value(),
+        Framing.valueOf(record),
         record.headers().lastHeader("__debezium.oldkey") != null,
         record.headers().lastHeader("__debezium.context.connectorName") != null,
-        canBeReadAgain);
+        canBeReadAgain,
+        null);
   }
 
   /**
@@ -110,10 +114,15 @@ record KafkaEvent(
         bytes(content, "value"),
         content.has("key_changed"),
         content.has("from_debezium"),
-        canBeReadAgain);
+        canBeReadAgain,
+        null);
   }
 
   KafkaEvent withValue(byte[] other) {
+    return with(key, other, null);
+  }
+
+  KafkaEvent with(byte @Nullable [] key, byte @Nullable [] other, @Nullable String flaw) {
     return new KafkaEvent(
         topic,
         partition,
@@ -125,7 +134,8 @@ record KafkaEvent(
         other,
         keyChanged,
         fromDebezium,
-        canBeReadAgain);
+        canBeReadAgain,
+        flaw);
   }
 
   KafkaEvent afterHoleAt(long hole) {
@@ -141,7 +151,8 @@ record KafkaEvent(
         value,
         keyChanged,
         fromDebezium,
-        canBeReadAgain);
+        canBeReadAgain,
+        flaw);
   }
 
   boolean followsAHole() {

@@ -5,6 +5,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
@@ -30,6 +31,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -78,6 +80,7 @@ public final class KafkaSource implements Source {
   final List<String> tables;
 
   final GroupSpec group;
+  final Framing framing;
   final EventReader reader;
   final PaddedIds paddedIds;
   final boolean isOnlyWriter;
@@ -105,6 +108,7 @@ public final class KafkaSource implements Source {
         "format",
         "paths",
         "properties",
+        "schema_registry",
         "connect");
     group = Settings.writtenGroup(block.get("group"), configuration);
     isOnlyWriter =
@@ -114,6 +118,7 @@ public final class KafkaSource implements Source {
             == 1;
     topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
     reader = reader(block, group, configuration);
+    framing = new Framing(block.get("schema_registry"));
     tables = tables(block);
     this.block = block;
     mayMissLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
@@ -262,6 +267,7 @@ public final class KafkaSource implements Source {
   @Override
   public List<Problem> check(Secrets secrets, Set<String> planned) {
     List<Problem> problems = new ArrayList<>(checkTopics(secrets));
+    framing.check(secrets).ifPresent(problems::add);
     if (problems.isEmpty()) {
       problems.addAll(checkColumns(secrets));
     }
@@ -281,9 +287,9 @@ public final class KafkaSource implements Source {
   private List<Problem> checkColumns(Secrets secrets) {
     KafkaConsumer<byte[], byte[]> consumer = connectAlone(secrets, Map.of());
     try {
-      SchemaCheck check = new SchemaCheck(reader.values);
+      SchemaCheck check = new SchemaCheck(reader.values, record -> eventOf(record, secrets));
       return topics.stream().flatMap(topic -> check.misfits(consumer, topic).stream()).toList();
-    } catch (KafkaException e) {
+    } catch (KafkaException | UnavailableException e) {
       return List.of(
           new Problem(
               "cannot read the newest events: " + explain(e), "let the user read the topics"));
@@ -335,6 +341,12 @@ public final class KafkaSource implements Source {
     }
   }
 
+  /** A record that is read apart from the stream. */
+  KafkaEvent eventOf(ConsumerRecord<byte[], byte[]> record, Secrets secrets) {
+    return framing.translated(
+        KafkaEvent.of(record, KafkaEvent.Past.UNKNOWN, false), record.timestamp(), secrets);
+  }
+
   /** Unless the user's properties name another. */
   String groupId(Context context) {
     return "freshet-" + context.clusterId() + "-" + name;
@@ -352,12 +364,16 @@ public final class KafkaSource implements Source {
                   partition,
                   Bookmark.streamOf(Bookmark.parse(at.metadata()).life(), partition.partition())));
     }
+    Secrets secrets = new Secrets();
     return letters.stream()
         .map(letter -> {
           KafkaEvent event = KafkaEvent.of(letter, streams, group.lookup() != null);
           return event == null
               ? letter.unread()
-              : OutdatedLetters.replayed(letter, reader.read(event), Sweep.mayHide(context, group));
+              : OutdatedLetters.replayed(
+                  letter,
+                  reader.read(framing.translated(event, 0, secrets)),
+                  Sweep.mayHide(context, group));
         })
         .toList();
   }

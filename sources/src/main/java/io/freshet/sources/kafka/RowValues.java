@@ -13,6 +13,7 @@ import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.VersionJson;
+import io.freshet.sources.registry.ConnectJson;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
 import io.freshet.sources.values.ColumnType;
@@ -172,6 +173,7 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
   private static boolean namesJson(@Nullable JsonNode schema, String connector) {
     return schema != null
         && schema.isObject()
+        && !schema.has(ConnectJson.UNNAMED)
         && (connector.equals("postgresql") || connector.equals("mysql"));
   }
 

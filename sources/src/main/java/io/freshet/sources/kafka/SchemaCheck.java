@@ -11,14 +11,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** Finds the columns that can never fill their fields, in the schema of a topic's newest event. */
-record SchemaCheck(RowValues values) {
+record SchemaCheck(RowValues values, Function<ConsumerRecord<byte[], byte[]>, KafkaEvent> events) {
   /** A partition may end in a tombstone and a transaction's marker. */
   private static final int LAST_RECORDS = 3;
 
@@ -26,7 +28,18 @@ record SchemaCheck(RowValues values) {
    * @param consumer outside any consumer group
    */
   List<Problem> misfits(KafkaConsumer<byte[], byte[]> consumer, String topic) {
-    JsonNode ofEvent = newestSchema(consumer, topic);
+    ConsumerRecord<byte[], byte[]> record = newest(consumer, topic);
+    KafkaEvent event = record == null ? null : events.apply(record);
+    if (event == null || event.value() == null) {
+      return List.of();
+    }
+    if (event.flaw() != null) {
+      return List.of(
+          new Problem(
+              "the newest event in " + topic + " cannot be read: " + event.flaw(),
+              "name the registry that its producer uses under schema_registry"));
+    }
+    JsonNode ofEvent = schemaOf(event.value());
     List<Problem> problems = new ArrayList<>();
     values
         .mapping()
@@ -48,7 +61,8 @@ record SchemaCheck(RowValues values) {
     return problems;
   }
 
-  private static JsonNode newestSchema(KafkaConsumer<byte[], byte[]> consumer, String topic) {
+  private static @Nullable ConsumerRecord<byte[], byte[]> newest(
+      KafkaConsumer<byte[], byte[]> consumer, String topic) {
     List<TopicPartition> partitions =
         consumer.partitionsFor(topic, BROKER_PATIENCE).stream()
             .map(info -> new TopicPartition(topic, info.partition()))
@@ -58,7 +72,7 @@ record SchemaCheck(RowValues values) {
     Map<TopicPartition, Long> ends = consumer.endOffsets(partitions, BROKER_PATIENCE);
     ends.forEach((partition, end) ->
         consumer.seek(partition, Math.max(starts.getOrDefault(partition, 0L), end - LAST_RECORDS)));
-    JsonNode newest = MissingNode.getInstance();
+    ConsumerRecord<byte[], byte[]> newest = null;
     long newestAt = Long.MIN_VALUE;
     long deadline = System.nanoTime() + BROKER_PATIENCE.toNanos();
     while (System.nanoTime() - deadline < 0
@@ -66,7 +80,7 @@ record SchemaCheck(RowValues values) {
             .anyMatch(end -> consumer.position(end.getKey(), BROKER_PATIENCE) < end.getValue())) {
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(200))) {
         if (record.value() != null && record.timestamp() >= newestAt) {
-          newest = schemaOf(record.value());
+          newest = record;
           newestAt = record.timestamp();
         }
       }

@@ -177,6 +177,7 @@ final class TopicReader {
         for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
           KafkaEvent event =
               at.eventOf(record, isCurrent, mayOvertake, source.group.lookup() != null);
+          event = source.framing.translated(event, record.timestamp(), activity.secrets());
           bytes += event.bytes();
           read(event, record.timestamp(), at, readings);
         }

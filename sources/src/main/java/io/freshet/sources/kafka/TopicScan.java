@@ -14,10 +14,12 @@ import org.apache.kafka.common.TopicPartition;
 /** Reads a source's topics beside its stream. It joins no consumer group, and commits nothing. */
 final class TopicScan implements AutoCloseable {
   private final KafkaSource source;
+  private final Secrets secrets;
   private final KafkaConsumer<byte[], byte[]> consumer;
 
   TopicScan(KafkaSource source, Secrets secrets) {
     this.source = source;
+    this.secrets = secrets;
     consumer = source.connectAlone(secrets, Map.of());
   }
 
@@ -62,7 +64,7 @@ final class TopicScan implements AutoCloseable {
         return;
       }
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
-        KafkaEvent event = KafkaEvent.of(record, KafkaEvent.Past.UNKNOWN, false);
+        KafkaEvent event = source.eventOf(record, secrets);
         if (event.value() != null) {
           visitor.visit(event);
         }

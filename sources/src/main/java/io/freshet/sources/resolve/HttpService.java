@@ -1,5 +1,8 @@
 package io.freshet.sources.resolve;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.net.PercentEscaper;
 import com.google.common.primitives.Longs;
@@ -13,6 +16,7 @@ import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
+import io.freshet.sources.values.ConversionTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -27,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
@@ -127,8 +132,17 @@ public final class HttpService {
 
   /** The JSON at a path below the service's URL. Any status but 200 is a failure. */
   public JsonNode getBelow(String path) throws IOException {
+    return requireNonNull(findBelow(path, _ -> false));
+  }
+
+  /** The same, but null for a 404 whose body says that there is nothing at a path that is right. */
+  public @Nullable JsonNode findBelow(String path, Predicate<JsonNode> saysSo) throws IOException {
     try {
-      return send(request("GET", "", path)).json(1);
+      Reply reply = send(request("GET", "", path));
+      boolean isAbsent =
+          reply.status() == 404
+              && saysSo.test(ConversionTable.tryJson(new String(reply.body(), UTF_8)));
+      return isAbsent ? null : reply.json(1);
     } catch (Endpoint.RefusedException e) {
       throw new IOException(e.getMessage());
     }

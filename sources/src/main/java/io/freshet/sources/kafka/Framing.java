@@ -1,0 +1,109 @@
+package io.freshet.sources.kafka;
+
+import com.google.common.primitives.Bytes;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Setting;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.registry.SchemaRegistry;
+import io.freshet.sources.stream.Source.Problem;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Secrets;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the keys and values that name a schema in a registry into JSON, and leaves others alone.
+ * While the registry does not answer it throws {@link UnavailableException}, so no reader gets past
+ * the event.
+ */
+final class Framing {
+  /** A registry's replica may not have a schema yet that was registered this recently. */
+  private static final long REGISTRY_LAG_MILLIS = 10_000;
+
+  private final @Nullable SchemaRegistry registry;
+
+  /**
+   * @param block a source's {@code schema_registry}, which need not be given
+   */
+  Framing(Setting block) {
+    registry = block.isGiven() ? new SchemaRegistry(block) : null;
+  }
+
+  static byte @Nullable [] keyOf(ConsumerRecord<byte[], byte[]> record) {
+    return withId(record.headers().lastHeader("__key_schema_id"), record.key());
+  }
+
+  static byte @Nullable [] valueOf(ConsumerRecord<byte[], byte[]> record) {
+    return withId(record.headers().lastHeader("__value_schema_id"), record.value());
+  }
+
+  /** A serializer may put in a header what it otherwise puts before the bytes. */
+  private static byte @Nullable [] withId(@Nullable Header id, byte @Nullable [] bytes) {
+    return id == null || id.value() == null || bytes == null
+        ? bytes
+        : Bytes.concat(id.value(), bytes);
+  }
+
+  /**
+   * A value that cannot be read stays as it is, for a replay, and the event says why.
+   *
+   * @param sentAt the record's timestamp; 0 if it is not known
+   */
+  KafkaEvent translated(KafkaEvent event, long sentAt, Secrets secrets) {
+    byte[] key = event.key();
+    byte[] value = event.value();
+    boolean hasFramedKey = key != null && SchemaRegistry.isFramed(key);
+    boolean hasFramedValue = value != null && SchemaRegistry.isFramed(value);
+    if (!hasFramedKey && !hasFramedValue) {
+      return event;
+    }
+    String flaw = null;
+    if (value != null && hasFramedValue) {
+      try {
+        value = registry().value(value, secrets);
+      } catch (InvalidInputException e) {
+        flaw = unlessItMayBeLate(e, sentAt);
+      }
+    }
+    if (key != null && hasFramedKey) {
+      try {
+        key = registry().key(key, secrets);
+      } catch (InvalidInputException e) {
+        // A number's own bytes begin so too. Whatever needs such a key refuses it.
+        key = event.key();
+      }
+    }
+    return event.with(key, value, flaw);
+  }
+
+  private static String unlessItMayBeLate(InvalidInputException failure, long sentAt) {
+    if (failure instanceof SchemaRegistry.UnknownSchemaException
+        && Math.abs(System.currentTimeMillis() - sentAt) < REGISTRY_LAG_MILLIS) {
+      throw new UnavailableException(Activity.describe(failure) + " yet");
+    }
+    return Activity.describe(failure);
+  }
+
+  private SchemaRegistry registry() {
+    if (registry == null) {
+      throw new InvalidInputException(
+          "the event is not JSON; if it is Avro or Protobuf, give the source a schema_registry");
+    }
+    return registry;
+  }
+
+  Optional<Problem> check(Secrets secrets) {
+    try {
+      if (registry != null) {
+        registry.requireAnswer(secrets);
+      }
+      return Optional.empty();
+    } catch (UnavailableException e) {
+      return Optional.of(
+          new Problem(
+              Activity.describe(e), "check the url, headers and ca_file under schema_registry"));
+    }
+  }
+}
