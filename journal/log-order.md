@@ -41,6 +41,25 @@ The stream goes on from where it paused, so the next changes of a row may be old
 
 If Kafka Connect stays down for over 20 s in the middle of that catch-up, or over 16 MB wait, the older changes are served until the rest comes.
 
+## Compressed transactions
+
+With MySQL's `binlog_transaction_compression`, Debezium gives all changes of a transaction one `file` and `pos`, and each statement numbers its rows from 0 (read in its source). So `row` orders nothing, and no other field counts changes.
+What an event does carry is its offset, and the whole row before and after.
+
+| Option | Trouble |
+|---|---|
+| Position plus row, and the reader opens a gap at a second change (built first) | It forgot at a restart, and a row's number could pass the next entry. Every such transaction closed searches |
+| Offsets alone order an entry (not built) | A copy takes the row back, and a copied delete ends the item's other groups |
+| Take only a change that starts from the stored row (not built) | One change that compaction took, or that was a dead letter, loses all that follow |
+| Offsets, and the cell lists the states that the row went through (built) | The model failed by seed 22. Behind a snapshot the last change is staged first, so the earlier ones were never listed, and their copies passed for new |
+| **Offsets, and the cell lists the changes that it has had there, in any order** | Chosen (`SharedEntry`). The model passes 600 seeds in each setup |
+
+A listed change that starts from the row as it now is may be a copy or a repeat. The first guess was that applying it is harmless, since the other copies follow.
+The model showed a read going back at seed 5, for a row that was inserted and deleted. It is a gap now.
+
+A cell lists ten changes. Past those, a change that does not start from the stored row is taken for a copy, or is a gap if it follows compaction's hole.
+Two tables' changes in one entry have no order either. The rule for doubts holds: the other table's row stays until its own delete.
+
 ## What the model found
 
 `ModelDatabaseTest` plays seeded histories of three kinds of database through the real reader and rules. The first version of the rules failed in all ten setups, by seed 12. These guesses were wrong:

@@ -20,8 +20,8 @@ A dead letter was rejected, since its replay would lose in the same way and end 
 
 ## The test
 
-`KafkaDoubtsTest.changesOfOneRowInACompressedTransactionOpenAGap`
+`CompressedTransactionTest.laterChangeWinsAcrossARestart`
 
 ## The cost
 
-Such a database needs a snapshot. See [what is left](compressed-transaction-unnoticed.md).
+Such a database needed a snapshot. This fix has been [replaced](compressed-transaction-unnoticed.md).

@@ -24,19 +24,40 @@ public record Lineage(
    * @param position the highest position of its changes since the log last started again
    * @param commit the {@link LogEvent#commit} of its last change
    * @param snapshot the position of the last snapshot that had the row
+   * @param trail what staging keeps of its changes at that position; null if they have no {@link
+   *     LogEvent#images}
    */
-  public record Logged(long millis, long position, long commit, long snapshot) {
+  public record Logged(
+      long millis, long position, long commit, long snapshot, @Nullable Version trail) {
     public static final Logged NOTHING = new Logged(0, 0, 0, 0);
+
+    private static final int TRAIL_AT = 4;
+    public static final int MAX_TRAIL = Version.MAX_PARTS - TRAIL_AT;
+
+    public Logged(long millis, long position, long commit, long snapshot) {
+      this(millis, position, commit, snapshot, null);
+    }
+
+    public Logged withTrail(@Nullable Version other) {
+      return new Logged(millis, position, commit, snapshot, other);
+    }
 
     /** The form in which it is stored and saved. */
     public Version asList() {
-      return Version.of(millis, position, commit, snapshot);
+      Version list = Version.of(millis, position, commit, snapshot);
+      return trail == null ? list : list.append(trail);
     }
 
     public static Logged of(@Nullable Version list) {
-      return list == null
-          ? NOTHING
-          : new Logged(list.part(0), list.part(1), list.part(2), list.part(3));
+      if (list == null) {
+        return NOTHING;
+      }
+      long[] parts = new long[Math.max(0, list.size() - TRAIL_AT)];
+      for (int i = 0; i < parts.length; i++) {
+        parts[i] = list.part(TRAIL_AT + i);
+      }
+      Version trail = parts.length == 0 ? null : Version.of(parts);
+      return new Logged(list.part(0), list.part(1), list.part(2), list.part(3), trail);
     }
   }
 

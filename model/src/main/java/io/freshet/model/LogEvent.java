@@ -1,5 +1,7 @@
 package io.freshet.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What an event says of its database's log, beside the time that its place has.
  *
@@ -8,6 +10,7 @@ package io.freshet.model;
  * @param opensStream whether its transaction may be the first that was committed after a snapshot
  * @param epochMillis the database's time when its log was last found to have started again; 0 if it
  *     never was
+ * @param images null unless several changes of its row may have this position
  */
 public record LogEvent(
     Kind kind,
@@ -15,7 +18,15 @@ public record LogEvent(
     long position,
     long commit,
     boolean opensStream,
-    long epochMillis) {
+    long epochMillis,
+    @Nullable Images images) {
+  /**
+   * Digests of the row before and after a change. Each is 0 if there is no row.
+   *
+   * @param followsAHole whether compaction may have taken the row's change before it
+   */
+  public record Images(long before, long after, boolean followsAHole) {}
+
   /** The order of the constants is stored. */
   public enum Kind {
     INSERT,
@@ -37,31 +48,47 @@ public record LogEvent(
     POSITION
   }
 
+  private static final int HAS_IMAGES = 1 << 6;
   private static final Kind[] KINDS = Kind.values();
   private static final Numbering[] NUMBERINGS = Numbering.values();
+
+  public LogEvent(
+      Kind kind,
+      Numbering numbering,
+      long position,
+      long commit,
+      boolean opensStream,
+      long epochMillis) {
+    this(kind, numbering, position, commit, opensStream, epochMillis, null);
+  }
 
   public boolean isOfSnapshot() {
     return kind == Kind.INITIAL_ROW || kind == Kind.LATER_ROW;
   }
 
   public LogEvent inEpoch(long millis) {
-    return new LogEvent(kind, numbering, position, commit, opensStream, millis);
+    return new LogEvent(kind, numbering, position, commit, opensStream, millis, images);
   }
 
   @SuppressWarnings("EnumOrdinal")
   public void writeTo(ByteWriter out) {
-    out.varint(kind.ordinal() << 3 | numbering.ordinal() << 1 | (opensStream ? 1 : 0));
+    int flags = kind.ordinal() << 3 | numbering.ordinal() << 1 | (opensStream ? 1 : 0);
+    out.varint(images == null ? flags : flags | HAS_IMAGES);
     out.varint(position).varint(commit).varint(epochMillis);
+    if (images != null) {
+      out.varint(images.before).varint(images.after).varint(images.followsAHole ? 1 : 0);
+    }
   }
 
   public static LogEvent readFrom(ByteReader in) {
     int flags = in.varint32();
     return new LogEvent(
-        KINDS[flags >> 3],
+        KINDS[flags >> 3 & 7],
         NUMBERINGS[flags >> 1 & 3],
         in.varint(),
         in.varint(),
         (flags & 1) != 0,
-        in.varint());
+        in.varint(),
+        (flags & HAS_IMAGES) != 0 ? new Images(in.varint(), in.varint(), in.varint() != 0) : null);
   }
 }

@@ -1,10 +1,12 @@
 package io.freshet.sources.kafka;
 
 import static io.freshet.sources.kafka.Columns.text;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.LogEvent;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
@@ -41,6 +43,9 @@ final class Envelope {
    * What Debezium puts in a partial old row for a column that cannot be null, and has no default.
    */
   private static final Set<String> MADE_UP = Set.of("0", "", new UUID(0, 0).toString());
+
+  /** Five bytes as it is stored. */
+  private static final long DIGEST_MASK = (1L << 35) - 1;
 
   /** The event without its schema. Decimals are numbers, and a delete's old row is its "after". */
   final JsonNode payload;
@@ -98,6 +103,31 @@ final class Envelope {
                 .collect(Collectors.joining("/"))
             : topic;
     return Hashing.farmHashFingerprint64().hashUnencodedChars(name).asInt() >>> 1 | 1;
+  }
+
+  /**
+   * Null unless it is a change in MySQL's log.
+   *
+   * @param changesId whether its old row is another item's
+   */
+  LogEvent.@Nullable Images images(KafkaEvent event, boolean changesId) {
+    return is("r") || !inLog.isInBinaryLog()
+        ? null
+        : new LogEvent.Images(changesId ? 0 : digest("before"), is("d") ? 0 : digest("after"), event.followsAHole());
+  }
+
+  /** It is stored, so it must not change. */
+  private long digest(String image) {
+    JsonNode row = payload.path(image);
+    if (!row.isObject()) {
+      return 0;
+    }
+    long digest = 0;
+    for (JsonNode column : row) {
+      String text = column.isValueNode() && !column.isNull() ? column.asString() : column + "\0";
+      digest = digest * 31 + Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong();
+    }
+    return (digest & DIGEST_MASK) | 1;
   }
 
   /** Whether the row is from a snapshot that has paused the stream, and so is ahead of it. */

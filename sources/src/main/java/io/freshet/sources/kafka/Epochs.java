@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import io.freshet.model.Change;
 import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -60,6 +62,7 @@ public final class Epochs implements WriteStep {
         results.set(i, Task.await(WriteStep.send(context, origin, List.of(alone))).getFirst());
       }
     }
+    passUnordered(changes, results);
     List<Integer> moved =
         IntStream.range(0, results.size())
             .filter(i -> LogOrder.NEW_EPOCH.equals(results.get(i).reason()))
@@ -75,6 +78,26 @@ public final class Epochs implements WriteStep {
       moved.forEach(i -> results.set(i, answers.next()));
     }
     return results;
+  }
+
+  /** An event that staging cannot order is left out, and so is a gap. */
+  private void passUnordered(List<? extends Change> changes, List<WriteResult> results)
+      throws InterruptedException {
+    String reason = LogOrder.UNORDERED + ". Have Debezium take a snapshot";
+    boolean isOpen = false;
+    for (int i = 0; i < results.size(); i++) {
+      WriteResult doubt = results.get(i);
+      if (LogOrder.UNORDERED.equals(doubt.reason())) {
+        if (!isOpen) {
+          context.gaps().open(source, changes.get(i).group(), "unordered:" + UUID.randomUUID(), reason);
+          isOpen = true;
+        }
+        results.set(
+            i,
+            new WriteResult(
+                Outcome.SUPERSEDED, doubt.version(), doubt.shard(), doubt.sequence(), null, null));
+      }
+    }
   }
 
   static Change dated(Change change, long epoch) {

@@ -131,7 +131,7 @@ final class EventReader {
     }
 
     ReadEvent event() {
-      return new ReadEvent(event, place, traits, unsure, snapshot, inLog.entry(), log, life);
+      return new ReadEvent(event, place, traits, unsure, snapshot, log, life);
     }
 
     Rejection rejection(String reason) {
@@ -193,7 +193,7 @@ final class EventReader {
         throw new InvalidInputException(
             "the table was truncated, and its rows are being withdrawn");
       }
-      log = inLog.as(kindOf(envelope), numbering(envelope));
+      log = inLog.as(kindOf(envelope), numbering(envelope), envelope.images(event, changesId));
       if (envelope.is("d")) {
         requireTrueId(envelope);
         // An old row that is not whole has a default there.
@@ -209,7 +209,7 @@ final class EventReader {
       Version version = version();
       life = values.life(document, schema);
       if (mapping.isDeleted(document)) {
-        log = log.isOfSnapshot() ? log : inLog.as(Kind.DELETE, log.numbering());
+        log = log.isOfSnapshot() ? log : inLog.as(Kind.DELETE, log.numbering(), log.images());
         return removal(id, version);
       }
       Fields fields = values.ofEnvelope(document, schema);

@@ -6,6 +6,7 @@ import io.freshet.model.LogEvent;
 import io.freshet.model.Version;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -39,17 +40,17 @@ record LogPosition(
     return new LogPosition(lsn, Version.of(lsn), commit, commit == 0, commit != 0);
   }
 
-  /** Each row takes a byte or more, so its number keeps it below the next entry's position. */
+  /** The position is the entry's. In a compressed one, each statement numbers its rows from 0. */
   private static LogPosition inBinaryLog(JsonNode source) {
     Matcher name = FILE_NUMBER.matcher(text(source.path("file")));
     long pos = count(source, "pos");
     long row = count(source, "row");
-    if (!name.find() || pos == 0 || (pos + row) >>> BITS_IN_A_FILE != 0) {
+    if (!name.find() || pos == 0 || pos >>> BITS_IN_A_FILE != 0) {
       return NONE;
     }
     long file = Long.parseLong(name.group(1));
     return new LogPosition(
-        (file << BITS_IN_A_FILE) + pos + row,
+        (file << BITS_IN_A_FILE) + pos,
         Version.of(file, pos, row),
         0,
         false,
@@ -64,12 +65,11 @@ record LogPosition(
         : 0;
   }
 
-  /** The position of its entry in the binary log; 0 for any other log. */
-  long entry() {
-    return version.size() > 1 ? position - version.part(2) : 0;
+  boolean isInBinaryLog() {
+    return version.size() > 1;
   }
 
-  LogEvent as(LogEvent.Kind kind, LogEvent.Numbering numbering) {
-    return new LogEvent(kind, numbering, position, commit, opensStream, 0);
+  LogEvent as(LogEvent.Kind kind, LogEvent.Numbering numbering, LogEvent.@Nullable Images images) {
+    return new LogEvent(kind, numbering, position, commit, opensStream, 0, images);
   }
 }

@@ -144,7 +144,6 @@ record OutdatedLetters(KafkaSource source, Context context, DeadLetters letters)
                 Set.of(Trait.ROW_IS_GONE),
                 UnsureNulls.NONE,
                 0,
-                0,
                 null,
                 null),
             new Change.Withdraw(target.id(), target.group(), null, null));

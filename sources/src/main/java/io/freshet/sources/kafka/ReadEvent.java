@@ -15,7 +15,6 @@ import tools.jackson.databind.node.ObjectNode;
  * A record, with what reading it has shown.
  *
  * @param snapshot the time of the blocking snapshot that it is from; 0 if there is none
- * @param entry its {@linkplain LogPosition#entry entry} in MySQL's log
  */
 record ReadEvent(
     KafkaEvent event,
@@ -23,7 +22,6 @@ record ReadEvent(
     Set<Trait> traits,
     UnsureNulls unsure,
     long snapshot,
-    long entry,
     @Nullable LogEvent log,
     @Nullable Life life)
     implements Event {
@@ -67,12 +65,12 @@ record ReadEvent(
 
   ReadEvent with(Trait trait) {
     return new ReadEvent(
-        event, inStream, Sets.union(traits, Set.of(trait)), unsure, snapshot, entry, log, life);
+        event, inStream, Sets.union(traits, Set.of(trait)), unsure, snapshot, log, life);
   }
 
   ReadEvent afterHoleAt(long offset) {
     return new ReadEvent(
-        event.afterHoleAt(offset), inStream, traits, unsure, snapshot, entry, log, life);
+        event.afterHoleAt(offset), inStream, traits, unsure, snapshot, log, life);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */

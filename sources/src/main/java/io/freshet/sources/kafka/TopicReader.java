@@ -55,11 +55,9 @@ final class TopicReader {
   private final StoredCheck check;
   private final Damage damage = new Damage();
   private final BehindSnapshot behindSnapshot = new BehindSnapshot();
-  private final CompressedTransactions compressed = new CompressedTransactions();
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, Progress> progress = new HashMap<>();
   private boolean hasReportedCompaction;
-  private boolean pollHasLostOrder;
 
   TopicReader(
       KafkaSource source,
@@ -160,7 +158,6 @@ final class TopicReader {
     boolean isCurrent =
         lag != null && lag.compareTo(CURRENT) < 0 && lag.toNanos() < System.nanoTime() - beganAt;
     boolean mayOvertake = progress.size() > 1 && !isCurrent;
-    pollHasLostOrder = false;
     long bytes = 0;
     for (Duration patience = POLL; bytes < MAX_READ_BYTES; patience = Duration.ZERO) {
       ConsumerRecords<byte[], byte[]> records = fetch(patience, topics);
@@ -245,11 +242,6 @@ final class TopicReader {
     }
     Reading reading = source.reader.read(event);
     at.after(reading.event(), event.key());
-    for (Reading part : reading.parts()) {
-      if (compressed.losesOrder(part)) {
-        reportLostOrder(event);
-      }
-    }
     if (reading.event() instanceof ReadEvent row && row.is(ReadEvent.Trait.OF_SNAPSHOT)) {
       sweeper.snapshots.note(row, sentAt, () -> sumOfOldestOffsets(event.topic()));
     }
@@ -258,15 +250,6 @@ final class TopicReader {
       sweeper.callFor();
     } else {
       readings.addAll(reading.parts());
-    }
-  }
-
-  /** One gap stands for all of a poll's events, since none of them is staged yet. */
-  private void reportLostOrder(KafkaEvent event) throws InterruptedException {
-    if (!pollHasLostOrder) {
-      TopicPartition partition = new TopicPartition(event.topic(), event.partition());
-      gaps.report(partition, event.offset(), CompressedTransactions.CAUSE);
-      pollHasLostOrder = true;
     }
   }
 

@@ -10,6 +10,7 @@ import io.freshet.model.Version;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -60,6 +61,15 @@ final class Batch {
     }
   }
 
+  /** An entry of a database's log, in which only their order tells a row's changes apart. */
+  private record LogEntry(ItemId id, long position) {
+    /** Null if the event has a position of its own. */
+    static @Nullable LogEntry of(@Nullable ItemId id, Event event) {
+      LogEvent log = event.log();
+      return id == null || log == null || log.images() == null ? null : new LogEntry(id, log.position());
+    }
+  }
+
   /** The fields of a group that an amendment leaves unchanged. */
   private record Unchanged(int group, BitSet fields) {
     /** Null for any other change. */
@@ -83,6 +93,7 @@ final class Batch {
   private final Map<ItemId, Integer> lastDeleteOrCreation = new HashMap<>();
   private final Set<ItemId> ordered = new HashSet<>();
   private final Map<Statement, Change> statements = new HashMap<>();
+  private final Set<LogEntry> logEntries = new HashSet<>();
   private final Map<ItemId, Integer> firstGroup = new HashMap<>();
   private final Map<ItemId, Integer> lastGroup = new HashMap<>();
 
@@ -120,6 +131,18 @@ final class Batch {
     if (!foldIntoNewest(change, event)) {
       append(change, event);
     }
+    noteLogEntry(change.id(), event);
+  }
+
+  private void noteLogEntry(@Nullable ItemId id, Event event) {
+    LogEntry entry = LogEntry.of(id, event);
+    if (entry != null) {
+      logEntries.add(entry);
+    }
+  }
+
+  private boolean hasLogEntryOf(Change change, Event event) {
+    return logEntries.contains(LogEntry.of(change.id(), event));
   }
 
   /** Adds changes to several groups of one id, none in a later wave than a release among them. */
@@ -164,6 +187,7 @@ final class Batch {
       note(target, new Slot(wave, -1, true, slot == null ? null : slot.highest(), nextTurn(id)));
     }
     wave(wave).rejections().put(event, rejection);
+    noteLogEntry(id, event);
   }
 
   boolean mustFollow(Batch earlier) {
@@ -171,6 +195,7 @@ final class Batch {
             .anyMatch(id ->
                 names(id) && earlier.names(id) && !earlier.onlyAmends(id, onlyAmended.get(id)))
         || statements.values().stream().anyMatch(earlier::contradicts)
+        || !Collections.disjoint(logEntries, earlier.logEntries)
         || newest.keySet().stream().anyMatch(earlier::hasOtherGroupOf);
   }
 
@@ -212,10 +237,11 @@ final class Batch {
     return stated != null && !stated.equals(change);
   }
 
-  private static boolean commutes(Change change, Event event) {
+  private boolean commutes(Change change, Event event) {
     return (change instanceof Change.Put || change instanceof Change.Announce)
         && event.doubtAboutVersion() == null
-        && !isOfSnapshot(event);
+        && !isOfSnapshot(event)
+        && !hasLogEntryOf(change, event);
   }
 
   /** Nothing but its place in the stream orders such a row. */
@@ -229,6 +255,7 @@ final class Batch {
     Slot slot = newest.get(Target.of(change));
     if (slot == null
         || slot.index() < 0
+        || hasLogEntryOf(change, event)
         || slot.wave() < lastDeleteOrCreation.getOrDefault(change.id(), 0)) {
       return null;
     }

@@ -16,6 +16,8 @@ final class ModelDatabase {
   enum Brand {
     POSTGRES,
     MYSQL,
+    /** MySQL, whose transactions are each one entry. */
+    COMPRESSED,
     /** Its events have their statement's start, in whole seconds. */
     MARIADB
   }
@@ -35,7 +37,7 @@ final class ModelDatabase {
 
   private record Write(String table, String id, String op, Tuple row, long lsn, long millis) {}
 
-  private record Entry(Write write, long position, long lastCommit, long millis) {}
+  private record Entry(Write write, Tuple before, long position, long lastCommit, long millis) {}
 
   /** By table and id. */
   final Map<String, Tuple> rows = new TreeMap<>();
@@ -46,7 +48,7 @@ final class ModelDatabase {
 
   int moves;
 
-  private final Brand brand;
+  final Brand brand;
   private final Random random;
 
   /** By the id whose rows each has locked. */
@@ -128,10 +130,12 @@ final class ModelDatabase {
       return;
     }
     clock += random.nextBoolean() ? 0 : random.nextInt(900);
+    end += brand == Brand.COMPRESSED ? 100 : 0;
     for (Write write : writes) {
-      long position = brand == Brand.POSTGRES ? write.lsn() : (end += 100);
+      end += brand == Brand.MYSQL || brand == Brand.MARIADB ? 100 : 0;
+      long position = brand == Brand.POSTGRES ? write.lsn() : end;
       long millis = brand == Brand.MARIADB ? write.millis() / 1000 * 1000 : clock;
-      log.add(new Entry(write, position, lastCommit, millis));
+      log.add(new Entry(write, rows.get(write.table() + write.id()), position, lastCommit, millis));
       rows.compute(write.table() + id, (_, _) -> write.op().equals("d") ? null : write.row());
     }
     lastCommit = end += 50;
@@ -142,7 +146,7 @@ final class ModelDatabase {
       Entry entry = log.get(streamed++);
       Write write = entry.write();
       ObjectNode source = source(entry.position(), entry.lastCommit(), entry.millis(), 1);
-      send(write.table(), write.id(), write.op(), write.row(), source);
+      send(write.table(), write.id(), write.op(), entry.before(), write.row(), source);
     }
   }
 
@@ -201,7 +205,7 @@ final class ModelDatabase {
     for (String table : TABLES) {
       IDS.stream()
           .filter(id -> rows.containsKey(table + id))
-          .forEach(id -> send(table, id, "r", rows.get(table + id), source.put("snapshot", kind)));
+          .forEach(id -> send(table, id, "r", null, rows.get(table + id), source.put("snapshot", kind)));
     }
   }
 
@@ -220,11 +224,14 @@ final class ModelDatabase {
             .put("server_id", server);
   }
 
-  private void send(String table, String id, String op, Tuple row, ObjectNode source) {
+  private void send(String table, String id, String op, Tuple before, Tuple row, ObjectNode source) {
     ObjectNode event = Json.MAPPER.createObjectNode().put("op", op).set("source", source);
     ObjectNode columns = event.putObject(op.equals("d") ? "before" : "after").put("id", id);
     boolean isWhole = !op.equals("d") || brand != Brand.POSTGRES;
     columns.put("n", isWhole ? row.n() : 0).put("born", isWhole ? row.born() : 0);
+    if (op.equals("u") && brand != Brand.POSTGRES) {
+      event.putObject("before").put("id", id).put("n", before.n()).put("born", before.born());
+    }
     topics.get(table).add(new Message(id, event.toString()));
     if (op.equals("d")) {
       topics.get(table).add(new Message(id, null));

@@ -274,6 +274,10 @@ class ModelDatabaseTest {
           assertThat(++epochs).as("epochs").isLessThanOrEqualTo(database.moves);
           epoch = reading.event().inStream().sourceMillis();
           stage(reading);
+        } else if (LogOrder.UNORDERED.equals(decision.reason())) {
+          // No row returns to an earlier state here, unless it is inserted and deleted.
+          assertThat(database.brand).isEqualTo(Brand.COMPRESSED);
+          assertThat(reading.event().isCreation()).isTrue();
         } else {
           assertThat(decision.outcome())
               .as(decision.reason())

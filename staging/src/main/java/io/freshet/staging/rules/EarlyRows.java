@@ -125,7 +125,7 @@ public record EarlyRows(Step step) {
     if (row.sourcePosition() == 0) {
       return earlier < (row.hasRoundedTime() ? 1000 : 1);
     }
-    return row.sourcePosition() > delete.sourcePosition()
+    return row.sourcePosition() >= delete.sourcePosition()
         && earlier <= (row.hasRoundedTime() ? LogOrder.LONGEST_STATEMENT_MILLIS : 0);
   }
 

@@ -29,6 +29,10 @@ public final class LogOrder {
   public static final String NEW_EPOCH =
       "the database's log has started again: the event is later than its row's last, at a lower position";
 
+  /** Staging gives this reason if it cannot tell whether the event is its row's last. */
+  public static final String UNORDERED =
+      "a row's changes in one entry of MySQL's log have no known order, as binlog_transaction_compression allows";
+
   /**
    * A server that counts whole seconds dates a change by its statement's start, and by default lets
    * a statement wait 50 seconds for a lock.
@@ -55,6 +59,7 @@ public final class LogOrder {
   private final @Nullable Place held;
 
   private final @Nullable Version deletedAt;
+  private final SharedEntry inEntry;
   private final Verdict verdict;
 
   /**
@@ -71,6 +76,7 @@ public final class LogOrder {
     millis = place.sourceMillis();
     held = placeOf(cell);
     last = loggedIn(marks);
+    inEntry = SharedEntry.of(event, place, last, held);
     verdict = event.isOfSnapshot() ? ofRow() : ofChange(holdsCell);
   }
 
@@ -116,6 +122,12 @@ public final class LogOrder {
   private Verdict ofChange(boolean holdsCell) {
     boolean followsItsDelete =
         event.kind() == Kind.INSERT && held != null && held.equals(marks.lastDelete());
+    if (inEntry != SharedEntry.NO && place.isCopyOf(held) && !place.isAt(held)) {
+      if (isNextInEntry() || (holdsCell && !place.liesBefore(held))) {
+        return Verdict.NEWER;
+      }
+      return inEntry == SharedEntry.LAST ? Verdict.SAME : Verdict.OLDER;
+    }
     if (followsItsDelete && place.isCopyOf(held)) {
       // A change of the row's key is a delete and an insert at one position.
       return Verdict.NEWER;
@@ -148,7 +160,19 @@ public final class LogOrder {
     return liesBefore(held) || wasCommittedBefore(held) ? Verdict.OLDER : Verdict.NEWER;
   }
 
+  /** Whether it follows a change of its row that has the same position. */
+  boolean isNextInEntry() {
+    return inEntry == SharedEntry.NEXT;
+  }
+
+  boolean isUnordered() {
+    return inEntry == SharedEntry.IN_DOUBT;
+  }
+
   private boolean followsLastChange() {
+    if (inEntry != SharedEntry.NO) {
+      return isNextInEntry();
+    }
     if (event.position() > last.position() && millis >= last.millis()) {
       return !wasWaitedFor();
     }
@@ -348,6 +372,15 @@ public final class LogOrder {
    * How far the row has come with this event, even if it loses to a snapshot; null if no further.
    */
   @Nullable Logged advanced() {
+    Logged reached = reached();
+    if (reached == null && inEntry == SharedEntry.NO) {
+      return null;
+    }
+    Logged noted = inEntry.noted(event, place, last, reached != null ? reached : last);
+    return reached == null && noted.equals(last) ? null : noted;
+  }
+
+  private @Nullable Logged reached() {
     boolean isFirst = last.position() == 0;
     boolean isNews =
         event.isOfSnapshot()
@@ -380,7 +413,8 @@ public final class LogOrder {
                 : last.millis(),
             wasWaitedFor() ? event.position() : last.position(),
             last.commit(),
-            last.snapshot());
+            last.snapshot(),
+            last.trail());
     return highest.equals(last) ? null : highest;
   }
 }

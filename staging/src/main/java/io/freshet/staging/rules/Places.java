@@ -67,6 +67,9 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     if (order.startsEpoch(versionOf(change)) && !isOvertakenInLog(change)) {
       return step.conflict(cell, LogOrder.NEW_EPOCH);
     }
+    if (order.isUnordered()) {
+      return step.conflict(cell, LogOrder.UNORDERED);
+    }
     Decision decision =
         keepingEarlyRows(
             change.stated() instanceof Change.Versioned event
@@ -206,7 +209,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     if (isRemoval(change)) {
       return place.isBefore(creation)
           || isOfAChangedKey(creation)
-          || place.isCopyOf(marks.lastDelete())
+          || (place.isCopyOf(marks.lastDelete()) && (order == null || !order.isNextInEntry()))
           || (value != null && place.isBefore(value) && value.wasMadeAfter(place));
     }
     return switch (change) {

@@ -133,6 +133,11 @@ final class CapturedMySql implements CapturedDatabase {
         .toString();
   }
 
+  /** What a script starts with to have its transactions compressed, if the server can. */
+  String compressingTransactions() {
+    return isMariaDb ? "" : "set session binlog_transaction_compression = on;";
+  }
+
   @Override
   public void beginNextLogFile() {
     execute("flush binary logs");

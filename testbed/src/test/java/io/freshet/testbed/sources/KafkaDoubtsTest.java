@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
-import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
@@ -19,30 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Events whose item, order or row is in doubt give no wrong answer in silence. */
 class KafkaDoubtsTest extends KafkaFixture {
   private static final String CATALOG = "group: catalog, format: debezium";
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3})
-  void changesOfOneRowInACompressedTransactionOpenAGap(int firstRow) throws Exception {
-    inBinaryLog("u", 100, firstRow, "first");
-    inBinaryLog("u", 100, 0, "second");
-    start(CATALOG);
-    awaitCommit(2);
-    assertThat(rig.gaps()).map(Gap::reason).singleElement().asString().contains("compression");
-  }
-
-  @Test
-  void copiesAndChangedKeysInTheBinaryLogOpenNoGap() throws Exception {
-    for (int copy = 0; copy < 2; copy++) {
-      inBinaryLog("u", 100, 0, "first");
-      inBinaryLog("d", 100, 1, "first");
-      inBinaryLog("c", 100, 1, "second");
-    }
-    inBinaryLog("u", 200, 0, "third");
-    start(CATALOG);
-    settle();
-    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'third'}");
-    assertThat(rig.gaps()).isEmpty();
-  }
 
   @Test
   void newPaddedIdWaitsForItsSettingAndAStoredOneGoesOn() {
@@ -118,17 +93,6 @@ class KafkaDoubtsTest extends KafkaFixture {
     assertThat(rig.shown("gone", "verdict")).isEqualTo("{}");
     assertThat(rig.cell("gone", "verdict").owed()).isNull();
     assertThat(rig.shown("banned", "verdict")).contains("taken_down");
-  }
-
-  private void inBinaryLog(String op, int pos, int row, String title) {
-    send(
-        0,
-        "{'id':'a'}",
-        """
-        {'op':'%s','%s':{'id':'a','title':'%s'},
-         'source':{'file':'binlog.000001','pos':%d,'row':%d,'server_id':1,'ts_ms':5}}
-        """
-            .formatted(op, op.equals("d") ? "before" : "after", title, pos, row));
   }
 
   private void put(String id, String group) {

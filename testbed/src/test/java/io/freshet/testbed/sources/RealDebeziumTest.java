@@ -143,6 +143,55 @@ class RealDebeziumTest {
     }
   }
 
+  /** MariaDB has no such setting, and logs the same transaction in several entries. */
+  @Test
+  void compressedTransactionEndsInItsLastState() throws Exception {
+    String name = "compressed";
+    try (CapturedMySql database = new CapturedMySql()) {
+      database.execute(
+          """
+          create table items (id varchar(20) primary key, title text);
+          insert into items values ('a', 'copied'), ('b', 'copied'), ('c', 'copied'), ('d', 'copied')
+          """);
+      String topic = name + "." + database.qualified("items");
+      broker.createTopic(topic, 1);
+      connect.capture(name, database, KafkaConnect.LOSSLESS);
+      String yaml =
+          """
+          owner: catalog
+          groups: {catalog: {fields: {title: text}}}
+          sources:
+            items: {type: kafka, brokers: "%s", topic: %s, group: catalog, format: debezium}
+          """
+              .formatted(broker.address(), topic);
+      try (Rig rig = new Rig(yaml, folder).start()) {
+        rig.expect("d", "catalog", "{'title':'copied'}");
+        database.execute(
+            database.compressingTransactions()
+                + """
+                begin;
+                update items set title = 'first';
+                update items set title = 'second' where id = 'b';
+                update items set title = 'first' where id = 'b';
+                update items set title = 'third' where id = 'b';
+                delete from items where id in ('c', 'd');
+                insert into items values ('c', 'again');
+                commit;
+                insert into items values ('last', 'x')
+                """);
+        rig.expect("last", "catalog", "{'title':'x'}");
+        rig.expect("a", "catalog", "{'title':'first'}");
+        rig.expect("b", "catalog", "{'title':'third'}");
+        rig.expect("c", "catalog", "{'title':'again'}");
+        rig.expect("d", "catalog", "deleted");
+        assertThat(rig.gaps()).isEmpty();
+        assertThat(rig.letters("items")).isEmpty();
+      } finally {
+        connect.remove(name);
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"postgres", "mysql"})
   void changesArriveThroughACrashOfConnect(String name) throws IOException {
