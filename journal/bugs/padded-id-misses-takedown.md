@@ -24,4 +24,4 @@ Trimming new ids was rejected: a writer that pads its takedowns, as 0.4.0 requir
 
 ## The cost
 
-Such a source needs one setting. See [what is left](stored-padded-id-misses-takedown.md).
+Such a source needs one setting. See also [stored ids](stored-padded-id-misses-takedown.md).

@@ -16,7 +16,15 @@ import tools.jackson.databind.JsonNode;
  */
 public record Gap(
     String source, int group, String cause, String reason, long openedAtMillis, boolean accepted) {
+  /** Begins the cause of a gap that lies in how stored ids are spelled. */
+  public static final String OF_IDS = "ids:";
+
   private static final int FORMAT = 1;
+
+  /** A reload may spell the ids as before. */
+  public boolean endsWithAReload() {
+    return !cause.startsWith(OF_IDS);
+  }
 
   public Gap withAccepted(boolean isAccepted) {
     return new Gap(source, group, cause, reason, openedAtMillis, isAccepted);

@@ -124,7 +124,7 @@ public final class KafkaSource implements Source {
     mayMissLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
     connectCheck = block.get("connect").isGiven() ? new ConnectCheck(block.get("connect")) : null;
     isDebezium = Settings.text(block.get("format"), "").equals("debezium");
-    paddedIds = PaddedIds.of(block.get("padded_ids"), configuration, isDebezium);
+    paddedIds = PaddedIds.of(name, block.get("padded_ids"), configuration, isDebezium);
     properties = Settings.textMap(block.get("properties"));
     for (String key : properties.keySet()) {
       if (FIXED.containsKey(key)) {
@@ -247,6 +247,9 @@ public final class KafkaSource implements Source {
     Checkpoint checkpoint = new Checkpoint(context, activity);
     Task gapWatch = Task.light("kafka-gaps-" + name, activity, gaps::watch);
     Task sweeps = Task.heavy("kafka-sweep-" + name, activity, sweeper::run);
+    StoredPaddedIds stored = new StoredPaddedIds(context, name, group.id());
+    Task idWatch =
+        Task.heavy("kafka-ids-" + name, activity, () -> stored.watch(paddedIds.areRefused()));
     Task topicReader =
         Task.heavy(
             "kafka-" + name,
@@ -258,9 +261,11 @@ public final class KafkaSource implements Source {
             });
     return () -> {
       sweeps.interrupt();
+      idWatch.interrupt();
       topicReader.close();
       sweeps.close();
       gapWatch.close();
+      idWatch.close();
     };
   }
 

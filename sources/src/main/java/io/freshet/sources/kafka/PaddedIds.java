@@ -14,19 +14,21 @@ import java.util.stream.Stream;
 /**
  * Debezium pads a {@code char(n)} id, and other writers do not, so their takedowns would name
  * another item. No event says whether the spaces belong to the id. So a new such id is refused, and
- * one that staging holds goes on.
+ * one that staging holds goes on, as one of the {@link StoredPaddedIds}.
  */
-record PaddedIds(boolean areRefused, boolean hasEnvelopes) {
-  private static final String REASON =
-      "its id ends in spaces, so a takedown without them would miss it; make the column varchar,"
-          + " or set `padded_ids: true` if every writer pads it";
+record PaddedIds(String source, boolean areRefused, boolean hasEnvelopes) {
+  static final String REMEDY =
+      "make the column varchar, or set `padded_ids: true` if every writer pads it";
 
-  static PaddedIds of(Setting setting, Configuration configuration, boolean hasEnvelopes) {
+  private static final String REASON =
+      "its id ends in spaces, so a takedown without them would miss it; " + REMEDY;
+
+  static PaddedIds of(String source, Setting setting, Configuration configuration, boolean hasEnvelopes) {
     boolean hasTakedowns =
         configuration.groups().stream()
             .anyMatch(group ->
                 group.id() != configuration.owner() && group.derive() == null && group.canHide());
-    return new PaddedIds(!KafkaSource.flag(setting, false) && hasTakedowns, hasEnvelopes);
+    return new PaddedIds(source, !KafkaSource.flag(setting, false) && hasTakedowns, hasEnvelopes);
   }
 
   List<Reading> passed(Context context, List<Reading> readings) throws InterruptedException {
@@ -36,15 +38,22 @@ record PaddedIds(boolean areRefused, boolean hasEnvelopes) {
       return readings;
     }
     Map<Target, Row> rows = Target.read(context, padded);
+    if (!rows.values().stream().allMatch(PaddedIds::isNew)) {
+      new StoredPaddedIds(context, source, padded.getFirst().group()).report();
+    }
     return readings.stream()
         .map(reading -> {
           Target target = reading.target();
           Row row = rows.get(target);
-          return target != null && row != null && row.cells().isEmpty() && !row.isDeleted()
+          return target != null && row != null && isNew(row)
               ? Reading.refused(reading.event(), new Rejection(null, target.group(), null, REASON))
               : reading;
         })
         .toList();
+  }
+
+  private static boolean isNew(Row row) {
+    return row.cells().isEmpty() && !row.isDeleted();
   }
 
   private Stream<Target> paddedTarget(Reading reading) {

@@ -130,7 +130,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       Result result = settle(evidence, trust, snapshot.name(), "Debezium's snapshot");
       if (result != Result.NOTHING_DONE) {
         log.noteSwept(snapshot);
-        end(log.mendedAmong(open), result);
+        end(log.mendedAmong(open.stream().filter(Gap::endsWithAReload).toList()), result);
       }
     }
   }
@@ -174,6 +174,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
 
   private List<Gap> losses() throws InterruptedException {
     return openGaps("").stream()
+        .filter(Gap::endsWithAReload)
         .filter(gap -> !Set.of(UNDECIDED_GAP, UNLISTED_GAP, ReuseOfIds.GAP).contains(gap.cause()))
         .toList();
   }

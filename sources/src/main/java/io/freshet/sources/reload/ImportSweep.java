@@ -84,7 +84,7 @@ public record ImportSweep(
   private int endGaps(Context context) throws InterruptedException {
     List<Gap> mended =
         context.gaps().ofGroup(group.id()).stream()
-            .filter(gap -> gap.openedAtMillis() <= beganAtMillis)
+            .filter(gap -> gap.endsWithAReload() && gap.openedAtMillis() <= beganAtMillis)
             .toList();
     if (!mended.isEmpty()) {
       context.awaitSearchable(group.id());
