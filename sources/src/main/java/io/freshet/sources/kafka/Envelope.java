@@ -113,7 +113,8 @@ final class Envelope {
   LogEvent.@Nullable Images images(KafkaEvent event, boolean changesId) {
     return is("r") || !inLog.isInBinaryLog()
         ? null
-        : new LogEvent.Images(changesId ? 0 : digest("before"), is("d") ? 0 : digest("after"), event.followsAHole());
+        : new LogEvent.Images(
+            changesId ? 0 : digest("before"), is("d") ? 0 : digest("after"), event.followsAHole());
   }
 
   /** It is stored, so it must not change. */

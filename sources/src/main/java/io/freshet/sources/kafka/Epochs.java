@@ -89,7 +89,9 @@ public final class Epochs implements WriteStep {
       WriteResult doubt = results.get(i);
       if (LogOrder.UNORDERED.equals(doubt.reason())) {
         if (!isOpen) {
-          context.gaps().open(source, changes.get(i).group(), "unordered:" + UUID.randomUUID(), reason);
+          context
+              .gaps()
+              .open(source, changes.get(i).group(), "unordered:" + UUID.randomUUID(), reason);
           isOpen = true;
         }
         results.set(

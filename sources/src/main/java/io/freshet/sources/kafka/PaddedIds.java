@@ -23,7 +23,8 @@ record PaddedIds(String source, boolean areRefused, boolean hasEnvelopes) {
   private static final String REASON =
       "its id ends in spaces, so a takedown without them would miss it; " + REMEDY;
 
-  static PaddedIds of(String source, Setting setting, Configuration configuration, boolean hasEnvelopes) {
+  static PaddedIds of(
+      String source, Setting setting, Configuration configuration, boolean hasEnvelopes) {
     boolean hasTakedowns =
         configuration.groups().stream()
             .anyMatch(group ->

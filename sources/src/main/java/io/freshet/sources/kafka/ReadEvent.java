@@ -69,8 +69,7 @@ record ReadEvent(
   }
 
   ReadEvent afterHoleAt(long offset) {
-    return new ReadEvent(
-        event.afterHoleAt(offset), inStream, traits, unsure, snapshot, log, life);
+    return new ReadEvent(event.afterHoleAt(offset), inStream, traits, unsure, snapshot, log, life);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */

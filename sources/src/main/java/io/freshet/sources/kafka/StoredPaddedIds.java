@@ -44,7 +44,8 @@ record StoredPaddedIds(Context context, String source, int group) {
    */
   void watch(boolean matters) throws InterruptedException {
     // Names the group in which a scan has found none. From then on, new ones are refused.
-    Stored<Integer> clean = new Stored<>(context.metadata(), "sources/unpadded/" + source, Integer.class);
+    Stored<Integer> clean =
+        new Stored<>(context.metadata(), "sources/unpadded/" + source, Integer.class);
     if (!matters) {
       if (clean.get() != null) {
         clean.delete();
@@ -58,8 +59,12 @@ record StoredPaddedIds(Context context, String source, int group) {
         long began = System.nanoTime();
         Found found = new Found();
         context.scan(items -> examine(items, found));
-        context.gaps().end(
-            open.stream().filter(gap -> gap.cause().equals(STORED) ? !found.stored : !found.missed).toList());
+        context
+            .gaps()
+            .end(
+                open.stream()
+                    .filter(gap -> gap.cause().equals(STORED) ? !found.stored : !found.missed)
+                    .toList());
         if (!found.stored && !found.missed) {
           var _ = clean.update(_ -> group);
         }
@@ -76,7 +81,8 @@ record StoredPaddedIds(Context context, String source, int group) {
             source,
             group,
             STORED,
-            "some stored ids end in spaces, so a takedown without them would miss; " + PaddedIds.REMEDY
+            "some stored ids end in spaces, so a takedown without them would miss; "
+                + PaddedIds.REMEDY
                 + ". After a change of the column, have Debezium take a snapshot");
   }
 
@@ -99,7 +105,8 @@ record StoredPaddedIds(Context context, String source, int group) {
     if (found.missed || padded.isEmpty()) {
       return;
     }
-    List<ItemId> ids = padded.keySet().stream().map(id -> requireNonNull(twinOf(id))).distinct().toList();
+    List<ItemId> ids =
+        padded.keySet().stream().map(id -> requireNonNull(twinOf(id))).distinct().toList();
     Map<ItemId, Row> twins = Task.await(context.staging().rows(ids, Row::withoutLargeValues));
     for (Map.Entry<ItemId, Row> item : padded.entrySet()) {
       Row twin = requireNonNull(twins.get(twinOf(item.getKey())));
@@ -129,7 +136,8 @@ record StoredPaddedIds(Context context, String source, int group) {
   private boolean isTakenDown(Row row) {
     Configuration configuration = context.configuration();
     return configuration.groups().stream()
-        .anyMatch(each -> Sweep.mayHide(context, each) && Sweep.keepsHidden(configuration, each, row));
+        .anyMatch(
+            each -> Sweep.mayHide(context, each) && Sweep.keepsHidden(configuration, each, row));
   }
 
   private List<Gap> openGaps() throws InterruptedException {

@@ -66,7 +66,9 @@ final class Batch {
     /** Null if the event has a position of its own. */
     static @Nullable LogEntry of(@Nullable ItemId id, Event event) {
       LogEvent log = event.log();
-      return id == null || log == null || log.images() == null ? null : new LogEntry(id, log.position());
+      return id == null || log == null || log.images() == null
+          ? null
+          : new LogEntry(id, log.position());
     }
   }
 

@@ -205,7 +205,8 @@ final class ModelDatabase {
     for (String table : TABLES) {
       IDS.stream()
           .filter(id -> rows.containsKey(table + id))
-          .forEach(id -> send(table, id, "r", null, rows.get(table + id), source.put("snapshot", kind)));
+          .forEach(
+              id -> send(table, id, "r", null, rows.get(table + id), source.put("snapshot", kind)));
     }
   }
 
@@ -224,7 +225,8 @@ final class ModelDatabase {
             .put("server_id", server);
   }
 
-  private void send(String table, String id, String op, Tuple before, Tuple row, ObjectNode source) {
+  private void send(
+      String table, String id, String op, Tuple before, Tuple row, ObjectNode source) {
     ObjectNode event = Json.MAPPER.createObjectNode().put("op", op).set("source", source);
     ObjectNode columns = event.putObject(op.equals("d") ? "before" : "after").put("id", id);
     boolean isWhole = !op.equals("d") || brand != Brand.POSTGRES;

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a change stands that has the position of its row's last change. One entry of MySQL's log
  * may hold several, and a compressed one holds a whole transaction. They count in their partition's
- * order, but for a change that the row has had there before. That is a copy, unless the row has come
- * back to where the change starts: then nothing tells.
+ * order, but for a change that the row has had there before. That is a copy, unless the row has
+ * come back to where the change starts: then nothing tells.
  */
 enum SharedEntry {
   /** It has a position of its own. */

@@ -118,15 +118,7 @@ class RealDebeziumTest {
       broker.createTopic(topic, 3);
       Map<String, String> settings = Map.of("snapshot.mode", "always");
       connect.capture(name, database, settings);
-      String yaml =
-          """
-          owner: catalog
-          groups: {catalog: {fields: {title: text}}}
-          sources:
-            items: {type: kafka, brokers: "%s", topic: %s, group: catalog, format: debezium}
-          """
-              .formatted(broker.address(), topic);
-      try (Rig rig = new Rig(yaml, folder).start()) {
+      try (Rig rig = startOn(topic)) {
         rig.expect("gone", "catalog", "{'title':'x'}");
         connect.remove(name);
         database.execute("truncate table items; " + rows);
@@ -143,6 +135,18 @@ class RealDebeziumTest {
     }
   }
 
+  private Rig startOn(String topic) {
+    String yaml =
+        """
+        owner: catalog
+        groups: {catalog: {fields: {title: text}}}
+        sources:
+          items: {type: kafka, brokers: "%s", topic: %s, group: catalog, format: debezium}
+        """
+            .formatted(broker.address(), topic);
+    return new Rig(yaml, folder).start();
+  }
+
   /** MariaDB has no such setting, and logs the same transaction in several entries. */
   @Test
   void compressedTransactionEndsInItsLastState() throws Exception {
@@ -156,15 +160,7 @@ class RealDebeziumTest {
       String topic = name + "." + database.qualified("items");
       broker.createTopic(topic, 1);
       connect.capture(name, database, KafkaConnect.LOSSLESS);
-      String yaml =
-          """
-          owner: catalog
-          groups: {catalog: {fields: {title: text}}}
-          sources:
-            items: {type: kafka, brokers: "%s", topic: %s, group: catalog, format: debezium}
-          """
-              .formatted(broker.address(), topic);
-      try (Rig rig = new Rig(yaml, folder).start()) {
+      try (Rig rig = startOn(topic)) {
         rig.expect("d", "catalog", "{'title':'copied'}");
         database.execute(
             database.compressingTransactions()
