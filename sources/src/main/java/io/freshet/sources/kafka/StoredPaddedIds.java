@@ -113,8 +113,9 @@ record StoredPaddedIds(Context context, String source, int group) {
       if (misses(twin, item.getValue()) || misses(item.getValue(), twin)) {
         found.missed = true;
         String reason =
-            "'%s' is taken down in only one of its two spellings, with and without the spaces; take it down in the other too";
-        context.gaps().open(source, group, MISSED, reason.formatted(item.getKey()));
+            "'%s' is taken down in only one of its two spellings, with and without the spaces; take it down in the other too"
+                .formatted(item.getKey());
+        context.gaps().open(source, group, MISSED, reason);
         return;
       }
     }
