@@ -147,6 +147,22 @@ public final class FreshetClient implements AutoCloseable {
         SearchReply.class);
   }
 
+  /**
+   * Answers several searches at one cut, in order. Each reply has the whole request's time and id.
+   *
+   * @param queries each as for {@link #search}
+   */
+  public List<SearchReply> searchAll(List<?> queries) {
+    Request request = Request.of("POST", "/v1/searches").withJson(Map.of("searches", queries));
+    ObjectNode reply =
+        (ObjectNode) Wire.REPLIES.readTree(gateways.call(request.safeToRepeat(), Urgency.READ));
+    return reply
+        .remove("results")
+        .valueStream()
+        .map(one -> Wire.REPLIES.treeToValue(((ObjectNode) one).setAll(reply), SearchReply.class))
+        .toList();
+  }
+
   /** The served record; empty if the item is absent, deleted or hidden. */
   public Optional<Item> item(String id) {
     return readItem(Request.of("GET", "/v1/items/%s", id));

@@ -14,6 +14,10 @@ import tools.jackson.databind.JsonNode;
  * @param lagging whether a shard may lack changes that were acknowledged over 5 s ago
  * @param staleSources the sources that are over 5 s behind or have a gap
  * @param suggestion the words in a likelier spelling, if the query asked for one and there is one
+ * @param cut where every shard was read
+ * @param tookMs from the request's arrival at the node until its hits were there
+ * @param requestId under which the node logs the request, if it was slow
+ * @param profile the time by stage, if the query asked for that
  */
 public record SearchReply(
     List<Item> hits,
@@ -23,7 +27,11 @@ public record SearchReply(
     boolean partial,
     boolean lagging,
     List<String> staleSources,
-    @Nullable String suggestion) {
+    @Nullable String suggestion,
+    @Nullable String cut,
+    double tookMs,
+    @Nullable String requestId,
+    @Nullable JsonNode profile) {
   public SearchReply {
     staleSources = Objects.requireNonNullElse(staleSources, List.of());
   }

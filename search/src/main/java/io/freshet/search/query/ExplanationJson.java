@@ -23,6 +23,9 @@ record ExplanationJson(JsonGenerator out, Configuration configuration) {
     if (explanation.hasShareOfWords()) {
       out.writeNumberProperty("share_of_words", explanation.getShareOfWords());
     }
+    if (explanation.hasCosine()) {
+      out.writeNumberProperty("cosine", explanation.getCosine());
+    }
     if (explanation.hasBoost()) {
       out.writeNumberProperty("boost", explanation.getBoost());
     }
@@ -43,6 +46,10 @@ record ExplanationJson(JsonGenerator out, Configuration configuration) {
     }
     if (explanation.getRankByVector() > 0) {
       out.writeNumberProperty("rank_by_vector", explanation.getRankByVector());
+    }
+    if (explanation.getFirstRank() > 0) {
+      out.writeNumberProperty("first_rank", explanation.getFirstRank());
+      out.writeNumberProperty("first_score", explanation.getFirstScore());
     }
     out.writeEndObject();
   }

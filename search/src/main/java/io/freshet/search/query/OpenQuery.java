@@ -15,6 +15,7 @@ import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ShardsUnansweredException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -41,6 +42,8 @@ final class OpenQuery<T> {
   private Fence waitFor = Fence.NONE;
   private int failedAttempts;
   private boolean isRanking;
+  private long beganNanos;
+  private long nanosUntilAttempt;
   private Supplier<CompletableFuture<Fence>> read;
 
   /** What to report if the deadline comes now. */
@@ -87,6 +90,13 @@ final class OpenQuery<T> {
     return isRanking && failedAttempts == 0 && !remaining().isPositive();
   }
 
+  /**
+   * From its turn until its last attempt: the wait for writes, for cuts, and in failed attempts.
+   */
+  int microsUntilAttempt() {
+    return (int) TimeUnit.NANOSECONDS.toMicros(nanosUntilAttempt);
+  }
+
   Duration remaining() {
     return Duration.ofNanos(deadlineNanos - loop.nanoTime());
   }
@@ -120,6 +130,7 @@ final class OpenQuery<T> {
     if (result.isDone()) {
       return CompletableFuture.allOf();
     }
+    beganNanos = loop.nanoTime();
     obstacle = () -> late("the awaited write has not reached all its items");
     return awaited.get().thenAcceptAsync(this::awaitCut, loop);
   }
@@ -175,6 +186,7 @@ final class OpenQuery<T> {
       obstacle = () -> late("the search replicas were too slow");
     }
     isRanking = true;
+    nanosUntilAttempt = loop.nanoTime() - beganNanos;
     work.apply(new Attempt(map, cut, deadlineNanos, failedAttempts, calls))
         .whenComplete((answer, failure) -> {
           if (failure == null) {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class PageFetch {
-  private static final long MAX_PAGE_BYTES = 32 << 20;
+  static final long MAX_PAGE_BYTES = 32 << 20;
   private static final long MESSAGE_BYTES = 1 << 20;
 
   /** Keeps the views from one round to the next. */
@@ -131,7 +131,7 @@ final class PageFetch {
         });
   }
 
-  private static InvalidInputException tooLarge() {
+  static InvalidInputException tooLarge() {
     return new InvalidInputException(
         "the hits are too large for one reply, which holds "
             + (MAX_PAGE_BYTES >> 20)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
@@ -30,6 +31,7 @@ import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.execute.RecordFilter;
 import io.freshet.search.query.request.ForbiddenReadException;
 import io.freshet.search.query.request.RequestParser;
+import io.freshet.search.query.request.SearchGroup;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.request.Sight;
 import io.freshet.search.query.route.Attempt;
@@ -44,15 +46,18 @@ import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardItem;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -87,7 +92,18 @@ public final class QueryCoordinator {
   /**
    * @param request as it was read for the index that answered
    */
-  private record Answer(SearchRequest request, Page page) {}
+  private record Answer(SearchRequest request, Page page) {
+    /** Adds the time before the attempt to a profile, unless a hub has. */
+    Answer timedBy(OpenQuery<?> query) {
+      return request.search().getProfile() && page.getCutMicros() == 0
+          ? new Answer(request, page.toBuilder().setCutMicros(query.microsUntilAttempt()).build())
+          : this;
+    }
+
+    SearchResult toResult(OpenQuery<?> query) {
+      return SearchResult.of(request, timedBy(query).page);
+    }
+  }
 
   /** Turns a write's token into the sequences that the cut must reach for queries to show it. */
   public interface Tokens {
@@ -149,12 +165,7 @@ public final class QueryCoordinator {
       Sight sight,
       Reservation memory,
       BiFunction<Search, ClusterMap, BitSet> shards) {
-    ClusterMap map = cluster.map();
-    Configuration configuration = map == null ? null : map.configuration();
-    if (configuration == null) {
-      return failedFuture(new UnavailableException("the cluster has no configuration yet"));
-    }
-    try {
+    return refusing(configuration -> {
       // A refusal should cost next to nothing, so it comes before the parsing.
       Ticket early = body.path("filter").has("id") ? null : admission.admit(body);
       SearchRequest request = sight.read(body, configuration, loop.wallMillis());
@@ -175,19 +186,104 @@ public final class QueryCoordinator {
               query,
               request.waitFor(),
               () ->
-                  awaitTurn(ticket, query)
+                  awaitTurn(ticket, query, found -> found.page().getWaitedMicros())
                       .thenCompose(_ ->
                           longPages.awaitTurn(
                               request, memory, query.result().thenApply(Answer::page)))
                       .thenCompose(_ -> route(request, shards, query, memory)));
+      return Futures.cancelling(answer, answer.thenApply(found -> found.toResult(query)));
+    });
+  }
+
+  /**
+   * Runs several searches at one cut, as {@link #search} runs one. If any fails, all do.
+   *
+   * @param body has them in its array {@code searches}
+   */
+  public CompletableFuture<List<SearchResult>> searchAll(
+      JsonNode body, Sight sight, Reservation memory) {
+    return refusing(configuration -> {
+      Ticket ticket = admission.admit(body);
+      SearchGroup group =
+          SearchGroup.parse(body, one -> sight.read(one, configuration, loop.wallMillis()));
+      List<JsonNode> bodies = SearchGroup.bodies(body);
+      OpenQuery<List<Answer>> query =
+          new OpenQuery<>(
+              loop,
+              cluster,
+              cuts,
+              group.timeout(),
+              attempt ->
+                  answerAll(
+                      Streams.zip(
+                              group.members().stream(),
+                              bodies.stream(),
+                              (request, own) -> forIndexOf(attempt, request, own, sight))
+                          .toList(),
+                      attempt,
+                      memory));
+      CompletableFuture<List<Answer>> answers =
+          start(
+              query,
+              group.waitFor(),
+              () -> {
+                ClusterMap map = requireNonNull(cluster.map());
+                if (replicas.isWide(map)) {
+                  query.batch(1 / replicas.largestShare(map));
+                }
+                return awaitTurn(ticket, query, QueryCoordinator::longestWait);
+              });
       return Futures.cancelling(
-          answer, answer.thenApply(found -> SearchResult.of(found.request(), found.page())));
+          answers, answers.thenApply(all -> all.stream().map(one -> one.toResult(query)).toList()));
+    });
+  }
+
+  /** Each holds memory of its own while it runs. The request's then holds all the pages. */
+  private CompletableFuture<List<Answer>> answerAll(
+      List<SearchRequest> requests, Attempt attempt, Reservation memory) {
+    CompletableFuture<List<Answer>> all = new CompletableFuture<>();
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    AtomicLong bytes = new AtomicLong();
+    for (SearchRequest request : requests) {
+      CompletableFuture<Answer> answer =
+          briefly(own -> attempt.calls().add(answer(request, attempt, ShardsInPlay::of, own)))
+              .thenApply(found -> {
+                if (bytes.addAndGet(found.page().getSerializedSize()) > PageFetch.MAX_PAGE_BYTES) {
+                  throw PageFetch.tooLarge();
+                }
+                memory.holdForReply(bytes.get());
+                return found;
+              });
+      answers.add(answer);
+      answer.exceptionally(failure -> {
+        all.completeExceptionally(failure);
+        return null;
+      });
+    }
+    Futures.forward(Futures.all(answers), all);
+    return all;
+  }
+
+  private static int longestWait(List<Answer> answers) {
+    return answers.stream().mapToInt(one -> one.page().getWaitedMicros()).max().orElse(0);
+  }
+
+  /** Starts a search under the newest configuration, and turns a refusal into a failed future. */
+  private <T> CompletableFuture<T> refusing(Function<Configuration, CompletableFuture<T>> search) {
+    ClusterMap map = cluster.map();
+    Configuration configuration = map == null ? null : map.configuration();
+    if (configuration == null) {
+      return failedFuture(new UnavailableException("the cluster has no configuration yet"));
+    }
+    try {
+      return search.apply(configuration);
     } catch (InvalidInputException | ForbiddenReadException | OverloadedException e) {
       return failedFuture(e);
     }
   }
 
-  private CompletableFuture<Boolean> awaitTurn(@Nullable Ticket ticket, OpenQuery<Answer> query) {
+  private <T> CompletableFuture<Boolean> awaitTurn(
+      @Nullable Ticket ticket, OpenQuery<T> query, ToIntFunction<T> waitedMicros) {
     if (ticket == null) {
       return completedFuture(true);
     }
@@ -196,7 +292,7 @@ public final class QueryCoordinator {
         .whenCompleteAsync(
             (answer, _) -> {
               if (answer != null) {
-                ticket.answered(TimeUnit.MICROSECONDS.toNanos(answer.page().getWaitedMicros()));
+                ticket.answered(TimeUnit.MICROSECONDS.toNanos(waitedMicros.applyAsInt(answer)));
               } else if (query.wasTooSlow()) {
                 ticket.timedOut();
               }
@@ -262,7 +358,8 @@ public final class QueryCoordinator {
     query.batch(1 / replicas.largestShare(map));
     CompletableFuture<Answer> answer = start(query, Fence.NONE, () -> completedFuture(true));
     CompletableFuture<Page> page =
-        answer.handle((found, _) -> HandedSearches.reply(found == null ? null : found.page()));
+        answer.handle(
+            (found, _) -> HandedSearches.reply(found == null ? null : found.timedBy(query).page()));
     Loop.Timer patience =
         loop.schedule(
             STUCK_AFTER,
@@ -288,11 +385,18 @@ public final class QueryCoordinator {
     SearchBatches shared =
         isWide(asked, attempt.map()) && SearchBatches.suits(request) ? batches : null;
     DueItems due = dueAt(attempt);
-    return statistics
-        .complete(request.search(), attempt)
+    long began = loop.nanoTime();
+    CompletableFuture<Search> prepared = statistics.complete(request.search(), attempt);
+    if (request.search().getVector().hasSource()) {
+      prepared =
+          answer(SourceVector.lookup(request), attempt, ShardsInPlay::of, memory)
+              .thenCombine(
+                  prepared, (source, search) -> SourceVector.fillIn(search, source.page()));
+    }
+    return prepared
         .thenCompose(search ->
             new SearchRun(due.bind(request.with(search)), means, shared, attempt, asked, memory)
-                .run())
+                .run(began))
         .thenApply(page -> new Answer(request, page));
   }
 

@@ -39,14 +39,16 @@ final class Rankings {
     int depth = request.search().getDepth();
     List<RankedItem> byWords = merge(replies, QueryReply::getHitsList, depth);
     List<RankedItem> byVector = merge(replies, QueryReply::getNeighboursList, depth);
-    return request.isHybrid()
-        ? fuse(List.of(byWords, byVector))
-        : request.search().hasVector() ? byVector : byWords;
+    List<RankedItem> hits =
+        request.isHybrid()
+            ? fuse(List.of(byWords, byVector))
+            : request.search().hasVector() ? byVector : byWords;
+    return request.search().hasRerank() ? new SecondStage(request.search()).reorder(hits) : hits;
   }
 
   /** How many of the merged hits come before the page. */
   static int before(SearchRequest request, List<RankedItem> merged) {
-    PageCursor after = request.search().getCollapse().getAfter();
+    PageCursor after = request.search().getResume();
     RankedItem last = RankedItem.newBuilder().setKey(after.getKey()).setId(after.getId()).build();
     int passed = 0;
     while (passed < merged.size() && BY_KEY.compare(merged.get(passed), last) <= 0) {
@@ -166,7 +168,10 @@ final class Rankings {
               1 / (FUSION_OFFSET + place + 1) + (earlier == null ? 0 : earlier.getScore());
           RankedItem.Builder hit = item.toBuilder().setScore(score);
           if (earlier != null) {
-            hit.mergeExplanation(earlier.getExplanation());
+            // Each ranking gives one of the two scores, and leaves the other at 0.
+            hit.mergeExplanation(earlier.getExplanation())
+                .setWordsScore(item.getWordsScore() + earlier.getWordsScore())
+                .setCosine(item.getCosine() + earlier.getCosine());
           }
           if (which == 0) {
             hit.getExplanationBuilder().setRankByWords(place + 1);

@@ -42,7 +42,8 @@ public record SearchResult(
     List<Integer> missingShards,
     List<Integer> laggingShards,
     boolean provisionalScores,
-    @Nullable String suggestion) {
+    @Nullable String suggestion,
+    Profile profile) {
 
   /**
    * @param record holds only the fields that the request chose
@@ -93,7 +94,8 @@ public record SearchResult(
         page.getMissingShardsList(),
         page.getLaggingShardsList(),
         page.getProvisionalScores(),
-        Strings.emptyToNull(page.getSuggestion()));
+        Strings.emptyToNull(page.getSuggestion()),
+        new Profile(page, request.search().getProfile()));
   }
 
   /** The same, with further shards that lag. */
@@ -113,7 +115,8 @@ public record SearchResult(
         missingShards,
         all,
         provisionalScores,
-        suggestion);
+        suggestion,
+        profile);
   }
 
   /** Writes one element of the reply's array of hits. */

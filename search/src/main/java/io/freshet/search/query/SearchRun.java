@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,11 @@ final class SearchRun {
   /** Only its depth may change. */
   private SearchRequest request;
 
+  private final Page.Builder page = Page.newBuilder();
   private long arrivedBytes;
+
+  /** When the stage began that it is in. */
+  private long lapNanos;
 
   /**
    * @param batches null if it makes its calls alone
@@ -77,8 +82,14 @@ final class SearchRun {
     this.fetched = new PageFetch(replicas, batches, attempt, memory, lease::millisForCall);
   }
 
-  /** Of many nodes each is asked for a few hits, and only if that was too few, for all. */
-  CompletableFuture<Page> run() {
+  /**
+   * Of many nodes each is asked for a few hits, and only if that was too few, for all.
+   *
+   * @param beganNanos when the attempt did
+   */
+  CompletableFuture<Page> run(long beganNanos) {
+    lapNanos = beganNanos;
+    page.setPrepareMicros(lap());
     int depth = request.search().getDepth();
     boolean asksAll = shards.cardinality() == attempt.map().shards().size();
     double share = asksAll ? replicas.largestShare(attempt.map()) : 1;
@@ -142,10 +153,11 @@ final class SearchRun {
     if (fetch != null
         && some.equals(shards)
         && !request.isHybrid()
-        && !search.getCollapse().hasAfter()) {
+        && !search.hasRerank()
+        && !search.hasResume()) {
       question.setFetch(fetch).setFirstHit(request.offset());
     }
-    if (fetch != null || search.getCollapse().hasAfter() || !search.equals(request.search())) {
+    if (fetch != null || search.hasResume() || !search.equals(request.search())) {
       // Another round may follow, however this one is asked.
       call.setHoldMillis(lease.millisForCall());
     }
@@ -161,35 +173,37 @@ final class SearchRun {
     // A missing view is usually a matter of milliseconds, so a partial answer is not the first try.
     boolean mayLackShards = request.partial() && attempt.earlierFailures() > 0;
     Gathered ranked = mayLackShards ? answers : answers.whole();
+    page.setRankMicros(page.getRankMicros() + lap());
     List<RankedItem> all = Rankings.merged(request, ranked.replies());
     int before = Rankings.before(request, all);
     int end = Math.min(all.size(), before + request.limit());
     if (end - before < request.limit() && all.size() == request.search().getDepth()) {
-      // Since the page before, further collapsed hits have come in above its end.
+      // Since the page before, further hits have come in above its end.
       request = request.deeper();
       return scatter(request.search()).askThroughRelays(shards).thenCompose(this::fetchPage);
     }
-    List<RankedItem> page = all.subList(before, end);
+    List<RankedItem> hits = all.subList(before, end);
+    page.setMergeMicros(lap());
     fetched.take(ranked);
     Fetch fetch = request.fetch();
     return fetch == null
-        ? completedFuture(result(ranked, page, end))
+        ? completedFuture(result(ranked, hits, end))
         : fetched
-            .fetch(fetch, Lists.transform(page, PageFetch::itemOf))
-            .thenApply(_ -> result(ranked, page, end));
+            .fetch(fetch, Lists.transform(hits, PageFetch::itemOf))
+            .thenApply(_ -> result(ranked, hits, end));
   }
 
   private Page result(Gathered ranked, List<RankedItem> hits, int passed) {
-    Page.Builder page =
-        Page.newBuilder()
-            .addAllCut(attempt.cut().sequences().values())
-            .setNext(Strings.nullToEmpty(next(hits, passed)))
-            .addAllLaggingShards(replicas.laggingShards(attempt.map()))
-            .setSuggestion(Suggestions.of(request.search().getProofread(), ranked.replies()))
-            .setProvisionalScores(request.search().getStatistics().getProvisional());
+    page.setFetchMicros(lap())
+        .addAllCut(attempt.cut().sequences().values())
+        .setNext(Strings.nullToEmpty(next(hits, passed)))
+        .addAllLaggingShards(replicas.laggingShards(attempt.map()))
+        .setSuggestion(Suggestions.of(request.search().getProofread(), ranked.replies()))
+        .setProvisionalScores(request.search().getStatistics().getProvisional());
     ranked.missing().stream().forEach(page::addMissingShards);
     for (QueryReply reply : ranked.replies()) {
       page.setTotal(page.getTotal() + reply.getTotal())
+          .addAllProfiles(reply.getProfilesList())
           .setWaitedMicros(Math.max(page.getWaitedMicros(), reply.getWaitedMicros()));
       if (reply.getFacetsCount() > 0) {
         page.addCountsBuilder().addAllFacets(reply.getFacetsList());
@@ -215,10 +229,17 @@ final class SearchRun {
     return page.build();
   }
 
-  private @Nullable String next(List<RankedItem> page, int passed) {
-    if (page.isEmpty() || page.size() < request.limit() || request.search().hasVector()) {
+  /** Ends a stage, and gives its microseconds. */
+  private int lap() {
+    long began = lapNanos;
+    lapNanos = replicas.loop().nanoTime();
+    return (int) TimeUnit.NANOSECONDS.toMicros(lapNanos - began);
+  }
+
+  private @Nullable String next(List<RankedItem> hits, int passed) {
+    if (hits.isEmpty() || hits.size() < request.limit() || request.search().hasVector()) {
       return null;
     }
-    return Cursors.write(request.search(), page.getLast(), passed);
+    return Cursors.write(request.search(), hits.getLast(), passed);
   }
 }

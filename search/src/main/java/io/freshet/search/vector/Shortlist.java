@@ -17,8 +17,8 @@ final class Shortlist {
   /** Two codes' rounding moves their cosine by about 0.4 of a step. This many is far past that. */
   private static final float ROUNDING_STEPS = 1.5f;
 
-  private static final Comparator<Candidate> BY_COSINE =
-      Comparator.comparingDouble(Candidate::highestCosine);
+  private static final Comparator<Candidate> BY_SCORE =
+      Comparator.comparingDouble(Candidate::highestScore);
 
   final Code target;
   private final int wanted;
@@ -30,18 +30,22 @@ final class Shortlist {
 
   private int reach;
   private float floor = Float.NEGATIVE_INFINITY;
-  private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>(BY_COSINE);
+  private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>(BY_SCORE);
+  private final Boosting boosting;
+  private float leastScore = Float.NEGATIVE_INFINITY;
   private float threshold = Float.NEGATIVE_INFINITY;
 
-  Shortlist(Code target, int wanted) {
+  Shortlist(Code target, int wanted, Boosting boosting) {
+    this.boosting = boosting;
     this.target = target;
     this.wanted = wanted;
     this.rounding = ROUNDING_STEPS * target.scale();
     this.best = new FloatHeap(wanted);
   }
 
-  void startFrom(float cosine) {
-    threshold = cosine;
+  void raiseTo(float score) {
+    leastScore = Math.max(leastScore, score);
+    threshold = boosting.leastCosine(leastScore);
   }
 
   void stayWithin(int slots) {
@@ -54,7 +58,7 @@ final class Shortlist {
     if (nearest != null && cosine > floor) {
       nearest.offer(cosine);
       floor = nearest.size() < reach ? floor : nearest.peek();
-      threshold = Math.max(threshold, floor);
+      raiseTo(floor);
     }
   }
 
@@ -83,11 +87,15 @@ final class Shortlist {
   }
 
   void add(int source, int ordinal, float cosine) {
-    best.offer(cosine - rounding);
+    float factor = boosting.factors().of(source, ordinal);
+    best.offer(Boosting.score(cosine - rounding, factor));
     if (missing() == 0) {
-      threshold = Math.max(threshold, best.peek());
+      raiseTo(best.peek());
     }
-    worstFirst.add(new Candidate(source, ordinal, cosine, cosine + rounding));
+    float highest = Boosting.score(cosine + rounding, factor);
+    if (highest >= leastScore) {
+      worstFirst.add(new Candidate(source, ordinal, Boosting.score(cosine, factor), highest));
+    }
     if (worstFirst.size() > wanted + MOST_EXTRA_CANDIDATES) {
       worstFirst.remove();
     }
@@ -95,8 +103,8 @@ final class Shortlist {
 
   List<Candidate> bestFirst() {
     return worstFirst.stream()
-        .filter(candidate -> candidate.highestCosine() >= threshold)
-        .sorted(BY_COSINE.reversed())
+        .filter(candidate -> candidate.highestScore() >= leastScore)
+        .sorted(BY_SCORE.reversed())
         .toList();
   }
 }

@@ -73,10 +73,10 @@ public final class VectorScan {
 
   /**
    * @param source the number under which its view was added
-   * @param cosine that of its code
-   * @param highestCosine what its exact cosine is very unlikely to exceed
+   * @param score by the cosine of its code
+   * @param highestScore what its exact score is very unlikely to exceed
    */
-  public record Candidate(int source, int ordinal, float cosine, float highestCosine) {}
+  public record Candidate(int source, int ordinal, float score, float highestScore) {}
 
   private final VectorIndex.Kind kind;
   private final int dimensions;
@@ -97,11 +97,11 @@ public final class VectorScan {
   /**
    * @param vector not all zeros; it is compared only with vectors of its own length
    */
-  public VectorScan(FieldRef field, float[] vector, int wanted) {
+  public VectorScan(FieldRef field, float[] vector, int wanted, Boosting boosting) {
     kind = new VectorIndex.Kind(field, Code.widthFor(vector.length));
     dimensions = vector.length;
     target = requireNonNull(Code.of(vector));
-    shortlist = new Shortlist(target, wanted);
+    shortlist = new Shortlist(target, wanted, boosting);
     sketches = new long[Part.LONGEST_READ * Sketch.words(kind.width())];
   }
 
@@ -145,16 +145,16 @@ public final class VectorScan {
     missesNone = true;
   }
 
-  /** Lets it ignore all but so many of the nearest slots, whether or not they are accepted. */
+  /** Lets it ignore all but so many of the nearest slots, accepted or not. Not with boosts. */
   public void stayWithin(double slots) {
     if (slots <= MOST_REACH && !missesNone && !isExhaustive()) {
       shortlist.stayWithin((int) Math.ceil(slots));
     }
   }
 
-  /** Lets it ignore the vectors that have a lower cosine. */
-  public void startFrom(float cosine) {
-    shortlist.startFrom(cosine);
+  /** Lets it ignore the vectors that have a lower score. */
+  public void startFrom(float score) {
+    shortlist.raiseTo(score);
   }
 
   /** After the search, the cosine below which it has ignored vectors for being out of its reach. */

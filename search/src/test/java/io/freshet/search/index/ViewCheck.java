@@ -16,6 +16,7 @@ import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.TermCursor;
+import io.freshet.search.vector.Boosting;
 import io.freshet.search.vector.Only;
 import io.freshet.search.vector.VectorScan;
 import java.io.IOException;
@@ -228,10 +229,10 @@ record ViewCheck(SearchView view, ModelShard.State state) {
             expected.put(id, VectorUtil.cosine(vector, target));
           }
         });
-    VectorScan scan = new VectorScan(ModelShard.VECTOR, target, expected.size() + 1);
+    VectorScan scan = new VectorScan(ModelShard.VECTOR, target, expected.size() + 1, Boosting.NONE);
     scan.add(0, view.vectors(), -1, new Only(((ColumnarView) view).snapshot.items(), _ -> true));
     for (VectorScan.Candidate found : scan.bestFirst()) {
-      assertThat(found.highestCosine() - expected.remove(view.id(found.ordinal())))
+      assertThat(found.highestScore() - expected.remove(view.id(found.ordinal())))
           .isBetween(-0.002f, 0.01f);
     }
     assertThat(expected).isEmpty();

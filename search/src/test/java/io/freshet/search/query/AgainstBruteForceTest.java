@@ -22,7 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -299,23 +301,29 @@ class AgainstBruteForceTest {
     }
   }
 
-  @Test
-  void aVectorSearchGivesTheNearestItemsThatPassItsFilter() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVectorSearchGivesTheNearestItemsThatPassItsFilter(boolean isBoosted) {
     int wanted = 0;
     int recalled = 0;
     for (int i = 0; i < searches / 2; i++) {
       float[] target = random.vector();
       ObjectNode request = Json.MAPPER.createObjectNode().put("limit", 20);
+      while (isBoosted && request.size() == 1) {
+        request.setAll(random.request().retain("boost", "boost_when"));
+      }
       request
           .putObject("vector")
           .put("field", "embedding.vector")
           .set("values", Json.MAPPER.valueToTree(target));
       request.set("filter", random.oneIn(3) ? request.objectNode() : random.filter(1));
       Map<String, Double> cosines = new HashMap<>();
-      for (ItemRecord item : matches(new BruteForce(request))) {
+      BruteForce meaning = new BruteForce(request);
+      for (ItemRecord item : matches(meaning)) {
         for (Object vector : BruteForce.values(item, "embedding.vector")) {
           if (((float[]) vector).length == target.length) {
-            cosines.put(item.id().toString(), BruteForce.cosine((float[]) vector, target));
+            double cosine = BruteForce.cosine((float[]) vector, target);
+            cosines.put(item.id().toString(), cosine > 0 ? cosine * meaning.boost(item) : cosine);
           }
         }
       }
@@ -332,7 +340,9 @@ class AgainstBruteForceTest {
       recalled += (int) found.stream().filter(nearest::contains).count();
       for (JsonNode hit : reply.get("hits")) {
         assertThat(hit.get("score").asDouble())
-            .isCloseTo(cosines.get(hit.get("id").asString()), within(1e-6));
+            .isCloseTo(
+                cosines.get(hit.get("id").asString()),
+                within(1e-6 * Math.max(1, meaning.boost(recordOf(hit)))));
       }
     }
     assertThat((double) recalled / wanted).isGreaterThanOrEqualTo(leastRecall);

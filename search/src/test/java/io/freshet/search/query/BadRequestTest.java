@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
 import io.freshet.search.query.request.RequestParser;
+import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.Search;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,6 +88,16 @@ class BadRequestTest {
           {'wait_for':'soon'} | wait_for: 'soon' is not a token
           {'vector':{'field':'embedding.vector','values':[0,0]}} | vector.values: a vector of zeros
           {'vector':{'field':'embedding.vector','values':[1]},'sort':'counts.views'} | sort: a vector search
+          {'vector':{'field':'embedding.vector','values':[1],'id':'a'}} | vector: give either 'values', or the 'id'
+          {'vector':{'field':'embedding.vector','id':''}} | vector.id:
+          {'rerank':{'top':1001,'score':'1'}} | rerank.top: expected a number from 1 to 1000
+          {'rerank':{'top':101,'score':'1'},'explain':true} | and so may its 'top'
+          {'rerank':{'score':''}} | rerank.score: expected a number, a name or '(' at character 1, but found the end
+          {'rerank':{'score':'2 score'}} | expected an operator at character 3, but found 'score'
+          {'rerank':{'score':'min(1)'}} | expected ',' at character 6
+          {'rerank':{'score':'sqr(2)'}} | unknown function 'sqr'; did you mean 'sqrt'?
+          {'rerank':{'score':'counts.view'}} | did you mean 'counts.views'?
+          {'rerank':{'score':'has(tags.tags)'}} | tags.tags is of type keyword
           """)
   void aRefusalNamesItsCauseAndPlace(String request, String message) {
     assertRefused(request, message);
@@ -98,6 +112,33 @@ class BadRequestTest {
     assertRefused(
         "{'filter':{'counts.views':[" + "1,".repeat(300) + "1]}}", "at most 256 conditions");
     assertRefused("{'filter':{'id':[" + "'a',".repeat(10_000) + "'a']}}", "at most 10000 entries");
+    assertRefused("{'rerank':{'score':'" + "1+".repeat(1024) + "1'}}", "at most 2048 characters");
+    for (String step : List.of("(", "-", "2^", "ln(")) {
+      assertRefused("{'rerank':{'score':'" + step.repeat(600) + "1'}}", "nested 32 deep");
+    }
+  }
+
+  @Test
+  void aJumbledExpressionIsEitherScoredOrRefused() {
+    RandomSearches random = new RandomSearches(Long.getLong("seed", 1), 100);
+    List<String> pieces = List.of("", "", " ", "(", ")", ",", "`", "-", "=", ".", "e", "9", "😀");
+    RankedItem.Builder hit = RankedItem.newBuilder().addAllInputs(Collections.nCopies(5, 1.0));
+    int refused = 0;
+    for (int i = 0; i < 3000; i++) {
+      StringBuilder text = new StringBuilder(RandomFormula.of(random, 2).text());
+      int at = random.pick(IntStream.range(0, text.length()).boxed().toList());
+      ObjectNode request = Json.MAPPER.createObjectNode();
+      request.putObject("rerank").put("score", text.replace(at, at + 1, random.pick(pieces)) + "");
+      try {
+        Search search = RequestParser.parse(request, TestCluster.CONFIGURATION).search();
+        assertThat(new SecondStage(search).reorder(List.of(hit.build())).getFirst().getScore())
+            .isFinite();
+      } catch (InvalidInputException e) {
+        assertThat(e).hasMessageStartingWith("rerank.score: ");
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1500, 2950);
   }
 
   @Test
@@ -137,7 +178,11 @@ class BadRequestTest {
             json(
                 "{'count':true,'facets':{'tags.tags':{'size':2},'catalog.at':{'edges':[0,5]}},'highlight':['catalog.title'],'fields':['counts'],'offset':0}"));
     if (random.oneIn(4) && request.has("q") && !request.has("sort")) {
-      request.set("vector", json("{'field':'embedding.vector','values':[1,2,3,4,5]}"));
+      String target = random.oneIn(2) ? "'values':[1,2,3,4,5]" : "'id':'" + random.id() + "'";
+      request.set("vector", json("{'field':'embedding.vector'," + target + "}"));
+    }
+    if (random.oneIn(4)) {
+      request.putObject("rerank").put("top", 5).put("score", RandomFormula.of(random, 1).text());
     }
     return request;
   }

@@ -56,7 +56,7 @@ final class BruteForce {
         + (words.comesFirst(item) ? words.unreachableScore() * highestBoost : 0);
   }
 
-  private double boost(ItemRecord item) {
+  double boost(ItemRecord item) {
     double factor = 1;
     for (Map.Entry<String, JsonNode> boost : request.path("boost").properties()) {
       JsonNode settings = boost.getValue();

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Two items hold the same values, and one of them waits for its tags and its counts. */
 class PendingGroupsTest {
@@ -36,9 +37,13 @@ class PendingGroupsTest {
   void start(@TempDir Path folder) {
     cluster = new TestCluster(1, folder, 1, 2, 1);
     cluster.commit(List.of(cluster.record("known", VALUES), cluster.record("waiting", VALUES)));
+    commitWaitingFor("tags", "counts");
+  }
+
+  private void commitWaitingFor(String... groups) {
     ItemRecord next = cluster.record("waiting", VALUES);
     Row row = next.row();
-    for (String name : List.of("tags", "counts")) {
+    for (String name : groups) {
       int group = TestCluster.CONFIGURATION.group(name).id();
       row = row.with(new Cell(group, row.sequence(), null, Version.of(999), false, 0, null));
     }
@@ -76,6 +81,23 @@ class PendingGroupsTest {
     }
     cluster.commit(List.of(cluster.record("waiting", VALUES)));
     assertThat(ids(cluster.search("{" + condition + "}"))).hasSize(2);
+  }
+
+  @Test
+  void aSecondStageFindsNoValueInAPendingGroup() {
+    JsonNode reply = cluster.search("{'rerank':{'score':'counts.views + 10 * has(counts.views)'}}");
+    assertThat(ids(reply)).containsExactly("known", "waiting");
+    assertThat(reply.findValues("score")).map(JsonNode::asDouble).containsExactly(17.0, 0.0);
+  }
+
+  @Test
+  void aPendingVectorHasNoNeighbours() {
+    Map<String, ?> vector = Map.of("embedding.vector", new float[] {1, 2});
+    cluster.commit(List.of(cluster.record("known", vector), cluster.record("waiting", vector)));
+    String search = "{'vector':{'field':'embedding.vector','id':'waiting'}}";
+    assertThat(ids(cluster.search(search))).containsExactly("known");
+    commitWaitingFor("embedding");
+    assertThat(ids(cluster.search(search))).isEmpty();
   }
 
   @Test

@@ -112,6 +112,40 @@ class SightTest {
   }
 
   @Test
+  void onlyAnItemInSightHasNeighbours() {
+    cluster.commit(
+        List.of(
+            item("own", "a", "loaf"),
+            item("twin", "a", "loaf"),
+            item("other", "b", "loaf"),
+            TestCluster.hidden(item("down", "a", "loaf"))));
+    Sight studio = new Sight(true, TestCluster.json("{'catalog.category':'a'}"), null);
+    String near = "{'vector':{'field':'embedding.vector','id':'%s'},'include_hidden':%b}";
+    JsonNode body =
+        TestCluster.json(
+            "{'searches':[%s,%s,%s,%s]}"
+                .formatted(
+                    near.formatted("own", false),
+                    near.formatted("other", true),
+                    near.formatted("down", false),
+                    near.formatted("down", true)));
+    TestCluster.Node gateway = cluster.gateway();
+    Reservation memory = gateway.process.environment().memory().open();
+
+    assertThat(cluster.world.await(gateway.queries.searchAll(body, studio, memory)))
+        .map(result -> Set.copyOf(TestCluster.ids(TestCluster.render(result))))
+        .containsExactly(Set.of("twin"), Set.of(), Set.of(), Set.of("own", "twin"));
+    assertThatThrownBy(() -> cluster.world.await(gateway.queries.searchAll(body, VIEWER, memory)))
+        .isInstanceOf(ForbiddenReadException.class);
+    Sight titles = new Sight(false, null, List.of("catalog"));
+    for (String request :
+        List.of(near.formatted("own", false), "{'rerank':{'score':'counts.views'}}")) {
+      assertThatThrownBy(() -> search(titles, TestCluster.json(request)))
+          .isInstanceOf(ForbiddenReadException.class);
+    }
+  }
+
+  @Test
   void noPartOfAReplyShowsAnItemOutsideTheFilterOrAHiddenOne() {
     cluster.commit(
         List.of(

@@ -138,7 +138,7 @@ class VectorIndexTest {
       int oneIn = new int[] {1, 5, 20}[query % 3];
       IntPredicate filter = ordinal -> ordinal % oneIn == 0;
       float[] target = shape.draw(random);
-      VectorScan scan = new VectorScan(FIELD, target, 20);
+      VectorScan scan = new VectorScan(FIELD, target, 20, Boosting.NONE);
       scan.add(0, index.view(columns.snapshot()), SlotSections.ALL, new Only(ITEMS, filter));
       scan.stayWithin(4 * oneIn);
       List<Integer> found = scan.bestFirst().stream().map(VectorScan.Candidate::ordinal).toList();
@@ -229,7 +229,8 @@ class VectorIndexTest {
     }
 
     for (Map.Entry<VectorIndex.View, List<Integer>> view : views.entrySet()) {
-      VectorScan scan = new VectorScan(FIELD, Shape.UNSTRUCTURED.draw(random), ITEMS);
+      VectorScan scan =
+          new VectorScan(FIELD, Shape.UNSTRUCTURED.draw(random), ITEMS, Boosting.NONE);
       scan.add(0, view.getKey(), wanted, new Only(ITEMS, _ -> true));
       assertThat(scan.bestFirst().stream().map(VectorScan.Candidate::ordinal))
           .hasSizeLessThan(ITEMS / 4)
@@ -315,7 +316,7 @@ class VectorIndexTest {
   /** The view lists each item once, and at the angle of the vector that it had then. */
   private void assertHolds(VectorIndex.View view, Map<Integer, float[]> held) throws IOException {
     float[] target = Shape.UNSTRUCTURED.draw(random);
-    VectorScan scan = new VectorScan(FIELD, target, ITEMS);
+    VectorScan scan = new VectorScan(FIELD, target, ITEMS, Boosting.NONE);
     scan.add(0, view, SlotSections.ALL, new Only(ITEMS, _ -> true));
     List<VectorScan.Candidate> all = scan.bestFirst();
     assertThat(all.stream().map(VectorScan.Candidate::ordinal).sorted().toList())
@@ -325,7 +326,7 @@ class VectorIndexTest {
                 .sorted()
                 .toList());
     for (VectorScan.Candidate found : all) {
-      assertThat(found.highestCosine() - VectorUtil.cosine(held.get(found.ordinal()), target))
+      assertThat(found.highestScore() - VectorUtil.cosine(held.get(found.ordinal()), target))
           .isBetween(-0.002f, 0.01f);
     }
   }
@@ -339,7 +340,7 @@ class VectorIndexTest {
   }
 
   private int recalled(float[] target, IntPredicate filter) throws IOException {
-    VectorScan scan = new VectorScan(FIELD, target, 20);
+    VectorScan scan = new VectorScan(FIELD, target, 20, Boosting.NONE);
     scan.add(0, index.view(columns.snapshot()), SlotSections.ALL, new Only(ITEMS, filter));
     List<Integer> found =
         nearest(scan.bestFirst().stream().map(VectorScan.Candidate::ordinal), target);

@@ -47,6 +47,7 @@ public final class Call {
   private final RoutingContext routing;
   private final Context context;
   private final Reservation memory;
+  private final Trace trace;
   private final Grant grant;
   private final Supplier<CompletableFuture<Grant>> door;
   private final long admittedNanos = System.nanoTime();
@@ -58,12 +59,14 @@ public final class Call {
       RoutingContext routing,
       Context context,
       Reservation memory,
+      Trace trace,
       Grant grant,
       Supplier<CompletableFuture<Grant>> door) {
     this.door = door;
     this.routing = routing;
     this.context = context;
     this.memory = memory;
+    this.trace = trace;
     this.grant = grant;
   }
 
@@ -85,6 +88,10 @@ public final class Call {
       throw new InvalidInputException("a group's name has 1 to " + MAX_NAME_CHARS + " characters");
     }
     return name;
+  }
+
+  public Trace trace() {
+    return trace;
   }
 
   public Grant grant() {

@@ -80,8 +80,8 @@ final class Dispatcher {
   }
 
   private void handle(Route route, RoutingContext routing, IntFunction<Timer> timers) {
-    long startedAt = System.nanoTime();
     HttpServerRequest request = routing.request();
+    Trace trace = Trace.of(request);
     Context context = routing.vertx().getOrCreateContext();
     Executor eventLoop = task -> context.runOnContext(_ -> task.run());
     CompletableFuture<Grant> admitted = admit(route, request);
@@ -96,14 +96,18 @@ final class Dispatcher {
               routing,
               context,
               memory,
+              trace,
               refused == null ? grant : Grant.NOTHING,
               () -> checkKey(route, request));
       CompletableFuture<Reply> answered =
           refused == null ? answer(route, routing, call) : failedFuture(refused);
       answered.whenCompleteAsync(
           (reply, failure) -> {
+            trace.sign(request);
             int status = send(request, memory, failure == null ? reply : Refusal.replyTo(failure));
-            timers.apply(status).record(System.nanoTime() - startedAt, TimeUnit.NANOSECONDS);
+            timers
+                .apply(status)
+                .record(System.nanoTime() - trace.beganNanos(), TimeUnit.NANOSECONDS);
           },
           eventLoop);
     });
@@ -183,6 +187,7 @@ final class Dispatcher {
   }
 
   void send(HttpServerRequest request, Reply reply) {
+    Trace.of(request).sign(request);
     send(request, budget.open(), reply);
   }
 

@@ -32,15 +32,26 @@ public record Reply(
       List<T> elements,
       BiConsumer<JsonGenerator, T> element,
       Consumer<JsonGenerator> rest) {
+    return json(
+        listSteps(
+            name, Iterables.transform(elements, each -> out -> element.accept(out, each)), rest));
+  }
+
+  /** The steps of such an object, which may be nested in another's. */
+  public static Iterable<Consumer<JsonGenerator>> listSteps(
+      String name, Iterable<Consumer<JsonGenerator>> elements, Consumer<JsonGenerator> rest) {
     Consumer<JsonGenerator> start = out -> out.writeStartObject().writeArrayPropertyStart(name);
-    Iterable<Consumer<JsonGenerator>> middle =
-        Iterables.transform(elements, each -> out -> element.accept(out, each));
     Consumer<JsonGenerator> end =
         out -> {
           rest.accept(out.writeEndArray());
-          out.writeEndObject().writeRaw('\n');
+          out.writeEndObject();
         };
-    return inSteps("application/json", Iterables.concat(List.of(start), middle, List.of(end)));
+    return Iterables.concat(List.of(start), elements, List.of(end));
+  }
+
+  /** One JSON value that may be long. */
+  public static Reply json(Iterable<Consumer<JsonGenerator>> steps) {
+    return inSteps("application/json", Iterables.concat(steps, List.of(out -> out.writeRaw('\n'))));
   }
 
   /** One JSON value. */

@@ -13,6 +13,7 @@ import io.freshet.server.routes.read.ExplainRoutes;
 import io.freshet.server.routes.read.FeedRoutes;
 import io.freshet.server.routes.read.QueryRoutes;
 import io.freshet.server.routes.read.ReadTurns;
+import io.freshet.server.routes.read.SearchRoutes;
 import io.freshet.server.routes.read.StagingRoutes;
 import io.freshet.server.routes.status.NodeRoutes;
 import io.freshet.server.routes.status.StatusRoutes;
@@ -49,6 +50,7 @@ public final class Api {
       List<Route> gateway = new ArrayList<>();
       ReadTurns reads = new ReadTurns(backend.environment().loop());
       gateway.addAll(new ChangeRoutes(backend, new OutcomeCounters(meters)).routes());
+      gateway.addAll(new SearchRoutes(backend).routes());
       gateway.addAll(new QueryRoutes(backend).routes());
       gateway.addAll(new StagingRoutes(backend, reads).routes());
       gateway.addAll(new ExplainRoutes(backend, reads).routes());

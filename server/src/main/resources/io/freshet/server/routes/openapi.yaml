@@ -46,6 +46,37 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/SearchReply"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/searches:
+    post:
+      operationId: searchAll
+      summary: Answers several searches at one cut. If one fails, the request does.
+      x-roles: [search]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [searches]
+              properties:
+                searches: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Query"}}
+                wait_for: {type: string}
+                timeout_ms: {type: integer}
+                max_lag_ms: {$ref: "#/components/schemas/MaxLag"}
+      responses:
+        "200":
+          description: A result for each search, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results, took_ms, request_id]
+                properties:
+                  results: {type: array, items: {$ref: "#/components/schemas/SearchReply"}}
+                  took_ms: {type: number}
+                  request_id: {$ref: "#/components/schemas/RequestId"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/items/{id}:
     get:
       operationId: getItem
@@ -1136,7 +1167,20 @@ components:
         boost_when: {type: array, items: {type: object, required: [filter, factor]}}
         pin: {type: array, items: {type: string}}
         collapse: {type: object, required: [field]}
-        vector: {type: object}
+        rerank:
+          type: object
+          required: [score]
+          properties:
+            score: {type: string, description: An expression over fields and scores.}
+            top: {type: integer, minimum: 1, maximum: 1000, default: 100}
+        vector:
+          type: object
+          required: [field]
+          properties:
+            field: {type: string}
+            values: {type: array, items: {type: number}}
+            id: {type: string, description: "In place of values: the item whose neighbours are wanted."}
+        profile: {type: boolean}
         sort: {$ref: "#/components/schemas/Names"}
         limit: {type: integer}
         offset: {type: integer}
@@ -1173,6 +1217,13 @@ components:
         stale_sources: {$ref: "#/components/schemas/StaleSources"}
         provisional_scores: {const: true}
         suggestion: {type: string}
+        profile: {type: object, description: Milliseconds by stage and by node.}
+        took_ms: {type: number}
+        request_id: {$ref: "#/components/schemas/RequestId"}
+    RequestId:
+      description: The trace id of the request's `traceparent` header, or else random. Every reply has it in `X-Request-Id`.
+      type: string
+      pattern: "^[0-9a-f]{32}$"
     Job:
       type: object
       required: [name, group, input, state, rows, progress, outcomes, updated_at]

@@ -77,16 +77,17 @@ public final class FoldedFields {
     return new Recorded(fields);
   }
 
-  /** Gives the search back, with its filter's values spelled as they are staged. */
+  /** Gives the search back, with its filters' values spelled as they are staged. */
   public CompletableFuture<JsonNode> spellFilter(JsonNode search) {
-    if (sources.isEmpty() || !search.has("filter")) {
+    if (sources.isEmpty() || !(search.has("filter") || search.has("boost_when"))) {
       return completedFuture(search);
     }
     return refreshed()
         .thenApply(_ -> {
           Map<String, CaseFolding> fields = known;
           if (!fields.isEmpty()) {
-            spell(search.get("filter"), CaseFolding.NONE, fields);
+            spell(search.path("filter"), CaseFolding.NONE, fields);
+            spell(search.path("boost_when"), CaseFolding.NONE, fields);
           }
           return search;
         });

@@ -128,6 +128,14 @@ class ClientTest {
       assertThat(reply.total()).isEqualTo(20);
       assertThat(reply.hits().getFirst().groups().get("catalog").version())
           .isEqualTo(Version.of(1, 2));
+      List<SearchReply> both =
+          client.searchAll(
+              List.of(Map.of("q", "spelt", "limit", 3), Map.of("q", "quinoa", "profile", true)));
+      assertThat(both).map(one -> one.hits().size()).containsExactly(3, 0);
+      assertThat(both.getLast().profile().has("rank_ms")).isTrue();
+      assertThat(both.getLast().cut()).isNotNull().isEqualTo(both.getFirst().cut());
+      assertThat(List.of(reply, both.getLast()))
+          .allMatch(one -> one.tookMs() > 0 && one.requestId().length() == 32);
 
       writer.write(Change.put("loaf0", "catalog", Version.of(2), Map.of("titel", "x")));
       assertThatThrownBy(writer::flush)

@@ -102,6 +102,13 @@ class ParentSourcesTest {
     eventually(() ->
         assertThat(node.send("POST", "/v1/search", inAnyCase).json().path("total").asInt())
             .isEqualTo(ITEMS));
+    String boosted = "{'searches':[{'boost_when':[{'filter':{'table.state':'OK'},'factor':3}]}]}";
+    assertThat(
+            node.send("POST", "/v1/searches", boosted)
+                .json()
+                .at("/results/0/hits/0/score")
+                .asDouble())
+        .isEqualTo(3);
     postgres.execute("postgres", "update creators set state = 'Banned'");
     expectVisible("table", 0);
 

@@ -174,7 +174,8 @@ public final class SearchAdmission {
    */
   public Ticket admit(JsonNode search) {
     int kind = Kinds.of(search);
-    boolean awaitsAWrite = search.has("wait_for");
+    boolean awaitsAWrite =
+        search.has("wait_for") || search.path("searches").findValue("wait_for") != null;
     synchronized (this) {
       long now = loop.nanoTime();
       boolean rare = kinds.arrives(kind, now);

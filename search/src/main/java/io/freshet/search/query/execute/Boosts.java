@@ -3,12 +3,14 @@ package io.freshet.search.query.execute;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.query.wire.Boost;
 import io.freshet.search.query.wire.Explanation;
 import io.freshet.search.query.wire.FilterBoost;
 import io.freshet.search.query.wire.Search;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 
@@ -25,7 +27,8 @@ final class Boosts {
   /**
    * @param passing the docs to which it applies, for each leaf of each view
    */
-  private record Factor(float value, IdentityHashMap<SearchView, List<DocSet>> passing) {
+  private record Factor(
+      float value, Condition passes, IdentityHashMap<SearchView, List<DocSet>> passing) {
     void apply(SearchView view, long[] places, float[] products) {
       List<DocSet> leaves = passing.getOrDefault(view, List.of());
       for (int i = 0; i < places.length; i++) {
@@ -36,6 +39,9 @@ final class Boosts {
       }
     }
   }
+
+  /** The items that meet these conditions, none of which has a factor above the ceiling. */
+  record Band(List<Condition> conditions, float ceiling) {}
 
   private final List<Factor> factors = new ArrayList<>();
   private final float sumOfWeights;
@@ -52,13 +58,13 @@ final class Boosts {
       for (Segment segment : shards.segments()) {
         byLeaf.computeIfAbsent(segment.view(), _ -> new ArrayList<>()).add(passes.in(segment));
       }
-      factors.add(new Factor(boost.getFactor(), byLeaf));
+      factors.add(new Factor(boost.getFactor(), passes, byLeaf));
     }
-    ceiling = timesHighestFactors(sumOfWeights);
+    ceiling = timesHighest(factors, sumOfWeights);
   }
 
   /** It multiplies as {@link #read} does, so that no rounding lifts an item above it. */
-  private float timesHighestFactors(float sum) {
+  private static float timesHighest(List<Factor> factors, float sum) {
     float product = sum;
     for (Factor factor : factors) {
       product *= Math.max(1, factor.value);
@@ -70,12 +76,43 @@ final class Boosts {
     return ceiling;
   }
 
+  /**
+   * Divides all items by the first filter that raises their score. A large factor for a few items
+   * then does not keep a search from ruling out the others.
+   */
+  List<Band> bands() {
+    List<Band> bands = new ArrayList<>();
+    List<Factor> raising =
+        factors.stream()
+            .filter(factor -> factor.value > 1)
+            .sorted(Comparator.comparingDouble(Factor::value).reversed())
+            .toList();
+    List<Condition> inNoEarlier = new ArrayList<>();
+    List<Factor> possible = new ArrayList<>(factors);
+    for (Factor factor : raising) {
+      List<Condition> own = new ArrayList<>(inNoEarlier);
+      own.add(factor.passes);
+      bands.add(new Band(own, timesHighest(possible, sumOfWeights)));
+      inNoEarlier.add(segment -> DocSets.not(factor.passes.in(segment)));
+      possible.remove(factor);
+    }
+    bands.add(new Band(inNoEarlier, sumOfWeights));
+    return bands;
+  }
+
   /** The ceiling for the items whose value for one of the boosts is at most this. */
   float ceilingWith(Boost boost, long value) {
     long best = boost.getDecays() ? Math.min(value, (long) boost.getMin()) : value;
-    return timesHighestFactors(
+    return timesHighest(
+        factors,
         (float)
             (sumOfWeights - boost.getWeight() * (1 - (value == ABSENT ? 0 : share(boost, best)))));
+  }
+
+  float of(SearchView view, int ordinal) {
+    float[] product = new float[1];
+    read(view, new int[] {ordinal}, 1, product);
+    return product[0];
   }
 
   void read(SearchView view, int[] ordinals, int count, float[] products) {

@@ -29,6 +29,10 @@ public final class Deadline {
     alarm = action;
   }
 
+  long nanoTime() {
+    return clock.getAsLong();
+  }
+
   public boolean hasPassed() {
     return abandoned || clock.getAsLong() - endNanos > 0;
   }

@@ -85,6 +85,9 @@ final class HitRanking {
     List<RankedItem> hits = new ArrayList<>();
     for (TopHits.Candidate found : rank(stage, matcher).bestFirst()) {
       RankedItem.Builder hit = found.toWire().setScore(found.score() + lead);
+      if (search.hasRerank()) {
+        RerankInputs.add(search, found, hit).setWordsScore(found.score());
+      }
       if (search.getExplain()) {
         hit.setExplanation(explain(found).setEveryWord(lead));
       }
@@ -160,12 +163,11 @@ final class HitRanking {
 
   /** For a sort that has the score among its keys. */
   private float score(Segment segment, int doc) {
-    float[] boost = new float[1];
-    boosts.read(segment.view(), new int[] {segment.ordinal(doc)}, 1, boost);
+    float boost = boosts.of(segment.view(), segment.ordinal(doc));
     if (!hasWords) {
-      return boost[0];
+      return boost;
     }
     SegmentWords found = words.in(segment);
-    return (float) found.score(doc, found.wholeFieldScore(doc)) * boost[0];
+    return (float) found.score(doc, found.wholeFieldScore(doc)) * boost;
   }
 }

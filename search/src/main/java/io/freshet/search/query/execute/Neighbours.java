@@ -2,6 +2,8 @@ package io.freshet.search.query.execute;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.freshet.model.Fields;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
@@ -10,7 +12,9 @@ import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.NearVector;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
+import io.freshet.search.vector.Boosting;
 import io.freshet.search.vector.VectorScan;
 import io.freshet.search.vector.VectorScan.Candidate;
 import java.io.IOException;
@@ -21,26 +25,36 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the visible items nearest to a vector, and ranks them by their exact cosines. */
+/**
+ * Finds the visible items nearest to a vector, and ranks them by their exact cosines, times any
+ * boosts.
+ */
 final class Neighbours {
   /** With this margin, a node is asked again in about one search in three hundred. */
   private static final double DEVIATIONS = 3;
 
+  private final Search search;
   private final ShardSet shards;
-  private final Matcher filter;
-  private final Filter conditions;
+  private final Conditions conditions;
   private final Deadline deadline;
   private final FieldRef field;
   private final float[] target;
-
   private final NearVector near;
   private final int wanted;
   private final boolean isFused;
+  private final TopHits top;
 
-  Neighbours(Search search, ShardSet shards, Matcher filter) {
-    this.filter = filter;
-    this.conditions = search.getFilter();
+  /** Null if there are none, or they act on the words. */
+  private final @Nullable Boosts boosts;
+
+  /** Of all that were offered, where an explanation or a second stage needs them. */
+  private final Table<Integer, Integer, Float> cosines = HashBasedTable.create();
+
+  Neighbours(Search search, ShardSet shards, Conditions conditions) {
+    this.search = search;
+    this.conditions = conditions;
     this.shards = shards;
     this.deadline = shards.deadline();
     this.near = search.getVector();
@@ -51,10 +65,30 @@ final class Neighbours {
     }
     this.wanted = search.getDepth();
     this.isFused = search.getWords().getWantedCount() > 0;
+    this.top = new TopHits(wanted, PageCursor.getDefaultInstance(), shards.memory());
+    boolean isBoosted = !isFused && search.getBoostsCount() + search.getFilterBoostsCount() > 0;
+    this.boosts = isBoosted ? new Boosts(search, shards, conditions.filters) : null;
   }
 
   void addTo(QueryReply.Builder reply) throws IOException {
-    VectorScan scan = new VectorScan(field, target, wanted);
+    if (boosts == null) {
+      float floor = rank(conditions.allowed(), Boosting.NONE);
+      if (floor > Float.NEGATIVE_INFINITY) {
+        reply.setLeastCosine(floor);
+      }
+    } else {
+      Boosting.Factors factors = (shard, ordinal) -> boosts.of(view(shard), ordinal);
+      for (Boosts.Band band : boosts.bands()) {
+        Matcher members = conditions.allowed(band.conditions().toArray(Condition[]::new));
+        rank(members, new Boosting(factors, band.ceiling()));
+      }
+    }
+    top.bestFirst().forEach(hit -> reply.addNeighbours(toWire(hit)));
+  }
+
+  /** Offers the best of these items, and returns the cosine below which it has not looked. */
+  private float rank(Matcher filter, Boosting boosting) throws IOException {
+    VectorScan scan = new VectorScan(field, target, wanted, boosting);
     if (isFused) {
       // One missed neighbour would shift every later rank, so that pages repeat and skip items.
       scan.missNone();
@@ -66,42 +100,68 @@ final class Neighbours {
           scan.add(
               shard,
               view.vectors(),
-              sections(conditions, view),
+              sections(search.getFilter(), view),
               new Passing(filter, view, shards.segmentsOf(shard)));
         });
 
+    scan.startFrom(top.worstScore());
     if (near.hasBar()) {
       scan.startFrom(near.getBar());
-    } else if (near.getShown() > 0 && filter.isListed(shards.segments())) {
+    } else if (boosts == null && near.getShown() > 0 && filter.isListed(shards.segments())) {
       scan.stayWithin(reach(filter.estimate(shards.segments()) / scan.size()));
     }
-    TopHits top = new TopHits(wanted, PageCursor.getDefaultInstance(), shards.memory());
-    List<Candidate> candidates = scan.bestFirst();
+    offer(scan.bestFirst(), boosting);
+    return scan.floor();
+  }
+
+  private void offer(List<Candidate> candidates, Boosting boosting) {
     // An exact value is in a record, which may be on the disk. The likely ones are read together.
-    float likely = candidates.size() < wanted ? -1 : candidates.get(wanted - 1).cosine();
+    float likely = candidates.size() < wanted ? -1 : candidates.get(wanted - 1).score();
     List<Supplier<Fields>> values = new ArrayList<>();
     for (int at = 0;
-        at < candidates.size() && candidates.get(at).highestCosine() >= top.worstScore();
+        at < candidates.size() && candidates.get(at).highestScore() >= top.worstScore();
         at++) {
       while (values.size() < Math.min(candidates.size(), at + RecordFetcher.MOST_READS_AHEAD)
-          && (values.size() == at || candidates.get(values.size()).highestCosine() >= likely)) {
+          && (values.size() == at || candidates.get(values.size()).highestScore() >= likely)) {
         values.add(request(candidates.get(values.size())));
       }
       deadline.check();
-      Candidate candidate = candidates.get(at);
-      SearchView view = requireNonNull(shards.views().get(candidate.source()));
-      int ordinal = candidate.ordinal();
-      float score = cosine(values.get(at).get());
-      top.offerScored(score, (int) view.hashes().get(ordinal), candidate.source(), view, ordinal);
-    }
-    reply.addAllNeighbours(top.inOrder());
-    if (scan.floor() > Float.NEGATIVE_INFINITY) {
-      reply.setLeastCosine(scan.floor());
+      int shard = candidates.get(at).source();
+      int ordinal = candidates.get(at).ordinal();
+      SearchView view = view(shard);
+      float cosine = cosine(values.get(at).get());
+      if (search.getExplain() || search.hasRerank()) {
+        cosines.put(shard, ordinal, cosine);
+      }
+      float score = Boosting.score(cosine, boosting.factors().of(shard, ordinal));
+      top.offerScored(score, (int) view.hashes().get(ordinal), shard, view, ordinal);
     }
   }
 
+  private RankedItem.Builder toWire(TopHits.Candidate hit) {
+    RankedItem.Builder wire = hit.toWire();
+    if (search.hasRerank()) {
+      RerankInputs.add(search, hit, wire).setCosine(cosineOf(hit));
+    }
+    if (search.getExplain()) {
+      wire.getExplanationBuilder().setCosine(cosineOf(hit));
+      if (boosts != null) {
+        boosts.explain(hit.view(), hit.ordinal(), wire.getExplanationBuilder());
+      }
+    }
+    return wire;
+  }
+
+  private float cosineOf(TopHits.Candidate hit) {
+    return requireNonNull(cosines.get(hit.shard(), hit.ordinal()));
+  }
+
+  private SearchView view(int shard) {
+    return requireNonNull(shards.views().get(shard));
+  }
+
   private Supplier<Fields> request(Candidate candidate) {
-    return requireNonNull(shards.views().get(candidate.source()))
+    return view(candidate.source())
         .requestValue(candidate.ordinal(), field.group(), Float.BYTES * target.length);
   }
 

@@ -10,6 +10,7 @@ import io.freshet.search.query.wire.Search;
 import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
 /**
@@ -21,6 +22,7 @@ public final class NodeSearch {
   private final ShardSet shards;
   private final WordQuery words;
   private final Conditions conditions;
+  private long lapNanos;
 
   /**
    * @param search with statistics, if its words are scored
@@ -33,6 +35,7 @@ public final class NodeSearch {
       SearchMemory.Claim memory,
       Deadline deadline) {
     this.search = search;
+    lapNanos = search.getProfile() ? deadline.nanoTime() : 0;
     hasWords = search.getWords().getWantedCount() > 0;
     shards = new ShardSet(Maps.transformValues(views, SearchView.class::cast), memory, deadline);
     words = new WordQuery(search, shards, cache);
@@ -47,16 +50,35 @@ public final class NodeSearch {
       reply.addAllHits(new HitRanking(search, shards, words, conditions).run());
       reply.setCollapseLimit(search.getCollapse().getLimit());
     }
-    if (search.getDepth() > 0 && search.hasVector()) {
-      new Neighbours(search, shards, conditions.allowed()).addTo(reply);
+    int hitsMicros = lap();
+    if (search.getDepth() > 0 && search.getVector().getValuesCount() > 0) {
+      new Neighbours(search, shards, conditions).addTo(reply);
     }
+    int vectorMicros = lap();
     if (search.getCount() || search.getFacetsCount() > 0) {
       addCounts(reply);
     }
+    int countsMicros = lap();
     if (search.hasProofread()) {
       SpellingCounter spellings = new SpellingCounter(shards, words, conditions.allowed());
       reply.addAllSpellings(spellings.count(search.getProofread()));
     }
+    if (search.getProfile()) {
+      reply
+          .addProfilesBuilder()
+          .addAllShards(shards.views().keySet())
+          .setHitsMicros(hitsMicros)
+          .setVectorMicros(vectorMicros)
+          .setCountsMicros(countsMicros)
+          .setSuggestMicros(lap());
+    }
+  }
+
+  /** The microseconds since the last call. Only a profile reads the clock. */
+  private int lap() {
+    long began = lapNanos;
+    lapNanos = search.getProfile() ? shards.deadline().nanoTime() : 0;
+    return (int) TimeUnit.NANOSECONDS.toMicros(lapNanos - began);
   }
 
   /** A facet that ignores a part of the filter needs a pass of its own. */
@@ -85,8 +107,10 @@ public final class NodeSearch {
             facet,
             segment ->
                 DocSets.any(List.of(conditions.wanted(segment), conditions.pinned.in(segment))));
-    if (!search.hasVector()) {
-      matcher.search(shards.segments(), counts::in);
+    if (search.getVector().getValuesCount() == 0) {
+      if (hasWords || !search.hasVector()) {
+        matcher.search(shards.segments(), counts::in);
+      }
       return;
     }
     conditions

@@ -167,8 +167,4 @@ final class TopHits {
     hits.sort(ORDER);
     return hits;
   }
-
-  List<RankedItem> inOrder() {
-    return bestFirst().stream().map(hit -> hit.toWire().build()).toList();
-  }
 }

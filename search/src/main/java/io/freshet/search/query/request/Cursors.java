@@ -36,7 +36,7 @@ public final class Cursors {
             .setId(last.getId())
             .setStatistics(search.getStatistics())
             .setNowMillis(search.getNowMillis())
-            .setPassed(search.hasCollapse() ? passed : 0)
+            .setPassed(isRankedFromTheStart(search) ? passed : 0)
             .build();
     return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
   }
@@ -70,9 +70,14 @@ public final class Cursors {
       }
       into.setStatistics(cursor.getStatistics());
     }
-    (into.hasCollapse() ? into.getCollapseBuilder().getAfterBuilder() : into.getAfterBuilder())
+    (isRankedFromTheStart(search) ? into.getResumeBuilder() : into.getAfterBuilder())
         .setKey(cursor.getKey())
         .setId(cursor.getId());
+  }
+
+  /** Whether a hit's place depends on the hits above it. */
+  private static boolean isRankedFromTheStart(Search search) {
+    return search.hasCollapse() || search.hasRerank();
   }
 
   /** A cursor comes from the client, so its numbers are checked before a replica scores by them. */
@@ -89,15 +94,17 @@ public final class Cursors {
 
   /** Covers what gives a hit its key. The filter does not, so it may change between pages. */
   private static int orderHash(Search search) {
-    Search order =
+    Search.Builder order =
         Search.newBuilder()
             .setWords(withoutIdleSettings(search))
             .addAllBoosts(search.getBoostsList())
             .addAllFilterBoosts(search.getFilterBoostsList())
             .addAllPins(search.getPinsList())
-            .addAllSort(search.getSortList())
-            .build();
-    return Hashing.murmur3_32_fixed().hashBytes(order.toByteArray()).asInt();
+            .addAllSort(search.getSortList());
+    if (search.hasRerank()) {
+      order.setRerank(search.getRerank());
+    }
+    return Hashing.murmur3_32_fixed().hashBytes(order.build().toByteArray()).asInt();
   }
 
   /** Leaves out what the configuration put into a search, where no hit's key depends on it. */

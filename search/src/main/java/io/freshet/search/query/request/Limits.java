@@ -16,6 +16,11 @@ final class Limits {
   static final int BOOSTS = 8;
   static final int BOOST_WEIGHT = 10;
   static final int BOOST_FACTOR = 1000;
+  static final int RERANKED_HITS = 1000;
+  static final int EXPRESSION_CHARS = 2048;
+  static final int EXPRESSION_NESTING = 32;
+  static final int EXPRESSION_FIELDS = 32;
+  static final int SEARCHES_AT_ONE_CUT = 32;
   static final int PINS = 100;
   static final int HITS_OF_A_VALUE = 100;
   static final int FIELD_WEIGHT = 1000;

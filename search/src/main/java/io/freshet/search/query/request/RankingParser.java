@@ -8,15 +8,16 @@ import io.freshet.search.index.IndexFields;
 import io.freshet.search.query.wire.Boost;
 import io.freshet.search.query.wire.Collapse;
 import io.freshet.search.query.wire.FilterBoost;
+import io.freshet.search.query.wire.Rerank;
 import io.freshet.search.query.wire.SortKey;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 
-/** Reads what orders the hits: boosts, sort keys, pins and collapsing. */
+/** Reads what orders the hits: boosts, sort keys, pins, collapsing and the second stage. */
 final class RankingParser {
   private static final String SCORE = "score";
+  private static final int DEFAULT_RERANKED = 100;
 
   private final Configuration configuration;
   private final Times times;
@@ -58,13 +59,8 @@ final class RankingParser {
             settings
                 .optional("origin")
                 .map(at -> point(field, at))
-                .orElseGet(this::endOfThisMinute))
+                .orElseGet(() -> (double) IndexFields.toLong(times.endOfThisMinute())))
         .setSpan(1000.0 * Times.span(settings.required("half_life")).toMillis());
-  }
-
-  /** So that a search which is repeated gives the same scores. */
-  private double endOfThisMinute() {
-    return (double) IndexFields.toLong(times.now().truncatedTo(ChronoUnit.MINUTES).plusSeconds(60));
   }
 
   private Boost.Builder rising(NamedField field, Input settings) {
@@ -122,6 +118,18 @@ final class RankingParser {
         .setIsKeyword(field.spec().type() == FieldType.KEYWORD)
         .setLimit(
             collapse.optional("limit").map(at -> at.integer(1, Limits.HITS_OF_A_VALUE)).orElse(1))
+        .build();
+  }
+
+  Rerank rerank(Input rerank) {
+    rerank.withKeys(List.of("top", SCORE));
+    return new ExpressionParser(configuration, times, rerank.required(SCORE))
+        .parse()
+        .setTop(
+            rerank
+                .optional("top")
+                .map(at -> at.integer(1, Limits.RERANKED_HITS))
+                .orElse(DEFAULT_RERANKED))
         .build();
   }
 

@@ -11,6 +11,7 @@ import io.freshet.search.query.request.SearchRequest.FacetRequest;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FieldChoice;
 import io.freshet.search.query.wire.FieldId;
+import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.NearVector;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.Search;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads the body of a search. {@code docs/search.md} describes it. */
 public final class RequestParser {
@@ -52,6 +54,8 @@ public final class RequestParser {
           "boost_when",
           "pin",
           "collapse",
+          "rerank",
+          "profile",
           "sort",
           "limit",
           "offset",
@@ -112,13 +116,18 @@ public final class RequestParser {
     boolean hybrid = search.hasVector() && words.getWantedCount() > 0;
     int ranked =
         Math.clamp((long) cursor.getPassed() + offset + limit, offset + limit, Limits.PAGE_DEPTH);
-    search.setDepth(limit == 0 ? 0 : Math.max(ranked, hybrid ? SearchRequest.FUSION_DEPTH : 0));
+    int reranked = search.getRerank().getTop();
+    int least =
+        Math.max(
+            search.hasRerank() ? search.getPinsCount() + reranked : 0,
+            hybrid ? SearchRequest.FUSION_DEPTH : 0);
+    search.setDepth(limit == 0 ? 0 : Math.max(ranked, least));
 
-    search.setExplain(body.flag("explain"));
-    if (search.getExplain() && ranked > Limits.EXPLAINED_HITS) {
+    search.setExplain(body.flag("explain")).setProfile(body.flag("profile"));
+    if (search.getExplain() && Math.max(ranked, reranked) > Limits.EXPLAINED_HITS) {
       throw body.required("explain")
           .refuse(
-              "offset plus limit may then be at most %d, counting the earlier pages of a 'collapse'"
+              "offset plus limit may then be at most %d, counting the earlier pages of a 'collapse' or a 'rerank', and so may its 'top'"
                   .formatted(Limits.EXPLAINED_HITS));
     }
     if (body.flag("suggest")) {
@@ -131,6 +140,7 @@ public final class RequestParser {
     List<FacetRequest> facets =
         body.optional("facets").map(new FacetParser(configuration)::parse).orElse(List.of());
     facets.forEach(facet -> FacetParser.add(facet, search));
+    body.optional("vector").flatMap(at -> at.optional("id")).ifPresent(id -> leaveOut(id, search));
 
     Optional<Fence> waitFor = body.optional("wait_for").map(this::fence);
     Duration timeout =
@@ -160,6 +170,7 @@ public final class RequestParser {
     body.optional("sort").map(ranking::sort).ifPresent(search::addAllSort);
     body.optional("pin").map(RankingParser::pins).ifPresent(search::addAllPins);
     body.optional("collapse").map(ranking::collapse).ifPresent(search::setCollapse);
+    body.optional("rerank").map(ranking::rerank).ifPresent(search::setRerank);
     if (times.wasAsked()) {
       search.setNowMillis(orderMillis);
     }
@@ -187,16 +198,40 @@ public final class RequestParser {
   }
 
   private NearVector vector(Input vector) {
-    vector.withKeys(List.of("field", "values"));
+    vector.withKeys(List.of("field", "values", "id"));
     Input name = vector.required("field");
     NamedField field =
         NamedField.indexed(configuration, name.text(), EnumSet.of(FieldType.VECTOR), name);
+    if (vector.optional("id").isPresent()) {
+      if (vector.optional("values").isPresent()) {
+        throw vector.refuse("give either 'values', or the 'id' of the item that has them");
+      }
+      Search source = searchFor(vector.required("id"));
+      return NearVector.newBuilder().setField(field.id()).setSource(source).build();
+    }
     Input given = vector.required("values");
     List<Float> values = Floats.asList((float[]) given.value(field.spec()));
     if (values.stream().allMatch(value -> value == 0)) {
       throw given.refuse("a vector of zeros has no direction to compare");
     }
     return NearVector.newBuilder().setField(field.id()).addAllValues(values).build();
+  }
+
+  private Search searchFor(Input id) {
+    ObjectNode search =
+        Json.MAPPER
+            .createObjectNode()
+            .put("limit", 1)
+            .put("include_hidden", body.flag("include_hidden"));
+    search.putObject("filter").put("id", id.id().toStringUtf8());
+    return new RequestParser(configuration, new Input(search, ""), nowMillis).parse().search();
+  }
+
+  /** An item is not its own neighbour. */
+  private static void leaveOut(Input id, Search.Builder search) {
+    Filter.Builder others = Filter.newBuilder();
+    others.getNotBuilder().getIdsBuilder().addIds(id.id());
+    SearchRequest.restrict(search, others.build());
   }
 
   private void refuseWhatVectorsCannotDo(Search.Builder search) {
@@ -210,13 +245,8 @@ public final class RequestParser {
       throw body.required(search.hasCollapse() ? "collapse" : "pin")
           .refuse("it does not go with a vector");
     }
-    if (search.hasAfter()) {
+    if (search.hasAfter() || search.hasResume()) {
       throw body.required("after").refuse("a vector search is paged with 'offset'");
-    }
-    if (search.getBoostsCount() + search.getFilterBoostsCount() > 0
-        && search.getWords().getWantedCount() == 0) {
-      throw body.required(search.getBoostsCount() > 0 ? "boost" : "boost_when")
-          .refuse("beside a vector, a boost needs words in 'q' to act on");
     }
   }
 

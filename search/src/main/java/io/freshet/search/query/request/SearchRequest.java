@@ -51,20 +51,29 @@ public record SearchRequest(
 
   /** The same among only the items that pass a further filter, which no facet ignores. */
   public SearchRequest within(Filter scope) {
-    Search.Builder narrowed = search.toBuilder().clearFilter();
-    narrowed.getFilterBuilder().getAllBuilder().addFilters(search.getFilter()).addFilters(scope);
+    Search.Builder narrowed = search.toBuilder();
+    restrict(narrowed, scope);
+    if (search.getVector().hasSource()) {
+      restrict(narrowed.getVectorBuilder().getSourceBuilder(), scope);
+    }
     return with(narrowed.build());
   }
 
+  static void restrict(Search.Builder search, Filter further) {
+    Filter.Builder both = Filter.newBuilder();
+    both.getAllBuilder().addFilters(search.getFilter()).addFilters(further);
+    search.setFilter(both);
+  }
+
   /**
-   * The same search of collapsed hits, ranked further.
+   * The same search, whose pages are ranked from the start, ranked further.
    *
    * @throws InvalidInputException if it is at the limit
    */
   public SearchRequest deeper() {
     if (search.getDepth() >= Limits.PAGE_DEPTH) {
       throw new InvalidInputException(
-          "after: with 'collapse' the pages end after " + Limits.PAGE_DEPTH + " hits");
+          "after: with 'collapse' or 'rerank' the pages end after " + Limits.PAGE_DEPTH + " hits");
     }
     return with(
         search.toBuilder().setDepth(Math.min(Limits.PAGE_DEPTH, 2 * search.getDepth())).build());

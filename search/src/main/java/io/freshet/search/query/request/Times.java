@@ -3,6 +3,7 @@ package io.freshet.search.query.request;
 import io.freshet.model.config.FieldType;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,6 +22,11 @@ final class Times {
   Instant now() {
     wasAsked = true;
     return Instant.ofEpochMilli(nowMillis);
+  }
+
+  /** So that a search which is repeated gives the same scores. */
+  Instant endOfThisMinute() {
+    return now().truncatedTo(ChronoUnit.MINUTES).plusSeconds(60);
   }
 
   /** Whether anything that was read depends on the time. */
@@ -49,11 +55,17 @@ final class Times {
   }
 
   static Duration span(Input given) {
-    Matcher span = SPAN.matcher(given.json().asString(""));
-    if (!span.matches() || !durationOf(span).isPositive()) {
+    Duration span = span(given.json().asString(""));
+    if (!span.isPositive()) {
       throw given.refuse("expected a span of time such as 12h or 7d (units: s, m, h, d, w)");
     }
-    return durationOf(span);
+    return span;
+  }
+
+  /** Zero if the text is no span. */
+  static Duration span(String text) {
+    Matcher span = SPAN.matcher(text);
+    return span.matches() ? durationOf(span) : Duration.ZERO;
   }
 
   private static Duration durationOf(Matcher span) {

@@ -1,12 +1,10 @@
 package io.freshet.server.routes.read;
 
 import io.freshet.model.Fence;
-import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
-import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.search.query.SearchResult;
 import io.freshet.search.query.request.Sight;
@@ -17,7 +15,6 @@ import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.Fences;
-import io.freshet.server.routes.MapProof;
 import io.freshet.server.routes.Staleness;
 import io.freshet.server.security.Permission;
 import java.time.Duration;
@@ -26,12 +23,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.databind.JsonNode;
 
-/** What viewers see: search, get-by-id and the cut. */
+/** What viewers see: get-by-id and the cut. */
 public final class QueryRoutes {
 
-  private static final String MAX_LAG = "max_lag_ms";
+  private static final String MAX_LAG = SearchRoutes.MAX_LAG;
 
   private final Backend backend;
 
@@ -41,56 +37,11 @@ public final class QueryRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.post("/v1/search", this::search)
-            .allow(Permission.SEARCH)
-            .provided(backend::requireOpenToViewers),
         Route.get("/v1/items/{id}", this::item)
             .allow(Permission.SEARCH)
             .taking("wait_for", MAX_LAG, "include_hidden")
             .provided(backend::requireOpenToViewers),
         Route.get("/v1/cut", this::cut).allowAnyKey().taking("wait_for", "timeout_ms"));
-  }
-
-  private CompletableFuture<Reply> search(Call call) {
-    return call.body()
-        .thenApply(Json::readTree)
-        .thenCompose(backend.sources()::spellFilter)
-        .thenCompose(
-            query -> search(call, query.isMissingNode() ? Json.MAPPER.createObjectNode() : query));
-  }
-
-  private CompletableFuture<Reply> search(Call call, JsonNode query) {
-    Staleness staleness = backend.staleness();
-    if (query.hasNonNull(MAX_LAG)) {
-      JsonNode most = query.path(MAX_LAG);
-      if (!most.isInt() || most.intValue() < 1) {
-        throw new InvalidInputException(
-            MAX_LAG + " must be a whole number from 1 to " + Integer.MAX_VALUE);
-      }
-      staleness.requireWithin(most.intValue());
-    }
-    return new MapProof(backend.view(), backend.admin())
-        .guard(() ->
-            backend
-                .sightOf(call)
-                .thenCompose(sight ->
-                    call.whileClientWaits(backend.queries().search(query, sight, call.memory()))))
-        .thenApply(this::ifStillOpen)
-        .handle((result, failure) ->
-            failure == null
-                ? page(result.withLagging(staleness.shards()), staleness)
-                : Refusal.replyTo(failure));
-  }
-
-  private static Reply page(SearchResult result, Staleness staleness) {
-    return Reply.list(
-        "hits",
-        result.hits(),
-        result::writeHit,
-        out -> {
-          result.writeRest(out);
-          staleness.writeSources(out);
-        });
   }
 
   /** Replicas answer a node that knows the cluster to be closed, as this one may by now. */
