@@ -28,18 +28,33 @@ Staging refuses the event that shows a move. The connector opens the gap, stores
 
 A column as the version still orders the stream against imports and lookups. With one, a move opens a gap only if the column goes back too. Such sources survived a failover in 0.4.0, and should not answer 503 now.
 
-## Changes behind a blocking snapshot
+## Changes behind a snapshot
 
-The stream goes on from where it paused, so the next changes of a row may be older than the snapshot's row. No event says which.
+After a blocking snapshot the stream goes on from where it paused, and PostgreSQL's repeated snapshot reads each table later than its position. So the next changes of a row may be older than the snapshot's row.
 
-| Option (only the last was built) | Trouble |
+| Option (only the last two were built) | Trouble |
 |---|---|
 | Apply them | Reads go back, and a takedown is lifted until the stream has caught up |
 | Drop those that are dated before the snapshot | A commit is dated before it shows, and MariaDB's long before. Such a change would be lost for good |
-| Ignore the snapshot's rows | A snapshot is how users mend a loss that Freshet cannot see |
-| **Let them wait until the row's content comes** | Chosen (`BehindSnapshot`). A wrong guess costs up to 20 s, and never a change. Offsets are not committed meanwhile |
+| Ignore the snapshot's rows, or let them wait for the stream | A snapshot is how users mend a loss that Freshet cannot see. On a quiet table the mend would never come |
+| Stage them under a hold | Hides items in ordinary use, an owner's delete has no pending form, and only a sweep could find the holds again |
+| Let them wait up to 20 s and 16 MB, if dated up to 1.5 s after the snapshot | The first version. Each of the three numbers was a guess, past which [reads went back](bugs/reads-go-back-behind-blocking-snapshot.md) |
+| **Let them wait until the stream shows which they are** | Chosen (`BehindSnapshot`). A wait can last as long as the table is quiet, and the source is named meanwhile |
 
-If Kafka Connect stays down for over 20 s in the middle of that catch-up, or over 16 MB wait, the older changes are served until the rest comes.
+Three things keep such a wait rare. Staging notes whether a snapshot's row changed the value (`LogOrder.aheadUntil`), and behind one that did not, the stream's own order is safe.
+A row that did change it is reached by the stream, unless a change was lost. And an old row in the event settles the question at once.
+The bound is Connect's time in the row's envelope, since the database dates a whole snapshot by its start.
+
+What remains cannot be told from the events. Take a snapshot's row S, then an update C without an old row, dated before S was read, and then silence.
+Either C is older and Connect has stalled, or a change was lost and C is the newest. So S stays, and the source is named. Heartbeats would tell the two apart, but they are in another topic, and off by default.
+
+Two assumptions are left, and `docs/kafka.md` states them beside the clocks:
+
+- The snapshot at a partition's offset 0 is taken to be exact. One whose first attempt sent nothing there looks the same (the model's seed 184). Doubting every first snapshot would leave a new user's quiet table stale after any update during it.
+- A later change in another partition counts after 20 s, and once all partitions are read. It misleads only if Connect crashes between the two partitions' writes, and stays down longer. Without it, each partition would need a change of its own. One that is under 1.5 s later counts likewise, for the clocks' sake.
+
+The topic is the store of what waits. A change that a later one replaces whole is not kept. With 16 MB waiting, the reader follows only those rows, and then goes back to where it began to skip.
+Two first versions failed in the model. Leaving out a MariaDB change with a later time let its copy pass for new. Going back to the last commit looped for ever on a change that loses by its life, and so leaves no trace.
 
 ## Compressed transactions
 

@@ -36,15 +36,15 @@ Every read is judged against the rows' histories, and the index must end equal t
 | Choice | Why |
 |---|---|
 | A second reader judges staging after every single change | Searches alone passed a build whose rules let values go back behind a blocking snapshot. The wrong value lasted less than one cut |
-| An id is excused from "no read goes back" if a snapshot's row held a change that was dated after the row | No event then says which of the following changes are older. That is 5 to 52 of the 300 ids in a run. They must still end equal |
-| It does not require that a new item never shows an old one's row | Without a `life`, a snapshot does not show that an item is new. The old row goes when its own delete is read |
+| No id is excused from "no read goes back" | At first those were whose snapshot's row held a change that was dated after it, 5 to 52 of the 300 in a run. [Such changes now wait](log-order.md#changes-behind-a-snapshot) |
+| Only the run with a `life` requires that a new item never shows an old one's row | Without a `life`, a snapshot does not show that an item is new. The old row goes when its own delete is read |
 
 It found these, all in the new code for 0.5.0:
 
 | Bug | Test |
 |---|---|
 | An old item's approval in a `required` group served the new item | One run of the workload with that group required; the suite does not repeat it |
-| With `life`, the delete of an old life's takedown lost, and the new item stayed hidden | One run of the workload with a `life` ended equal; the suite does not repeat it |
+| With `life`, the delete of an old life's takedown lost, and the new item stayed hidden | `DebeziumRandomTest.itemThatNamesItsLifeNeverShowsAnEarlierItemsRow` |
 | A resent truncation withdrew a later snapshot's rows, or paused the source | `KafkaTruncationTest.resentTruncationSparesTheRowsOfALaterSnapshot` |
 | A sweep kept a value for good, because its item's delete had changed its cell | `KafkaReloadTest.valueThatOutlivesItsItemDuringTheSweepIsStillWithdrawn` |
 | A MySQL snapshot's row landed on a new item that was made in the same second | `RoundedSnapshotTest` |

@@ -1,9 +1,9 @@
 # reads-go-back-behind-blocking-snapshot
 
-Status: open
+Status: fixed
 Rank: 2
 
-Around Debezium's blocking snapshot, or PostgreSQL's repeated initial one, a row can show older values until the stream catches up, if it changes as the snapshot begins, Kafka Connect stalls for over 20 seconds, or over 16 MB of changes wait; incremental snapshots avoid this.
+Around Debezium's blocking snapshot, or PostgreSQL's repeated initial one, a row could show older values until the stream caught up, if it changed as the snapshot began, Kafka Connect stalled for over 20 seconds, or over 16 MB of changes waited.
 
 ## Who found it, and how it showed
 
@@ -11,17 +11,17 @@ A model that worked on the connectors, before 0.5.0 was released.
 
 ## The cause
 
-No event says which of the following changes a snapshot's row already holds. See [the order of a database's log](../log-order.md).
+No event says which of the following changes a snapshot's row already holds. The connector let them wait, but guessed which ones and for how long.
 
 ## The fix
 
-There is none yet. A gap at the end of the wait would also close searches in ordinary use, where a quiet row's last commit is dated before the snapshot and shows after it.
-Waiting for ever would lose that change. Debezium's heartbeats could tell a stall from a quiet table.
+They wait until the stream reaches the row's content, or passes the time of its reading. No limit of time or bytes ends the wait.
+[The order of a database's log](../log-order.md#changes-behind-a-snapshot) has the options, and the assumptions on which this still rests.
 
 ## The test
 
-`DebeziumRandomTest` excuses the ids that a snapshot misdated from "no read goes back". They must still end equal.
+`ModelDatabaseTest` stalls for an hour between reads, has no room to wait in, and reads its snapshots late. `DebeziumRandomTest` excuses no id. `LogOrderTest` has both ends of a wait on a real broker.
 
 ## The cost
 
-A takedown can be lifted for that time.
+If a snapshot mends a lost change, and the row changes again before the snapshot has read it, that change can wait until the table's next one. Replies name the source meanwhile, and a gap stays open.

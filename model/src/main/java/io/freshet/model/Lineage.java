@@ -24,27 +24,37 @@ public record Lineage(
    * @param position the highest position of its changes since the log last started again
    * @param commit the {@link LogEvent#commit} of its last change
    * @param snapshot the position of the last snapshot that had the row
+   * @param aheadUntil the {@link LogEvent#aheadUntil} of the last snapshot that changed the value
    * @param trail what staging keeps of its changes at that position; null if they have no {@link
    *     LogEvent#images}
    */
   public record Logged(
-      long millis, long position, long commit, long snapshot, @Nullable Version trail) {
+      long millis,
+      long position,
+      long commit,
+      long snapshot,
+      long aheadUntil,
+      @Nullable Version trail) {
     public static final Logged NOTHING = new Logged(0, 0, 0, 0);
 
-    private static final int TRAIL_AT = 4;
+    private static final int TRAIL_AT = 5;
     public static final int MAX_TRAIL = Version.MAX_PARTS - TRAIL_AT;
 
     public Logged(long millis, long position, long commit, long snapshot) {
-      this(millis, position, commit, snapshot, null);
+      this(millis, position, commit, snapshot, 0, null);
     }
 
     public Logged withTrail(@Nullable Version other) {
-      return new Logged(millis, position, commit, snapshot, other);
+      return new Logged(millis, position, commit, snapshot, aheadUntil, other);
+    }
+
+    public Logged withAheadUntil(long other) {
+      return new Logged(millis, position, commit, snapshot, other, trail);
     }
 
     /** The form in which it is stored and saved. */
     public Version asList() {
-      Version list = Version.of(millis, position, commit, snapshot);
+      Version list = Version.of(millis, position, commit, snapshot, aheadUntil);
       return trail == null ? list : list.append(trail);
     }
 
@@ -57,7 +67,8 @@ public record Lineage(
         parts[i] = list.part(TRAIL_AT + i);
       }
       Version trail = parts.length == 0 ? null : Version.of(parts);
-      return new Logged(list.part(0), list.part(1), list.part(2), list.part(3), trail);
+      return new Logged(
+          list.part(0), list.part(1), list.part(2), list.part(3), list.part(4), trail);
     }
   }
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param opensStream whether its transaction may be the first that was committed after a snapshot
  * @param epochMillis the database's time when its log was last found to have started again; 0 if it
  *     never was
+ * @param aheadUntil for a snapshot's row that may be ahead of the stream, a time after its reading:
+ *     a change that is dated earlier may be older than the row, though it follows it. Else 0
  * @param images null unless several changes of its row may have this position
  */
 public record LogEvent(
@@ -19,6 +21,7 @@ public record LogEvent(
     long commit,
     boolean opensStream,
     long epochMillis,
+    long aheadUntil,
     @Nullable Images images) {
   /**
    * Digests of the row before and after a change. Each is 0 if there is no row.
@@ -59,7 +62,7 @@ public record LogEvent(
       long commit,
       boolean opensStream,
       long epochMillis) {
-    this(kind, numbering, position, commit, opensStream, epochMillis, null);
+    this(kind, numbering, position, commit, opensStream, epochMillis, 0, null);
   }
 
   public boolean isOfSnapshot() {
@@ -67,14 +70,14 @@ public record LogEvent(
   }
 
   public LogEvent inEpoch(long millis) {
-    return new LogEvent(kind, numbering, position, commit, opensStream, millis, images);
+    return new LogEvent(kind, numbering, position, commit, opensStream, millis, aheadUntil, images);
   }
 
   @SuppressWarnings("EnumOrdinal")
   public void writeTo(ByteWriter out) {
     int flags = kind.ordinal() << 3 | numbering.ordinal() << 1 | (opensStream ? 1 : 0);
     out.varint(images == null ? flags : flags | HAS_IMAGES);
-    out.varint(position).varint(commit).varint(epochMillis);
+    out.varint(position).varint(commit).varint(epochMillis).varint(aheadUntil);
     if (images != null) {
       out.varint(images.before).varint(images.after).varint(images.followsAHole ? 1 : 0);
     }
@@ -88,6 +91,7 @@ public record LogEvent(
         in.varint(),
         in.varint(),
         (flags & 1) != 0,
+        in.varint(),
         in.varint(),
         (flags & HAS_IMAGES) != 0 ? new Images(in.varint(), in.varint(), in.varint() != 0) : null);
   }

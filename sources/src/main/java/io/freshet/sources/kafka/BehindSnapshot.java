@@ -4,184 +4,213 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.Fields;
 import io.freshet.model.LogEvent;
 import io.freshet.model.Row;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
-import io.freshet.staging.rules.FieldEdits;
+import io.freshet.staging.rules.LogOrder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * A blocking snapshot is ahead of the stream that it has paused, so the changes that follow its
- * rows may be older than those. No event says which. They wait here until the stream has reached
- * the row's content, and then lose to it. None is dropped: if that content does not come, they are
- * staged in their order. So a wrong guess costs time, and never a change. One thread uses it.
+ * A snapshot may be ahead of the stream, so the changes that follow one of its rows may be older.
+ * They wait here until the stream shows which they are. If it reaches the row's content, they lose
+ * to that. If it passes the time of the row's reading, they are staged in their order.
+ *
+ * <p>The topic is their store: no offset is committed meanwhile, and what finds no room here is
+ * read again. One thread uses it.
  */
 final class BehindSnapshot {
-  /** MySQL rounds a snapshot's time down to a second, and the rows are read just after it. */
-  static final long DOUBT_MILLIS = 1500;
+  static final String WORK =
+      "changes that may be older than a snapshot's rows wait until Debezium sends a later one";
 
-  /** For a change that is dated before the snapshot. It outlasts a restart of Kafka Connect. */
-  private static final long LONG_WAIT_MILLIS = 20_000;
+  /** Partitions are written in no common order. This outlasts a restart of Kafka Connect. */
+  static final Duration SPREAD = Duration.ofSeconds(20);
 
-  private static final long SHORT_WAIT_MILLIS = 1500;
-  private static final long MAX_BYTES = 16 << 20;
+  /** By this much the clocks of Connect and the database may differ. */
+  private static final long CLOCKS_MILLIS = 1500;
 
-  /** A snapshot's row, and the changes that wait behind it. */
-  private static final class Ahead {
-    final List<Reading> waiting = new ArrayList<>();
-    Fields fields = Fields.EMPTY;
-    long madeAt;
-    long deadline;
-    long bytes;
+  private record TableInStream(int table, long stream) {
+    static TableInStream of(Change.Place place) {
+      return new TableInStream(place.table(), place.stream());
+    }
   }
 
-  private final Map<Target, Ahead> rows = new LinkedHashMap<>();
+  private final EventReader reader;
+  private final long maxBytes;
+  private final Map<Target, WaitingChanges> rows = new LinkedHashMap<>();
 
-  /** By partition, the time of the last change that was read. */
-  private final Map<Long, Long> reached = new HashMap<>();
+  /** The latest time of the changes since the last snapshot. */
+  private final Map<TableInStream, Long> reached = new HashMap<>();
+
+  /** When its table was first seen past the row's reading, narrowly or in another partition. */
+  private final Map<Target, Long> seemedPassedAt = new HashMap<>();
 
   private long bytes;
+  private boolean skipsOtherRows;
+
+  BehindSnapshot(EventReader reader, long maxBytes) {
+    this.reader = reader;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Splits them where staging must first say whether a snapshot has changed a row. */
+  static List<List<Reading>> parts(List<Reading> readings) {
+    List<List<Reading>> parts = new ArrayList<>();
+    Set<Target> copied = new HashSet<>();
+    int from = 0;
+    for (int i = 0; i < readings.size(); i++) {
+      Reading reading = readings.get(i);
+      if (aheadUntil(reading) != 0) {
+        copied.add(reading.target());
+      } else if (mayBeBehind(reading) && copied.contains(reading.target())) {
+        parts.add(readings.subList(from, i));
+        from = i;
+        copied.clear();
+      }
+    }
+    parts.add(readings.subList(from, readings.size()));
+    return parts;
+  }
 
   /** Those whose rows {@link #passed} needs. Staging must have all that has passed before. */
-  static List<Target> toRead(List<Reading> readings) {
+  List<Target> toRead(List<Reading> readings) {
     return readings.stream()
         .filter(BehindSnapshot::mayBeBehind)
         .map(reading -> requireNonNull(reading.target()))
+        .filter(target -> !skipsOtherRows || rows.containsKey(target))
         .toList();
   }
 
-  private static boolean mayBeBehind(Reading reading) {
-    return reading.change() != null
-        && reading.event() instanceof ReadEvent read
-        && isChange(reading)
-        && read.event().past().snapshot() != 0
-        && read.inStream().sourceMillis() < read.event().past().snapshot() + DOUBT_MILLIS;
+  private static long aheadUntil(Reading reading) {
+    LogEvent log = reading.event().log();
+    return log == null ? 0 : log.aheadUntil();
   }
 
-  private static boolean isChange(Reading reading) {
-    LogEvent log = reading.event().log();
-    return log != null && !log.isOfSnapshot();
+  private static boolean mayBeBehind(Reading reading) {
+    return reading.event() instanceof ReadEvent read
+        && read.inStream().sourceMillis() < read.event().past().snapshot()
+        && read.inStream().sourcePosition() != 0
+        && reading.target() != null;
   }
 
   /** Whether every event has passed, so that its offset may be committed. */
   boolean isEmpty() {
-    return rows.isEmpty();
+    return rows.isEmpty() && !skipsOtherRows;
   }
 
-  /** The readings to stage now, these and earlier ones. */
-  List<Reading> passed(List<Reading> readings, Map<Target, Row> stored, long nowMillis) {
-    if (stored.isEmpty() && rows.isEmpty()) {
-      return readings;
-    }
-    stored.forEach((target, row) -> noteStored(target, row.cell(target.group())));
-    List<Reading> passed = new ArrayList<>();
+  /** Whether there is room again for what was skipped. */
+  boolean mustReadAgain() {
+    return rows.isEmpty() && skipsOtherRows;
+  }
+
+  /** The readings to stage now, of one of the {@link #parts} and of earlier ones. */
+  List<Reading> passed(List<Reading> readings, Map<Target, Row> stored) {
+    Map<Target, Row> unchanged = new HashMap<>(stored);
+    List<Reading> passed = new ArrayList<>(readings.size());
     for (Reading reading : readings) {
-      Target target = reading.target();
-      Change.Place place = requireNonNull(reading.event().inStream());
-      if (isChange(reading)) {
-        reached.put(place.stream(), place.sourceMillis());
+      noteTime(reading);
+      Target target = unchanged.isEmpty() && isEmpty() ? null : reading.target();
+      if (skipsOtherRows && !rows.containsKey(target)) {
+        continue;
       }
-      if (reading.event().log() != null
-          && !isChange(reading)
-          && reading.change() instanceof Change.Put row) {
-        note(Target.of(row), row.fields(), place);
+      Row row = mayBeBehind(reading) ? unchanged.get(target) : null;
+      if (target == null) {
         passed.add(reading);
-      } else if (target != null && rows.containsKey(target)) {
-        take(reading, target, stored.get(target), nowMillis, passed);
-      } else {
-        passed.add(reading);
-      }
-    }
-    boolean isFull = bytes > MAX_BYTES;
-    for (Map.Entry<Target, Ahead> row : List.copyOf(rows.entrySet())) {
-      if (isFull || hasWaitedEnough(row.getValue(), nowMillis)) {
-        passed.addAll(release(row.getKey()));
+      } else if (row == null) {
+        pass(reading, target, passed);
+      } else if (take(reading, target, row.cell(target.group()), passed)) {
+        unchanged.remove(target);
       }
     }
     return passed;
   }
 
-  private void noteStored(Target target, Cell cell) {
-    Change.Place value = cell.marks().valueAt();
-    if (value != null && value.sourcePosition() == 0 && cell.hasRow()) {
-      note(target, requireNonNull(cell.fields()), value);
+  /**
+   * Says whether it has just run out of room. From then on it takes only the events of rows that
+   * wait, so the reader must come back to where it is now.
+   */
+  boolean beginsToSkip() {
+    boolean begins = !skipsOtherRows && bytes > maxBytes;
+    skipsOtherRows |= begins;
+    return begins;
+  }
+
+  private void noteTime(Reading reading) {
+    Change.Place place = requireNonNull(reading.event().inStream());
+    if (place.sourcePosition() != 0) {
+      reached.merge(TableInStream.of(place), place.sourceMillis(), Math::max);
+    } else if (aheadUntil(reading) != 0) {
+      reached.remove(TableInStream.of(place));
     }
   }
 
-  private void note(Target target, Fields fields, Change.Place place) {
-    Ahead row = rows.computeIfAbsent(target, _ -> new Ahead());
-    row.fields = fields;
-    row.madeAt = place.sourceMillis();
-  }
-
-  private void take(
-      Reading reading, Target target, @Nullable Row stored, long nowMillis, List<Reading> passed) {
-    Ahead row = requireNonNull(rows.get(target));
-    long madeAt = requireNonNull(reading.event().inStream()).sourceMillis();
-    if (stored != null && mayBeBehind(reading) && isCopy(reading, stored.cell(target.group()))) {
+  /** Says whether the stream has reached or passed the cell. */
+  private boolean take(Reading reading, Target target, Cell cell, List<Reading> passed) {
+    ReadEvent event = (ReadEvent) reading.event();
+    long until = LogOrder.aheadUntil(cell);
+    if (requireNonNull(event.orderIn(cell)).wasSeen()
+        || (event.inStream().sourceMillis() < until && reading.change() == null)) {
       passed.add(reading);
-    } else if (mayBeBehind(reading)
-        && madeAt < row.madeAt + DOUBT_MILLIS
-        && !reaches(reading, row)) {
-      row.waiting.add(reading);
-      row.deadline = nowMillis + (madeAt < row.madeAt ? LONG_WAIT_MILLIS : SHORT_WAIT_MILLIS);
-      long held = reading.event().bytes() + (long) row.fields.bytes().length;
-      row.bytes += held;
-      bytes += held;
-    } else {
-      List<Reading> earlier = release(target);
-      if (!earlier.isEmpty() && mayBeBehind(reading) && reaches(reading, row)) {
-        passed.add(inFrontOf(earlier, reading));
-      }
-      // They keep their order too, for the case that staging cannot tell that they are older.
-      passed.addAll(earlier);
-      passed.add(reading);
+      return false;
     }
-  }
-
-  private static boolean isCopy(Reading reading, Cell cell) {
-    return requireNonNull(reading.event().orderIn(cell)).wasSeen();
-  }
-
-  private static boolean reaches(Reading reading, Ahead row) {
-    return reading.change() instanceof Change.Amend amend
-        ? row.waiting.stream().noneMatch(BehindSnapshot::isWhole)
-            && FieldEdits.amend(row.fields, amend.fields()).equals(row.fields)
-        : isWhole(reading)
-            && reading.change() instanceof Change.Valued value
-            && value.fields().equals(row.fields);
-  }
-
-  private static boolean isWhole(Reading reading) {
-    return reading.change() instanceof Change.Put || reading.change() instanceof Change.Create;
-  }
-
-  /** A delete that comes after the next creation ends only the earlier item's other groups. */
-  private static Reading inFrontOf(List<Reading> earlier, Reading last) {
-    return last.change() instanceof Change.Put put
-            && earlier.stream().anyMatch(each -> each.event().isCreation())
-        ? Reading.of(last.event(), put.asCreation(null))
-        : last;
-  }
-
-  private boolean hasWaitedEnough(Ahead row, long nowMillis) {
-    if (row.waiting.isEmpty() || nowMillis >= row.deadline) {
+    if (event.inStream().sourceMillis() >= until
+        || (!rows.containsKey(target)
+            && WaitingChanges.isContentOf(cell, reader.oldRowOf(event.event())))) {
+      pass(reading, target, passed);
       return true;
     }
-    long stream = requireNonNull(row.waiting.getLast().event().inStream()).stream();
-    return reached.getOrDefault(stream, 0L) >= row.madeAt + DOUBT_MILLIS;
+    WaitingChanges waiting = rows.computeIfAbsent(target, _ -> new WaitingChanges());
+    bytes += waiting.add(reading, until);
+    seemedPassedAt.remove(target);
+    if (!waiting.endIn(cell)) {
+      return false;
+    }
+    passed.addAll(waiting.overtakingThem(cell));
+    passed.addAll(release(target));
+    return true;
+  }
+
+  /** What waits goes first, unless this is another row that is ahead of it. */
+  private void pass(Reading reading, Target target, List<Reading> passed) {
+    if (rows.containsKey(target) && aheadUntil(reading) == 0) {
+      passed.addAll(release(target));
+    }
+    passed.add(reading);
+  }
+
+  /**
+   * The changes whose row's content can no longer come, since the stream has passed its reading.
+   *
+   * @param readUpToNanos all that the topics held at this time has been given to {@link #passed}
+   */
+  List<Reading> overdue(long nowNanos, long readUpToNanos) {
+    Map<Integer, Long> byTable = new HashMap<>();
+    reached.forEach((part, millis) -> byTable.merge(part.table(), millis, Math::max));
+    List<Reading> passed = new ArrayList<>();
+    for (Target target : List.copyOf(rows.keySet())) {
+      WaitingChanges waiting = requireNonNull(rows.get(target));
+      TableInStream own = TableInStream.of(waiting.place());
+      if (reached.getOrDefault(own, 0L) >= waiting.until() + CLOCKS_MILLIS
+          || (byTable.getOrDefault(own.table(), 0L) >= waiting.until()
+              && readUpToNanos - seemedPassedAt.computeIfAbsent(target, _ -> nowNanos)
+                  >= SPREAD.toNanos())) {
+        passed.addAll(release(target));
+      }
+    }
+    return passed;
   }
 
   private List<Reading> release(Target target) {
-    Ahead row = requireNonNull(rows.remove(target));
-    bytes -= row.bytes;
-    return row.waiting;
+    WaitingChanges waiting = requireNonNull(rows.remove(target));
+    seemedPassedAt.remove(target);
+    bytes -= waiting.bytes();
+    return waiting.inOrder();
   }
 }

@@ -28,7 +28,8 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
    * @param beganAt when reading began at the oldest event, or the last sweep was called for
    * @param eventAt a time up to which every event was read. Both are milliseconds since 1970
    * @param deletedKey the hash of the last event's key if it was Debezium's delete, and else 0
-   * @param snapshot the database's time at the last blocking snapshot; 0 if there was none
+   * @param snapshot as in {@link KafkaEvent.Past}
+   * @param origin likewise
    * @param holeAt the first offset that compaction took unread, when it last did
    * @param holeUntil where the partition ended then
    * @param hasMarkers whether a hole in a compacted topic was taken for a transaction's marker
@@ -38,13 +39,14 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
       long eventAt,
       long deletedKey,
       long snapshot,
+      long origin,
       long holeAt,
       long holeUntil,
       boolean hasMarkers) {
     static final Trail NONE = beginningAt(0);
 
     static Trail beginningAt(long millis) {
-      return new Trail(millis, 0, 0, 0, 0, 0, false);
+      return new Trail(millis, 0, 0, 0, 0, 0, 0, false);
     }
   }
 
@@ -83,6 +85,7 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
             number.applyAsLong("event"),
             number.applyAsLong("deleted"),
             number.applyAsLong("blocked"),
+            number.applyAsLong("origin"),
             number.applyAsLong("hole"),
             number.applyAsLong("hole_until"),
             Boolean.parseBoolean(values.get("markers"))),
@@ -100,7 +103,7 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
         + (",fields=" + filling.fields().toString(HEX) + ",lost=" + filling.lost().toString(HEX))
         + (",lost_at=" + filling.lostAt() + ",began=" + trail.beganAt)
         + (",event=" + trail.eventAt + ",deleted=" + trail.deletedKey)
-        + (",blocked=" + trail.snapshot + ",hole=" + trail.holeAt)
+        + (",blocked=" + trail.snapshot + ",origin=" + trail.origin + ",hole=" + trail.holeAt)
         + (",hole_until="
             + trail.holeUntil
             + ",markers="

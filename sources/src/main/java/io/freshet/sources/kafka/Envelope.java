@@ -136,6 +136,35 @@ final class Envelope {
     return is("r") && inLog.showsStream() && !isOfIncrementalSnapshot();
   }
 
+  /**
+   * See {@link io.freshet.model.LogEvent#aheadUntil}. Only a connector's very first snapshot is
+   * read at the place where its stream begins. The database dates a snapshot by its start, and so
+   * only Connect's clock bounds the reading of a row.
+   */
+  long aheadUntil(KafkaEvent event) {
+    boolean isRepeated = event.offset() != 0 && event.past().origin() != inLog.position();
+    if (!is("r") || isOfIncrementalSnapshot() || !(inLog.showsStream() || isRepeated)) {
+      return 0;
+    }
+    Change.Place began = placeOf(event);
+    return Math.max(
+        began.sourceMillis() + (began.hasRoundedTime() ? 1000 : 0),
+        LogPosition.count(payload, "ts_ms") + 1);
+  }
+
+  /** For a change whose old row is whole, a snapshot's row with that content; else null. */
+  static byte @Nullable [] asOldRow(byte[] change) {
+    JsonNode event = Json.readExactTree(change);
+    JsonNode payload = payloadIn(event);
+    // PostgreSQL makes up the old row of a delete, unless the table's identity is FULL.
+    if (!payload.path("before").isObject()
+        || (text(payload.path("op")).equals("d") && !payload.path("source").has("file"))) {
+      return null;
+    }
+    payload.asObject().put("op", "r").set("after", payload.path("before"));
+    return Json.MAPPER.writeValueAsBytes(event);
+  }
+
   /** Whether it was read beside the stream, in its order. */
   boolean isOfIncrementalSnapshot() {
     return text(payload.path("source").path("snapshot")).equals("incremental");
@@ -144,9 +173,13 @@ final class Envelope {
   /** For an update, the event that deletes its old row. */
   static byte[] asDelete(byte[] update) {
     JsonNode event = Json.readExactTree(update);
-    JsonNode payload = event.has("schema") ? event.path("payload") : event;
+    JsonNode payload = payloadIn(event);
     payload.asObject().put("op", "d").putNull("after");
     return Json.MAPPER.writeValueAsBytes(event);
+  }
+
+  private static JsonNode payloadIn(JsonNode event) {
+    return event.has("schema") ? event.path("payload") : event;
   }
 
   /** Whether it is an update whose old row shows another value in this column. */

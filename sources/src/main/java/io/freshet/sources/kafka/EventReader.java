@@ -73,6 +73,12 @@ final class EventReader {
     return read(decoding);
   }
 
+  /** What a change of Debezium's found in its row; null if it does not say. */
+  @Nullable Change oldRowOf(KafkaEvent change) {
+    byte[] old = Envelope.asOldRow(requireNonNull(change.value()));
+    return old == null ? null : read(change.withValue(old)).change();
+  }
+
   private static Reading read(Decoding decoding) {
     try {
       Change change = decoding.change();
@@ -118,7 +124,6 @@ final class EventReader {
     private JsonNode schema = Json.MAPPER.missingNode();
     private Change.Place place;
     private UnsureNulls unsure = UnsureNulls.NONE;
-    private long snapshot;
     private LogPosition inLog = LogPosition.NONE;
     private @Nullable LogEvent log;
     private @Nullable Life life;
@@ -131,7 +136,7 @@ final class EventReader {
     }
 
     ReadEvent event() {
-      return new ReadEvent(event, place, traits, unsure, snapshot, log, life);
+      return new ReadEvent(event, place, traits, unsure, log, life);
     }
 
     Rejection rejection(String reason) {
@@ -187,13 +192,17 @@ final class EventReader {
       document = envelope.payload;
       place = envelope.placeOf(event);
       inLog = envelope.inLog;
-      snapshot = envelope.isOfBlockingSnapshot() ? place.sourceMillis() : 0;
       note(envelope);
       if (envelope.is("t")) {
         throw new InvalidInputException(
             "the table was truncated, and its rows are being withdrawn");
       }
-      log = inLog.as(kindOf(envelope), numbering(envelope), envelope.images(event, changesId));
+      log =
+          inLog.as(
+              kindOf(envelope),
+              numbering(envelope),
+              envelope.aheadUntil(event),
+              envelope.images(event, changesId));
       if (envelope.is("d")) {
         requireTrueId(envelope);
         // An old row that is not whole has a default there.
@@ -209,7 +218,7 @@ final class EventReader {
       Version version = version();
       life = values.life(document, schema);
       if (mapping.isDeleted(document)) {
-        log = log.isOfSnapshot() ? log : inLog.as(Kind.DELETE, log.numbering(), log.images());
+        log = log.isOfSnapshot() ? log : inLog.as(Kind.DELETE, log.numbering(), 0, log.images());
         return removal(id, version);
       }
       Fields fields = values.ofEnvelope(document, schema);

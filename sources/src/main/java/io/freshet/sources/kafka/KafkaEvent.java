@@ -54,15 +54,22 @@ record KafkaEvent(
    * What its partition says of it.
    *
    * @param stream names the partition in this life of the topic; 0 if that is not known
-   * @param snapshot the database's time at the last blocking snapshot before it; 0 if none
+   * @param snapshot the latest time until which a snapshot's row before it may be ahead; 0 if none
+   * @param origin the log position of the event at offset 0; 0 if that is not known
    * @param holeAt where compaction took unread events that may have been of its item
    * @param mayOvertake whether other partitions may have older events that are still unread
    * @param doubtsMarkers whether a hole that was taken for a transaction's marker may be
    *     compaction's
    */
-  record Past(long stream, long snapshot, long holeAt, boolean mayOvertake, boolean doubtsMarkers) {
+  record Past(
+      long stream,
+      long snapshot,
+      long origin,
+      long holeAt,
+      boolean mayOvertake,
+      boolean doubtsMarkers) {
     static final long NO_HOLE = -1;
-    static final Past UNKNOWN = new Past(0, 0, NO_HOLE, false, false);
+    static final Past UNKNOWN = new Past(0, 0, 0, NO_HOLE, false, false);
   }
 
   KafkaEvent {
@@ -108,7 +115,7 @@ record KafkaEvent(
         partition,
         Long.parseLong(position.group(3)),
         Objects.requireNonNullElse(letter.epoch(), 0),
-        new Past(stream, 0, content.path("compacted_from").asLong(Past.NO_HOLE), false, false),
+        new Past(stream, 0, 0, content.path("compacted_from").asLong(Past.NO_HOLE), false, false),
         bytes(content, "key"),
         bytes(content, "version"),
         bytes(content, "value"),
@@ -139,7 +146,8 @@ record KafkaEvent(
   }
 
   KafkaEvent afterHoleAt(long hole) {
-    Past found = new Past(past.stream(), past.snapshot(), hole, past.mayOvertake(), false);
+    Past found =
+        new Past(past.stream(), past.snapshot(), past.origin(), hole, past.mayOvertake(), false);
     return new KafkaEvent(
         topic,
         partition,

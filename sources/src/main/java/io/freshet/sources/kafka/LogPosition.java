@@ -69,7 +69,11 @@ record LogPosition(
     return version.size() > 1;
   }
 
-  LogEvent as(LogEvent.Kind kind, LogEvent.Numbering numbering, LogEvent.@Nullable Images images) {
-    return new LogEvent(kind, numbering, position, commit, opensStream, 0, images);
+  LogEvent as(
+      LogEvent.Kind kind,
+      LogEvent.Numbering numbering,
+      long aheadUntil,
+      LogEvent.@Nullable Images images) {
+    return new LogEvent(kind, numbering, position, commit, opensStream, 0, aheadUntil, images);
   }
 }

@@ -143,7 +143,6 @@ record OutdatedLetters(KafkaSource source, Context context, DeadLetters letters)
                 read.inStream(),
                 Set.of(Trait.ROW_IS_GONE),
                 UnsureNulls.NONE,
-                0,
                 null,
                 null),
             new Change.Withdraw(target.id(), target.group(), null, null));

@@ -32,6 +32,7 @@ final class Progress {
   private long eventAt;
   private long deletedKey;
   private long snapshot;
+  private long origin;
   private long holeAt;
   private long holeUntil;
   private boolean hasMetAHole;
@@ -50,6 +51,7 @@ final class Progress {
     eventAt = start.trail().eventAt();
     deletedKey = start.trail().deletedKey();
     snapshot = start.trail().snapshot();
+    origin = start.trail().origin();
     holeAt = start.trail().holeAt();
     holeUntil = start.trail().holeUntil();
     hasMarkers = start.trail().hasMarkers();
@@ -142,6 +144,7 @@ final class Progress {
         new KafkaEvent.Past(
             stream,
             snapshot,
+            origin,
             followsAHole ? holeAt : KafkaEvent.Past.NO_HOLE,
             mayOvertake,
             hasMarkers && !isCurrent),
@@ -154,8 +157,9 @@ final class Progress {
     if (event instanceof ReadEvent read) {
       deletedKey = read.is(ReadEvent.Trait.PRECEDES_TOMBSTONE) ? hash(key) : 0;
       mayHaveLostAnId |= read.is(ReadEvent.Trait.ID_OUTSIDE_KEY);
-      if (read.snapshot() != 0) {
-        snapshot = read.snapshot();
+      if (read.log() != null) {
+        snapshot = Math.max(snapshot, read.log().aheadUntil());
+        origin = read.event().offset() == 0 ? read.log().position() : origin;
       }
     }
   }
@@ -184,7 +188,8 @@ final class Progress {
   /** The offset to commit once all that was read is durable. */
   OffsetAndMetadata offset() {
     Bookmark.Trail trail =
-        new Bookmark.Trail(beganAt, eventAt, deletedKey, snapshot, holeAt, holeUntil, hasMarkers);
+        new Bookmark.Trail(
+            beganAt, eventAt, deletedKey, snapshot, origin, holeAt, holeUntil, hasMarkers);
     Bookmark bookmark =
         new Bookmark(
             start.life(),

@@ -11,17 +11,12 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/**
- * A record, with what reading it has shown.
- *
- * @param snapshot the time of the blocking snapshot that it is from; 0 if there is none
- */
+/** A record, with what reading it has shown. */
 record ReadEvent(
     KafkaEvent event,
     Change.Place inStream,
     Set<Trait> traits,
     UnsureNulls unsure,
-    long snapshot,
     @Nullable LogEvent log,
     @Nullable Life life)
     implements Event {
@@ -64,12 +59,11 @@ record ReadEvent(
   }
 
   ReadEvent with(Trait trait) {
-    return new ReadEvent(
-        event, inStream, Sets.union(traits, Set.of(trait)), unsure, snapshot, log, life);
+    return new ReadEvent(event, inStream, Sets.union(traits, Set.of(trait)), unsure, log, life);
   }
 
   ReadEvent afterHoleAt(long offset) {
-    return new ReadEvent(event.afterHoleAt(offset), inStream, traits, unsure, snapshot, log, life);
+    return new ReadEvent(event.afterHoleAt(offset), inStream, traits, unsure, log, life);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */

@@ -35,7 +35,9 @@ final class TopicEnds implements Running {
   private final List<String> topics;
   private final Lag<Map<TopicPartition, Long>> lag;
   private final Lag<Map<TopicPartition, Long>> lagInExistingTopics;
+  private final Lag<Map<TopicPartition, Long>> lagOfReading;
   private final Task task;
+  private long readUpToNanos = System.nanoTime();
   private volatile Map<TopicPartition, Long> staged = Map.of();
 
   /**
@@ -46,11 +48,27 @@ final class TopicEnds implements Running {
     this.topics = topics;
     lag = new Lag<>(activity);
     lagInExistingTopics = new Lag<>(readUpTo);
+    lagOfReading = new Lag<>(nanos -> readUpToNanos = nanos);
     task = Task.light("kafka-ends", activity, this::watch);
   }
 
   /** Gives what to run once everything that the consumer has returned so far is staged. */
   Runnable onceStaged(Consumer<?, ?> consumer) {
+    Map<TopicPartition, Long> positions = positionsOf(consumer);
+    return () -> {
+      staged = positions;
+      pass();
+    };
+  }
+
+  /** The consumer has returned all that the topics held at this {@link System#nanoTime}. */
+  long readUpTo(Consumer<?, ?> consumer) {
+    Map<TopicPartition, Long> positions = positionsOf(consumer);
+    lagOfReading.pass(ends -> reach(positions, ends));
+    return readUpToNanos;
+  }
+
+  private static Map<TopicPartition, Long> positionsOf(Consumer<?, ?> consumer) {
     Map<TopicPartition, Long> positions = new HashMap<>();
     for (TopicPartition partition : consumer.assignment()) {
       try {
@@ -59,20 +77,18 @@ final class TopicEnds implements Running {
         // It has no position yet, so it counts as unread.
       }
     }
-    return () -> {
-      staged = positions;
-      pass();
-    };
+    return positions;
   }
 
   private void pass() {
-    lag.pass(this::isReached);
-    lagInExistingTopics.pass(this::isReached);
+    lag.pass(ends -> reach(staged, ends));
+    lagInExistingTopics.pass(ends -> reach(staged, ends));
   }
 
-  private boolean isReached(Map<TopicPartition, Long> ends) {
+  private static boolean reach(
+      Map<TopicPartition, Long> positions, Map<TopicPartition, Long> ends) {
     return ends.entrySet().stream()
-        .allMatch(end -> staged.getOrDefault(end.getKey(), 0L) >= end.getValue());
+        .allMatch(end -> positions.getOrDefault(end.getKey(), 0L) >= end.getValue());
   }
 
   private void watch() throws InterruptedException {
@@ -82,6 +98,7 @@ final class TopicEnds implements Running {
         List<TopicDescription> existing = existing();
         Map<TopicPartition, Long> ends = ends(existing);
         lagInExistingTopics.logEndsAt(ends, now);
+        lagOfReading.logEndsAt(ends, now);
         if (existing.size() == Set.copyOf(topics).size()) {
           lag.logEndsAt(ends, now);
         }

@@ -42,6 +42,8 @@ final class TopicReader {
   /** The brokers' limits count compressed bytes, so what is unpacked at once is counted here. */
   private static final int MAX_READ_BYTES = 2 << 20;
 
+  private static final long MAX_WAITING_BYTES = 16 << 20;
+
   private final Hurry hurry = new Hurry();
   private final long beganAt = System.nanoTime();
   private final KafkaSource source;
@@ -54,7 +56,7 @@ final class TopicReader {
   private final Bases bases;
   private final StoredCheck check;
   private final Damage damage = new Damage();
-  private final BehindSnapshot behindSnapshot = new BehindSnapshot();
+  private final BehindSnapshot behindSnapshot;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, Progress> progress = new HashMap<>();
   private boolean hasReportedCompaction;
@@ -72,6 +74,7 @@ final class TopicReader {
     this.checkpoint = checkpoint;
     this.sweeper = sweeper;
     this.gaps = gaps;
+    behindSnapshot = new BehindSnapshot(source.reader, MAX_WAITING_BYTES);
     sink = new Sink(context, Origin.live(activity.name()), activity);
     bases = new Bases(source, activity.secrets());
     check = new StoredCheck(context, source.group, sweeper::callFor, bases);
@@ -81,7 +84,7 @@ final class TopicReader {
             Map.of("group.id", source.groupId(context), "client.id", "freshet-" + activity.name()));
   }
 
-  /** Reads until something fails, or until the topics have changed. */
+  /** Reads until something fails, the topics have changed, or events must be read again. */
   void run() throws InterruptedException {
     Admin admin = source.admin(activity.secrets());
     try (sink;
@@ -89,9 +92,13 @@ final class TopicReader {
         Topics topics = new Topics(admin, source.topics, activity);
         TopicEnds ends = new TopicEnds(admin, source.topics, activity, sweeper::hasReadUpTo)) {
       Commits commits = new Commits(consumer, checkpoint, start(topics));
-      while (!topics.haveChanged()) {
-        List<Reading> readings = inTheirTurn(poll(topics));
-        Future<?> staged = stage(readings);
+      Map<TopicPartition, OffsetAndMetadata> skippedFrom = Map.of();
+      while (!topics.haveChanged() && !behindSnapshot.mustReadAgain()) {
+        List<Reading> readings = poll(topics);
+        Future<?> staged = stageInTheirTurn(readings, ends);
+        if (behindSnapshot.beginsToSkip()) {
+          skippedFrom = offsets();
+        }
         if (!readings.isEmpty()) {
           hurry.end();
         }
@@ -104,6 +111,8 @@ final class TopicReader {
       sink.flush();
       if (behindSnapshot.isEmpty()) {
         checkpoint.advance(offsets());
+      } else if (behindSnapshot.mustReadAgain()) {
+        checkpoint.advance(skippedFrom);
       }
     } catch (AuthenticationException e) {
       throw new UnavailableException(KafkaSource.explain(e));
@@ -134,7 +143,7 @@ final class TopicReader {
 
   private void showState() {
     // A sweep reports its gap before it ends, so it is asked first.
-    String work = sweeper.work();
+    String work = behindSnapshot.isEmpty() ? sweeper.work() : BehindSnapshot.WORK;
     Activity.State state =
         Objects.requireNonNullElse(
             gaps.state(),
@@ -259,17 +268,23 @@ final class TopicReader {
             Sets.filter(progress.keySet(), partition -> partition.topic().equals(topic))));
   }
 
-  private List<Reading> inTheirTurn(List<Reading> readings) throws InterruptedException {
-    List<Target> targets = BehindSnapshot.toRead(readings);
-    if (!targets.isEmpty()) {
-      sink.flush();
+  /** The future completes once all that has passed is durable. */
+  private Future<?> stageInTheirTurn(List<Reading> readings, TopicEnds ends)
+      throws InterruptedException {
+    for (List<Reading> part : BehindSnapshot.parts(readings)) {
+      List<Target> targets = behindSnapshot.toRead(part);
+      if (!targets.isEmpty()) {
+        sink.flush();
+      }
+      stage(behindSnapshot.passed(part, Target.read(context, targets, cell -> cell)));
     }
-    return behindSnapshot.passed(
-        readings, Target.read(context, targets, cell -> cell), System.nanoTime() / 1_000_000);
+    if (!behindSnapshot.isEmpty()) {
+      stage(behindSnapshot.overdue(System.nanoTime(), ends.readUpTo(consumer)));
+    }
+    return sink.send();
   }
 
-  /** The future completes once these events, and all before them, are durable. */
-  private Future<?> stage(List<Reading> readings) throws InterruptedException {
+  private void stage(List<Reading> readings) throws InterruptedException {
     int from = 0;
     for (int creation : creationsThatMayFollowANamelessDelete(readings)) {
       take(readings.subList(from, creation));
@@ -280,7 +295,6 @@ final class TopicReader {
       }
     }
     take(readings.subList(from, readings.size()));
-    return sink.send();
   }
 
   private List<Integer> creationsThatMayFollowANamelessDelete(List<Reading> readings)

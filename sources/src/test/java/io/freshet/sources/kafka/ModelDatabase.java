@@ -48,6 +48,9 @@ final class ModelDatabase {
 
   int moves;
 
+  /** Whether a snapshot may bring an edit that no change will. */
+  boolean hasLostEdits;
+
   final Brand brand;
   private final Random random;
 
@@ -167,8 +170,53 @@ final class ModelDatabase {
   void blockingSnapshot() {
     Entry paused = streamed == 0 ? null : log.get(streamed - 1);
     if (paused != null && paused.lastCommit() != 0) {
-      snapshot(source(paused.position(), paused.lastCommit(), snapshotTime(), 1), "true");
+      lateSnapshot(source(paused.position(), paused.lastCommit(), snapshotTime(), 1));
     }
+  }
+
+  /**
+   * A connector starts over, and never sends what was edited in between. In an empty topic nothing
+   * would tell that from a first snapshot.
+   */
+  void repeatedSnapshot() {
+    finish();
+    if (topics.values().stream().anyMatch(List::isEmpty)) {
+      return;
+    }
+    storeOffsets();
+    if (random.nextInt(3) == 0) {
+      loseEdits();
+    }
+    clock += 2400;
+    lateSnapshot(source(end += 10, 0, snapshotTime(), 0));
+  }
+
+  /** A snapshot is dated by its start, and reads each table later. */
+  private void lateSnapshot(ObjectNode source) {
+    for (String table : TABLES) {
+      for (int changes = random.nextInt(4); changes > 0; changes--) {
+        String id = anyId();
+        write(id);
+        commit(id);
+      }
+      snapshot(table, source, "true");
+    }
+    clock++;
+  }
+
+  private void loseEdits() {
+    hasLostEdits = true;
+    rows.replaceAll((_, row) -> random.nextBoolean() ? row : new Tuple(++n, row.born()));
+  }
+
+  /** Changes a row of each table, some time later. */
+  void goOn() {
+    clock += 5000;
+    for (String table : TABLES) {
+      add(table, "later", "c", new Tuple(++n, n));
+    }
+    commit("later");
+    finish();
   }
 
   void incrementalSnapshot() {
@@ -181,7 +229,7 @@ final class ModelDatabase {
   void move() {
     finish();
     moves++;
-    rows.replaceAll((_, row) -> random.nextBoolean() ? row : new Tuple(++n, row.born()));
+    loseEdits();
     end /= 2;
     clock += 60_000;
     connect();
@@ -202,12 +250,14 @@ final class ModelDatabase {
   }
 
   private void snapshot(ObjectNode source, String kind) {
-    for (String table : TABLES) {
-      IDS.stream()
-          .filter(id -> rows.containsKey(table + id))
-          .forEach(
-              id -> send(table, id, "r", null, rows.get(table + id), source.put("snapshot", kind)));
-    }
+    TABLES.forEach(table -> snapshot(table, source, kind));
+  }
+
+  private void snapshot(String table, ObjectNode source, String kind) {
+    source.put("snapshot", kind);
+    IDS.stream()
+        .filter(id -> rows.containsKey(table + id))
+        .forEach(id -> send(table, id, "r", null, rows.get(table + id), source));
   }
 
   private ObjectNode source(long position, long commit, long millis, int server) {
@@ -228,6 +278,7 @@ final class ModelDatabase {
   private void send(
       String table, String id, String op, Tuple before, Tuple row, ObjectNode source) {
     ObjectNode event = Json.MAPPER.createObjectNode().put("op", op).set("source", source);
+    event.put("ts_ms", clock);
     ObjectNode columns = event.putObject(op.equals("d") ? "before" : "after").put("id", id);
     boolean isWhole = !op.equals("d") || brand != Brand.POSTGRES;
     columns.put("n", isWhole ? row.n() : 0).put("born", isWhole ? row.born() : 0);
@@ -244,6 +295,7 @@ final class ModelDatabase {
   void compact(String table) {
     stream(Integer.MAX_VALUE);
     storeOffsets();
+    hasLostEdits = true;
     List<Message> topic = topics.get(table);
     List<String> seen = new ArrayList<>();
     for (int offset = topic.size() - 1; offset >= 0; offset--) {

@@ -10,6 +10,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
+import io.freshet.model.LogEvent;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -22,6 +23,7 @@ import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
 import io.freshet.staging.rules.LogOrder;
 import io.freshet.staging.rules.WriteRules;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,11 +42,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ModelDatabaseTest {
   private static final int SEEDS = Integer.getInteger("seeds", 150);
   private static final int NOTE = 2;
+  private static final String OWNERS_LIFE = "life: after.born";
+
+  /** Both tables name the life, so no item may ever show another's stats. */
+  private static final String ALL_LIVES = "id: after.id, life: after.born";
 
   static Stream<Arguments> setups() {
     return Stream.of(Brand.values())
         .flatMap(brand ->
-            Stream.of("", "life: after.born", "version: after.n", "version: source.lsn")
+            Stream.of("", OWNERS_LIFE, ALL_LIVES, "version: after.n", "version: source.lsn")
                 .filter(paths -> brand == Brand.POSTGRES || !paths.contains("lsn"))
                 .map(paths -> Arguments.of(brand, paths)));
   }
@@ -56,12 +62,15 @@ class ModelDatabaseTest {
         Configuration.parse(
             """
             owner: items
-            groups: {items: {fields: {n: long}}, stats: {fields: {n: long}}, note: {fields: {n: long}}}
+            groups:
+              items: {fields: {n: long, born: long}}
+              stats: {fields: {n: long, born: long}}
+              note: {fields: {n: long}}
             sources:
               items: {type: kafka, brokers: none, topic: items, group: items, format: debezium, paths: {%s}}
               stats: {type: kafka, brokers: none, topic: stats, group: stats, format: debezium, paths: {%s}}
             """
-                .formatted(paths, paths.contains("life") ? "" : paths));
+                .formatted(paths, paths.equals(OWNERS_LIFE) ? "" : paths));
     for (int seed = 0; seed < SEEDS; seed++) {
       Run run = new Run(configuration, brand, paths, new Random(seed));
       try {
@@ -72,6 +81,11 @@ class ModelDatabaseTest {
             e);
       }
     }
+  }
+
+  /** An offset, with what its bookmark holds. */
+  private record Spot(int next, long snapshot, long origin) {
+    static final Spot START = new Spot(0, 0, 0);
   }
 
   private static final class Run {
@@ -112,6 +126,7 @@ class ModelDatabaseTest {
           case 5 -> runIf(compacts, reader::crashUntilCompacted);
           case 6 -> reader.crash();
           case 7 -> database.insertBehindADelete(database.anyId());
+          case 27 -> runIf(random.nextBoolean(), database::repeatedSnapshot);
           case 8, 9 -> runIf(paths.contains("life"), () -> annotate(database.anyId()));
           case 10, 11, 12, 13 -> database.stream(random.nextInt(8));
           case 14, 15, 16, 17, 18, 19 -> reader.read(random.nextInt(10));
@@ -120,6 +135,11 @@ class ModelDatabaseTest {
         }
       }
       database.finish();
+      if (database.hasLostEdits) {
+        // Only a later change can show that a snapshot's content will never come.
+        readers.forEach(reader -> reader.read(Integer.MAX_VALUE));
+        database.goOn();
+      }
       readers.forEach(Reader::finish);
       IDS.forEach(this::compare);
     }
@@ -176,6 +196,11 @@ class ModelDatabaseTest {
       if (decision.row() != null) {
         rows.put(id, Row.wrap(decision.row().bytes()));
       }
+      if (paths.equals(ALL_LIVES) && valueOf(id, 0) != null && valueOf(id, 1) != null) {
+        assertThat((Long) row(id).cell(1).fields().get(1))
+            .as("the item of the stats")
+            .isEqualTo(row(id).cell(0).fields().get(1));
+      }
       for (int group = 0; group <= NOTE; group++) {
         Long value = valueOf(id, group);
         Cell before = value == null ? null : served.put(group + id, row(id).cell(group));
@@ -192,11 +217,14 @@ class ModelDatabaseTest {
     private final class Reader {
       final String table;
       private final EventReader events;
-      private BehindSnapshot behind = new BehindSnapshot();
+      private BehindSnapshot behind;
+      private final long room = random.nextBoolean() ? 0 : Long.MAX_VALUE;
+      private long now;
       private int next;
       private long snapshot;
-      private int committed;
-      private long committedSnapshot;
+      private long origin;
+      private Spot committed = Spot.START;
+      private Spot skippedFrom;
       private long epoch;
       private int epochs;
 
@@ -204,6 +232,7 @@ class ModelDatabaseTest {
         this.table = table;
         Setting block = Setting.root(configuration.yaml()).get("sources").get(table);
         events = new KafkaSource(table, block, configuration).reader;
+        behind = new BehindSnapshot(events, room);
       }
 
       void crashUntilCompacted() {
@@ -212,10 +241,14 @@ class ModelDatabaseTest {
       }
 
       void crash() {
-        boolean startsOver = random.nextInt(4) == 0;
-        next = startsOver ? 0 : committed;
-        snapshot = startsOver ? 0 : committedSnapshot;
-        behind = new BehindSnapshot();
+        restart(random.nextInt(4) == 0 ? Spot.START : committed);
+      }
+
+      private void restart(Spot spot) {
+        next = spot.next();
+        snapshot = spot.snapshot();
+        origin = spot.origin();
+        behind = new BehindSnapshot(events, room);
       }
 
       void read(int most) {
@@ -226,24 +259,39 @@ class ModelDatabaseTest {
           if (message != null && (message.value() != null || topic.get(next - 1) == null)) {
             Reading reading = events.read(eventOf(message));
             assertThat(reading.rejection()).isNull();
-            long blocked = ((ReadEvent) reading.event()).snapshot();
-            snapshot = blocked != 0 ? blocked : snapshot;
+            LogEvent log = reading.event().log();
+            snapshot = Math.max(snapshot, log == null ? 0 : log.aheadUntil());
+            origin = next == 0 && log != null ? log.position() : origin;
             readings.add(reading);
           }
         }
-        Map<Target, Row> stored = new HashMap<>();
-        BehindSnapshot.toRead(readings).forEach(it -> stored.put(it, row(it.id().toString())));
-        behind.passed(readings, stored, 0).forEach(this::stage);
-        if (behind.isEmpty() && random.nextBoolean()) {
-          committed = next;
-          committedSnapshot = snapshot;
+        for (List<Reading> part : BehindSnapshot.parts(readings)) {
+          Map<Target, Row> stored = new HashMap<>();
+          behind.toRead(part).forEach(it -> stored.put(it, row(it.id().toString())));
+          behind.passed(part, stored).forEach(this::stage);
+        }
+        // The stream may stall for any time between two reads.
+        now += Duration.ofHours(1).toNanos();
+        behind.overdue(now, now).forEach(this::stage);
+        if (behind.beginsToSkip()) {
+          skippedFrom = new Spot(next, snapshot, origin);
+        } else if (behind.mustReadAgain()) {
+          committed = skippedFrom;
+          restart(committed);
+        } else if (behind.isEmpty() && random.nextBoolean()) {
+          committed = new Spot(next, snapshot, origin);
         }
       }
 
       void finish() {
-        read(Integer.MAX_VALUE);
-        behind.passed(List.of(), Map.of(), 60_000).forEach(this::stage);
-        assertThat(behind.isEmpty()).isTrue();
+        for (int pass = 0; pass < 50 && !isDone(); pass++) {
+          read(Integer.MAX_VALUE);
+        }
+        assertThat(isDone()).as("%s waits", table).isTrue();
+      }
+
+      private boolean isDone() {
+        return behind.isEmpty() && next == database.topics.get(table).size();
       }
 
       private KafkaEvent eventOf(Message message) {
@@ -255,7 +303,7 @@ class ModelDatabaseTest {
                 "{\"id\":\"%s\"}".formatted(message.id()).getBytes(UTF_8),
                 message.value() == null ? null : message.value().getBytes(UTF_8)),
             new KafkaEvent.Past(
-                1 + TABLES.indexOf(table), snapshot, KafkaEvent.Past.NO_HOLE, false, false),
+                1 + TABLES.indexOf(table), snapshot, origin, KafkaEvent.Past.NO_HOLE, false, false),
             false);
       }
 

@@ -91,6 +91,24 @@ public record EarlyRows(Step step) {
     return row;
   }
 
+  /**
+   * The row of an item whose creation has overtaken this step's delete. It is left as that delete
+   * would have left it, so the old item's rows end, and those that are still on their way lose.
+   */
+  Row withoutEarlierRows() {
+    Tombstones tombstones = new Tombstones(step);
+    Row row = tombstones.withFloors();
+    for (Cell cell : step.row().cells()) {
+      if (isStated(cell)
+          && !tombstones.isKept(cell)
+          && precedes(cell.marks().valueAt(), step.place())
+          && !outlasts(cell, step.place())) {
+        row = new Inheritance(step).without(cell, row);
+      }
+    }
+    return row;
+  }
+
   /** The row as this step's delete must see it: no early cell was inherited from the old item. */
   Row forDelete() {
     Row row = step.row();
@@ -106,7 +124,13 @@ public record EarlyRows(Step step) {
   }
 
   private boolean outlasts(Cell cell, Change.@Nullable Place delete) {
-    return (follows(cell.marks().valueAt(), delete) || new Lives(step).isOfNextItem(cell))
+    boolean mayBeReadLater =
+        delete != null
+            && delete.sourcePosition() != 0
+            && delete.sourceMillis() < LogOrder.aheadUntil(cell);
+    return (mayBeReadLater
+            || follows(cell.marks().valueAt(), delete)
+            || new Lives(step).isOfNextItem(cell))
         && (cell.hasRow() || cell.owed() != null)
         && isStated(cell);
   }

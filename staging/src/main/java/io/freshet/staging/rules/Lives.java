@@ -187,7 +187,15 @@ record Lives(Step step) {
   private Decision ofOtherGroup(Change change, @Nullable Life quoted) {
     Cell cell = step.row().cell(change.group());
     if (quoted == null) {
-      return unquoted(change, cell);
+      // A database's delete may not name the life, and then ends whatever row came before it.
+      Change.Place value = cell.marks().valueAt();
+      boolean endsWaitingRow =
+          change instanceof Change.Placed
+              && change.stated() instanceof Change.Remove
+              && value != null
+              && value.hasSource()
+              && isOfNextItem(cell);
+      return endsWaitingRow ? ofOtherGroup(change, cell.life()) : unquoted(change, cell);
     }
     if (quoted.equals(Life.NEXT) && !step.row().isDeleted()) {
       return withinOneLife(change);
@@ -224,7 +232,9 @@ record Lives(Step step) {
     Cell written = row.cell(cell.group());
     Outcome outcome = after.isOfNextItem(written) ? Outcome.APPLIED : decision.outcome();
     Version version =
-        outcome == Outcome.DELETED || !row.isDeleted() ? decision.version() : written.latest();
+        outcome == Outcome.DELETED || !row.isDeleted() || written.latest() == null
+            ? decision.version()
+            : written.latest();
     return step.changed(outcome, requireNonNull(version), after.settled(written));
   }
 

@@ -13,6 +13,7 @@ import io.freshet.model.Marks;
 import io.freshet.model.Version;
 import io.freshet.model.json.VersionJson;
 import io.freshet.staging.earlier.NewRows;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -370,9 +371,11 @@ public final class LogOrder {
 
   /**
    * How far the row has come with this event, even if it loses to a snapshot; null if no further.
+   *
+   * @param hadEffect a column's version may have outweighed the log
    */
-  @Nullable Logged advanced() {
-    Logged reached = reached();
+  @Nullable Logged advanced(boolean hadEffect) {
+    Logged reached = reached(hadEffect);
     if (reached == null && inEntry == SharedEntry.NO) {
       return null;
     }
@@ -380,11 +383,11 @@ public final class LogOrder {
     return reached == null && noted.equals(last) ? null : noted;
   }
 
-  private @Nullable Logged reached() {
+  private @Nullable Logged reached(boolean hadEffect) {
     boolean isFirst = last.position() == 0;
     boolean isNews =
         event.isOfSnapshot()
-            ? verdict == Verdict.NEWER || verdict == Verdict.UNKNOWN
+            ? verdict == Verdict.NEWER || verdict == Verdict.UNKNOWN || hadEffect
             : event.position() != 0
                 && (isFirst || (verdict != Verdict.SAME && followsLastChange()));
     if (!isNews) {
@@ -402,6 +405,30 @@ public final class LogOrder {
         last.snapshot());
   }
 
+  /**
+   * The time before which a change may be older than what the cell holds; 0 unless that is a
+   * snapshot's word, and the stream has not been seen to reach it.
+   */
+  public static long aheadUntil(Cell cell) {
+    long until = cell.marks().lineage().logged().aheadUntil();
+    Place held = until == 0 ? null : placeOf(cell);
+    return held != null
+            && !hasPosition(held)
+            && (cell.hasRow() || held.equals(cell.marks().lastDelete()))
+        ? until
+        : 0;
+  }
+
+  /** The same once this event has made the cell so. A row that changes nothing is not ahead. */
+  long aheadUntilIn(Cell after) {
+    if (!event.isOfSnapshot() || !place.isAt(placeOf(after))) {
+      return last.aheadUntil();
+    }
+    return held != null && Objects.equals(after.version(), cell.version())
+        ? aheadUntil(cell)
+        : event.aheadUntil();
+  }
+
   /** A change that a later one has overtaken still counts, so that its copy exceeds nothing. */
   private @Nullable Logged afterOvertakenChange() {
     Logged highest =
@@ -414,6 +441,7 @@ public final class LogOrder {
             wasWaitedFor() ? event.position() : last.position(),
             last.commit(),
             last.snapshot(),
+            last.aheadUntil(),
             last.trail());
     return highest.equals(last) ? null : highest;
   }

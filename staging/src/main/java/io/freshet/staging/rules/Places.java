@@ -58,9 +58,14 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
   /** A delete whose time is not known came after its row's last change, perhaps just after. */
   static Change.Place dated(Change.Place delete, Marks owner) {
     Lineage.Logged last = owner.lineage().logged();
-    return last.position() == 0
-        ? delete.madeAt(1, 0)
-        : delete.madeAt(last.millis(), LongMath.saturatedAdd(last.position(), 1));
+    if (last.position() == 0) {
+      return delete.madeAt(1, 0);
+    }
+    // An item that only a snapshot brought has had no change, so the delete before was dated alike.
+    Change.Place before = owner.lastDelete();
+    long taken =
+        before != null && before.sourceMillis() == last.millis() ? before.sourcePosition() : 0;
+    return delete.madeAt(last.millis(), LongMath.saturatedAdd(Math.max(last.position(), taken), 1));
   }
 
   private Decision inLogOrder(Change change, Cell cell, LogOrder order) {
@@ -75,7 +80,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
             change.stated() instanceof Change.Versioned event
                 ? change.around(order.asStaged(event))
                 : change);
-    Lineage.Logged reached = order.advanced();
+    Lineage.Logged reached = order.advanced(decision.row() != null);
     // An event that becomes a dead letter comes again, as a hold or a replay.
     boolean comesAgain =
         decision.outcome() == Outcome.DELETED
@@ -87,8 +92,10 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
       return decision;
     }
     Row row = decision.row() != null ? decision.row() : touched(cell);
-    Marks marks = row.cell(cell.group()).marks();
-    return marked(decision, row, change, marks.withLineage(marks.lineage().withLogged(reached)));
+    Cell after = row.cell(cell.group());
+    Lineage lineage =
+        after.marks().lineage().withLogged(reached.withAheadUntil(order.aheadUntilIn(after)));
+    return marked(decision, row, change, after.marks().withLineage(lineage));
   }
 
   private static @Nullable Version versionOf(Change change) {
@@ -288,6 +295,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
   private Decision overtaken(Change change, Change stated, Cell cell) {
     if (stated.deletes() && isNewsOfAnEarlierItem(cell)) {
       Row row = new Inheritance(step).withoutEarlierItem();
+      row = order == null ? row : new EarlyRows(step.on(row)).withoutEarlierRows();
       Marks marks = row.cell(cell.group()).marks().withLastDelete(place);
       Step ended = step.on(row.with(row.cell(cell.group()).withMarks(marks)));
       Row released =
@@ -321,7 +329,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
   private boolean isNewsOfAnEarlierItem(Cell owner) {
     Marks marks = owner.marks();
     return !step.row().isDeleted()
-        && Inheritance.awaitsDelete(owner)
+        && (Inheritance.awaitsDelete(owner) || (order != null && place.sourcePosition() != 0))
         && place.isBefore(marks.lastCreation())
         && !place.isCopyOf(marks.lastCreation())
         && !place.isAtOrBefore(marks.lastDelete())

@@ -24,20 +24,25 @@ class DebeziumRandomTest {
 
   @Test
   void indexFollowsPostgres() throws Exception {
-    follow(CapturedPostgres::new);
+    follow(CapturedPostgres::new, false);
   }
 
   @Test
   void indexFollowsMySql() throws Exception {
-    follow(CapturedMySql::new);
+    follow(CapturedMySql::new, false);
   }
 
-  private void follow(Callable<CapturedDatabase> servers) throws Exception {
+  @Test
+  void itemThatNamesItsLifeNeverShowsAnEarlierItemsRow() throws Exception {
+    follow(CapturedPostgres::new, true);
+  }
+
+  private void follow(Callable<CapturedDatabase> servers, boolean namesLives) throws Exception {
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
     faults.addAll(List.of(Fault.CRASH_OF_CONNECT, Fault.CRASH_OF_CONNECT, Fault.BLOCKING_SNAPSHOT));
     Collections.shuffle(faults, new Random(SEED));
     try (Closer closer = Closer.create()) {
-      new DebeziumTrial(SEED, servers, folder, closer).run(faults);
+      new DebeziumTrial(SEED, namesLives, servers, folder, closer).run(faults);
     }
   }
 }

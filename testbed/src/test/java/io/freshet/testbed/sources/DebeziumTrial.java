@@ -6,7 +6,6 @@ import static io.freshet.testbed.sources.RowHistories.TABLES;
 import static io.freshet.testbed.sources.RowHistories.VERDICTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.model.ItemId;
@@ -18,10 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -58,6 +55,7 @@ final class DebeziumTrial {
   private final SplittableRandom random;
   private final RandomTables tables;
   private final Callable<CapturedDatabase> servers;
+  private final boolean namesLives;
   private final Closer closer;
   private final KafkaBroker broker;
   private final KafkaConnect connect;
@@ -77,8 +75,10 @@ final class DebeziumTrial {
   /**
    * @param closer takes every process that the trial starts
    */
-  DebeziumTrial(long seed, Callable<CapturedDatabase> servers, Path folder, Closer closer)
+  DebeziumTrial(
+      long seed, boolean namesLives, Callable<CapturedDatabase> servers, Path folder, Closer closer)
       throws Exception {
+    this.namesLives = namesLives;
     this.servers = servers;
     this.closer = closer;
     random = new SplittableRandom(seed);
@@ -120,10 +120,10 @@ final class DebeziumTrial {
             awaitEqual();
           });
     }
-    Set<String> excused = idsThatASnapshotMisdated();
     for (JudgedReads reads : List.of(searches, steps)) {
-      assertThat(Maps.filterKeys(reads.wrongById(), id -> !excused.contains(id)).values())
-          .isEmpty();
+      System.out.println("Showed an earlier item's stats: " + reads.idsThatShowedOldStats());
+      // A row that waits for its life is pending, and so matches no state of its history.
+      assertThat(namesLives ? reads.idsThatShowedOldStats() : reads.wrongById().values()).isEmpty();
     }
     Rig.eventually(() -> {
       for (JsonNode source : http.get(0, "/v1/sources").require("list sources").path("sources")) {
@@ -286,29 +286,6 @@ final class DebeziumTrial {
     steps.add(id, isServed ? stamps : Map.of());
   }
 
-  /**
-   * A snapshot's row may hold a change that was committed after the time that the row names. No
-   * event then tells which of the changes that follow it are older, so a read may go back.
-   */
-  private Set<String> idsThatASnapshotMisdated() {
-    Set<String> ids = new HashSet<>();
-    for (String table : TABLES) {
-      Map<JsonNode, Long> copiedAt = new HashMap<>();
-      for (var record : broker.records(topicOf(table))) {
-        JsonNode event = Json.MAPPER.readTree(String.valueOf(record.value())).path("payload");
-        JsonNode row = event.path("after");
-        long millis = event.at("/source/ts_ms").asLong(0);
-        if (event.path("op").asString("").equals("r")) {
-          copiedAt.putIfAbsent(row, millis);
-        } else if (millis >= copiedAt.getOrDefault(row, Long.MAX_VALUE)) {
-          ids.add(row.path("id").asString());
-        }
-      }
-    }
-    System.out.println("Misdated by a snapshot: " + ids.size() + " ids");
-    return ids;
-  }
-
   private void awaitEqual() {
     Rig.eventually(() -> {
       connect.assertAlive(connector());
@@ -346,8 +323,12 @@ final class DebeziumTrial {
             """);
     for (String table : TABLES) {
       yaml.append(
-          "  %s: {type: kafka, brokers: \"%s\", topic: %s, group: %1$s, format: debezium}\n"
-              .formatted(table, broker.address(), topicOf(table)));
+          "  %s: {type: kafka, brokers: \"%s\", topic: %s, group: %1$s, format: debezium%s}\n"
+              .formatted(
+                  table,
+                  broker.address(),
+                  topicOf(table),
+                  namesLives ? ", paths: {life: after.born}" : ""));
     }
     return yaml.toString();
   }

@@ -1,6 +1,7 @@
 package io.freshet.testbed.sources;
 
 import static io.freshet.testbed.sources.RowHistories.ITEMS;
+import static io.freshet.testbed.sources.RowHistories.STATS;
 import static io.freshet.testbed.sources.RowHistories.TABLES;
 import static io.freshet.testbed.sources.RowHistories.VERDICTS;
 import static io.freshet.testbed.sources.RowHistories.hides;
@@ -10,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -31,6 +34,7 @@ final class JudgedReads {
 
   private final Map<String, Map<String, Long>> lastReads = new HashMap<>();
   private final Map<String, String> firstWrongReads = new TreeMap<>();
+  private final Set<String> showedOldStats = new TreeSet<>();
 
   JudgedReads(RowHistories histories) {
     this.histories = histories;
@@ -44,6 +48,23 @@ final class JudgedReads {
     if (!(stamps.isEmpty() ? mayBeAbsent(id) : mayBeServed(id, stamps))) {
       firstWrongReads.computeIfAbsent(id, this::describe);
     }
+    long itemBorn = bornOf(ITEMS, id, stamps).orElse(0L);
+    if (bornOf(STATS, id, stamps).filter(born -> born < itemBorn).isPresent()) {
+      showedOldStats.add(id);
+    }
+  }
+
+  private Optional<Long> bornOf(String table, String id, Map<String, Long> stamps) {
+    return histories.of(table, id).reversed().stream()
+        .flatMap(Optional::stream)
+        .filter(state -> state.stamp() == stamps.getOrDefault(table, PENDING))
+        .map(State::born)
+        .findFirst();
+  }
+
+  /** The ids whose item was served with the stats of an earlier one. */
+  synchronized Set<String> idsThatShowedOldStats() {
+    return Set.copyOf(showedOldStats);
   }
 
   synchronized Map<String, String> wrongById() {

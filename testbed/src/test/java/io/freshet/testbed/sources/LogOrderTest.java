@@ -73,6 +73,42 @@ class LogOrderTest extends KafkaFixture {
   }
 
   @Test
+  void changesThatFindNoRoomBehindASnapshotAreReadAgain() {
+    start(BY_LOG);
+    int rows = 150;
+    String older = "older".repeat(20_000);
+    for (int step = 0; step < 3; step++) {
+      for (int row = 0; row < rows; row++) {
+        switch (step) {
+          case 0 -> event("r", "id" + row, "copied", 100, 5001);
+          case 1 -> event("u", "id" + row, older, 200 + row, 4001);
+          default -> event("u", "id" + row, "copied", 400 + row, 4002);
+        }
+      }
+    }
+    event("c", "other", "skipped at first", 600, 4003);
+    settle();
+
+    for (int row = 0; row < rows; row++) {
+      assertThat(rig.appliedTo("id" + row)).noneMatch(each -> each.toString().contains("older"));
+    }
+    assertThat(rig.shown("other", "catalog")).isEqualTo("{'title':'skipped at first'}");
+  }
+
+  @Test
+  void changeThatMayBeOlderThanASnapshotWaitsForALaterOneAndSaysSo() {
+    start(BY_LOG);
+    event("r", "a", "copied", 100, 5001);
+    event("u", "a", "doubtful", 200, 4001);
+    Rig.eventually(() -> assertThat(rig.sources.status().join().toString()).contains("wait until"));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'copied'}");
+
+    send(
+        1, null, "{'op':'c','after':{'id':'b','title':'later'},'source':{'lsn':300,'ts_ms':5002}}");
+    rig.expect("a", "catalog", "{'title':'doubtful'}");
+  }
+
+  @Test
   void logBeatsAnotherWritersHigherVersionButItsCopiesDoNot() {
     start(BY_LOG);
     event("c", "a", "old", 100, 1);
