@@ -13,7 +13,10 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the record that is served from the row that is staged. */
@@ -21,13 +24,26 @@ public final class RecordBuilder {
   private final Configuration configuration;
   private final List<GroupSpec> deciding;
   private final List<GroupSpec> retyped;
+
+  /** First hops come before second ones. */
   private final List<GroupSpec> dependents;
+
+  /** By the id of each of those, the groups of its inputs. */
+  private final Map<Integer, List<GroupSpec>> sources = new HashMap<>();
 
   public RecordBuilder(Configuration configuration) {
     this.configuration = configuration;
     this.retyped = configuration.groups().stream().filter(configuration::isRetyped).toList();
     this.dependents =
-        configuration.groups().stream().filter(group -> !group.inputs().isEmpty()).toList();
+        configuration.groups().stream()
+            .filter(group -> !group.inputs().isEmpty())
+            .sorted(Comparator.comparing(group -> configuration.firstHopOf(group) != null))
+            .toList();
+    for (GroupSpec group : dependents) {
+      sources.put(
+          group.id(),
+          configuration.groups().stream().filter(other -> group.dependsOn(other.id())).toList());
+    }
     this.deciding =
         configuration.groups().stream()
             .filter(group -> isNeeded(group) || group.canHide())
@@ -45,7 +61,9 @@ public final class RecordBuilder {
     Row stored = withoutKeptBans(converted);
     Row served = withoutKeptInputs(stored);
     for (GroupSpec group : dependents) {
-      served = followingInput(served, stored, group);
+      for (GroupSpec source : requireNonNull(sources.get(group.id()))) {
+        served = followingInput(served, stored, group, source);
+      }
     }
     for (Cell cell : row.owedCells()) {
       served = served.with(asPending(served.cell(cell.group())));
@@ -117,17 +135,23 @@ public final class RecordBuilder {
    * What is derived from, or linked by, a value that is not served is not served either. A
    * withdrawal keeps such inputs only to keep the item hidden.
    */
-  private Row followingInput(Row served, Row stored, GroupSpec group) {
-    GroupSpec source = requireNonNull(configuration.group(group.inputs().getFirst().group()));
+  private Row followingInput(Row served, Row stored, GroupSpec group, GroupSpec source) {
     Cell input = stored.cell(source.id());
-    Cell cell = stored.cell(group.id());
+    Cell cell = served.cell(group.id());
     Row result = served;
+    Cell firstHop = source.link() == null ? null : served.cell(source.id());
+    if (firstHop != null && Fields.EMPTY.equals(firstHop.fields()) && cell.version() != null) {
+      cell = cell.withFields(Fields.EMPTY);
+      result = result.with(cell);
+    }
     if (isKeptToHide(source, input)) {
       result = result.with(input.withFields(Fields.EMPTY));
       cell = cell.version() == null ? cell : cell.withFields(Fields.EMPTY);
       result = cell.version() == null ? result : result.with(cell);
     }
-    boolean isOutdated = input.owed() != null && (!source.serveStale() || input.waitsForNextLife());
+    boolean isOutdated =
+        (input.owed() != null && (!source.serveStale() || input.waitsForNextLife()))
+            || (firstHop != null && isOwedItsFirst(firstHop));
     return (isOutdated && cell.version() != null && cell.owed() == null)
         ? result.with(asPending(cell))
         : result;
@@ -231,23 +255,33 @@ public final class RecordBuilder {
     return group.derive() != null
         && !group.serveStale()
         && row.cell(group.id()).latest() == null
-        && row.cell(group.derive().inputGroup()).version() != null;
+        && group.derive().versionOfInputs(row) != null;
   }
 
   /** With no stored value to go by, the group counts as owed while its link or its input is. */
-  private static boolean awaitsFirstInput(GroupSpec group, Row row) {
-    if (group.inputs().isEmpty() || (group.link() == null && group.serveStale())) {
+  private boolean awaitsFirstInput(GroupSpec group, Row row) {
+    if (group.link() == null && group.serveStale()) {
       return false;
     }
-    Cell input = row.cell(group.inputs().getFirst().group());
-    return input.owed() != null && input.version() == null;
+    for (FieldRef input : configuration.inputsOf(group)) {
+      if (isOwedItsFirst(row.cell(input.group()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isOwedItsFirst(Cell cell) {
+    return cell.owed() != null && cell.version() == null;
   }
 
   /** Up to release 0.3.0, a linked cell with no parent had no mark, but had heard of no value. */
-  private static boolean lacksRow(GroupSpec group, Row row) {
+  private boolean lacksRow(GroupSpec group, Row row) {
     Cell cell = row.cell(group.id());
     FieldRef link = group.link();
+    GroupSpec first = configuration.firstHopOf(group);
     return !cell.hasRow()
+        || (first != null && lacksRow(first, row))
         || (link != null && row.cell(link.group()).isWithdrawn())
         || (link != null && cell.precedence() == 0 && Fields.EMPTY.equals(cell.fields()));
   }

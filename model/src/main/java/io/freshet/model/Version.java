@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A group's order: non-negative parts compared in turn. A missing part counts as 0. */
 public final class Version implements Comparable<Version> {
-  public static final int MAX_PARTS = 16;
+  public static final int MAX_PARTS = 32;
 
   private final long[] parts;
 

@@ -209,7 +209,7 @@ final class Intake implements Context.Writer {
         wakeConnectors(change.group(), Staging.shardOf(results.get(i)));
       }
       for (GroupSpec group : derived) {
-        if (requireNonNull(group.derive()).inputGroup() == change.group()) {
+        if (group.dependsOn(change.group())) {
           wake(group.id(), results.get(i).shard());
         }
       }

@@ -1,5 +1,7 @@
 package io.freshet.model.config;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
@@ -94,6 +96,26 @@ public record Configuration(
   private static boolean fills(JsonNode source, GroupSpec group) {
     return Stream.concat(Stream.of(source), source.path("tables").valueStream())
         .anyMatch(feed -> group.name().equals(feed.path("group").asString("")));
+  }
+
+  /** The fields that a group is derived from or linked by, over both hops of a link. */
+  public List<FieldRef> inputsOf(GroupSpec group) {
+    GroupSpec first = firstHopOf(group);
+    return first == null
+        ? group.inputs()
+        : List.of(requireNonNull(group.link()), requireNonNull(first.link()));
+  }
+
+  /** Whether one of {@link #inputsOf} a group is a field of another. */
+  public boolean follows(GroupSpec dependent, int group) {
+    return inputsOf(dependent).stream().anyMatch(input -> input.group() == group);
+  }
+
+  /** The linked group that holds a group's link; null if its link is in no linked group. */
+  public @Nullable GroupSpec firstHopOf(GroupSpec group) {
+    FieldRef link = group.link();
+    GroupSpec holder = link == null ? null : group(link.group());
+    return holder != null && holder.link() != null ? holder : null;
   }
 
   /** Whether a change of the group can take an item out of search. */

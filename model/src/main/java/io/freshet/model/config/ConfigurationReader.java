@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -26,6 +27,12 @@ final class ConfigurationReader {
   private static final int MAX_FIELDS = 256;
   private static final int MAX_SOURCES = 256;
   private static final int MAX_WEIGHT = 1000;
+
+  /** A derived version holds the versions of them all. */
+  private static final int MAX_INPUT_GROUPS = 4;
+
+  private static final int MAX_HOPS = 2;
+
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{M}\\p{N}_-]{0,63}");
   private static final List<String> TYPES =
       Stream.of(FieldType.values()).map(FieldType::label).toList();
@@ -223,7 +230,7 @@ final class ConfigurationReader {
         spec.get("required").flagOr(false),
         spec.get("serve_stale").flagOr(false),
         spec.get("derive").isGiven() ? derivation(spec.get("derive")) : null,
-        spec.get("link").isGiven() ? link(spec.get("link")) : null,
+        spec.get("link").isGiven() ? link(name) : null,
         pardons.flagOr(false),
         spec.get("lookup").isGiven() ? block(spec.get("lookup")) : null);
   }
@@ -257,8 +264,10 @@ final class ConfigurationReader {
             .map(input -> reference(input, EnumSet.allOf(FieldType.class), "derive", "link"))
             .distinct()
             .toList();
-    if (from.stream().anyMatch(input -> input.group() != from.getFirst().group())) {
-      throw derive.get("from").error("the inputs must all be fields of one group");
+    if (from.stream().map(FieldRef::group).distinct().count() > MAX_INPUT_GROUPS) {
+      throw derive
+          .get("from")
+          .error("the inputs may be of at most " + MAX_INPUT_GROUPS + " groups");
     }
     return new GroupSpec.Derivation(from, modelOf(derive), settings);
   }
@@ -288,8 +297,25 @@ final class ConfigurationReader {
     return bound;
   }
 
-  private FieldRef link(Setting link) {
-    return reference(link, EnumSet.of(FieldType.KEYWORD), "derive", "link");
+  private FieldRef link(String group) {
+    Setting link = groups.get(group).get("link");
+    FieldRef field = reference(link, EnumSet.of(FieldType.KEYWORD), "derive");
+    List<String> path = new ArrayList<>(List.of(group));
+    for (Setting hop = link; hop.isGiven(); hop = groups.get(path.getLast()).get("link")) {
+      boolean isCycle = path.contains(groupIn(hop));
+      path.add(groupIn(hop));
+      if (isCycle) {
+        throw link.error("the links form a cycle: " + String.join(" to ", path));
+      }
+    }
+    if (path.size() - 1 > MAX_HOPS) {
+      throw link.error(
+          "a link may have at most "
+              + MAX_HOPS
+              + " hops, and this one has more: "
+              + String.join(" to ", path));
+    }
+    return field;
   }
 
   private static String groupIn(Setting reference) {

@@ -2,6 +2,7 @@ package io.freshet.model.config;
 
 import io.freshet.model.InvalidInputException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -99,7 +100,9 @@ final class Differences {
 
   private void derivation(String group, GroupSpec.Derivation was, GroupSpec.Derivation now) {
     String place = "configuration, groups." + group + ".derive.model: ";
-    refuseIf(was.inputGroup() != now.inputGroup(), "derive " + group + " from another group");
+    refuseIf(
+        !Arrays.equals(was.inputGroups(), now.inputGroups()),
+        "derive " + group + " from another group");
     if (!Set.copyOf(was.from()).equals(Set.copyOf(now.from()))) {
       throw new InvalidInputException(
           place + "raise it when the inputs change, so that every item is derived again");

@@ -43,6 +43,20 @@ public record FieldSpec(
         id, name, type, false, weight, phrases, dimensions, language, returned, precision);
   }
 
+  public FieldSpec as(int otherId, String otherName) {
+    return new FieldSpec(
+        otherId,
+        otherName,
+        type,
+        indexed,
+        weight,
+        phrases,
+        dimensions,
+        language,
+        returned,
+        precision);
+  }
+
   /** For reading a value that is not stored, such as a search's vector. */
   public FieldSpec unrounded() {
     return new FieldSpec(

@@ -1,11 +1,16 @@
 package io.freshet.model.config;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.freshet.model.Fields;
 import io.freshet.model.KnownFields;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -40,13 +45,48 @@ public record GroupSpec(
   /**
    * How a derived group is computed.
    *
-   * @param from its inputs, all of one group
+   * @param from its inputs
    * @param model raised by the user to derive every item again
    * @param settings the whole {@code derive} block; the sources module reads it
    */
   public record Derivation(List<FieldRef> from, long model, JsonNode settings) {
-    public int inputGroup() {
-      return from.getFirst().group();
+    /** The ids of the inputs' groups, rising. */
+    public int[] inputGroups() {
+      return from.stream().mapToInt(FieldRef::group).distinct().sorted().toArray();
+    }
+
+    public boolean hasSeveralGroups() {
+      for (FieldRef input : from) {
+        if (input.group() != from.getFirst().group()) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** The input groups' versions in turn, with 0 for one without a value; null if none has one. */
+    public @Nullable Version versionOfInputs(Row row) {
+      Version joined = null;
+      boolean any = false;
+      for (int group : inputGroups()) {
+        Version version = row.cell(group).version();
+        any |= version != null;
+        Version next = requireNonNullElse(version, Version.of(0));
+        joined = joined == null ? next : joined.append(next);
+      }
+      return any ? joined : null;
+    }
+
+    /**
+     * What a deriver is given: the one input group's value, or else the inputs in their order.
+     *
+     * @param values by group
+     */
+    public Fields inputsIn(IntFunction<Fields> values) {
+      return hasSeveralGroups()
+          ? Fields.of(
+              from.stream().map(input -> values.apply(input.group()).get(input.field())).toArray())
+          : values.apply(from.getFirst().group());
     }
   }
 
@@ -106,13 +146,18 @@ public record GroupSpec(
         : KnownFields.of(slots, id -> fields.stream().anyMatch(field -> field.id() == id));
   }
 
-  /** The fields that the group is derived from or linked by. All are of one group. */
+  /** The fields that the group is derived from or linked by. */
   public List<FieldRef> inputs() {
     return derive != null ? derive.from() : link != null ? List.of(link) : List.of();
   }
 
   public boolean dependsOn(int group) {
-    return !inputs().isEmpty() && inputs().getFirst().group() == group;
+    for (FieldRef input : inputs()) {
+      if (input.group() == group) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a parent's value that hides its items stands when the parent's row is deleted. */

@@ -73,7 +73,7 @@ class ConfigurationTest {
           owner: catalog | `` | owner: missing
           strikes: 3 | strikes: many | expected a whole number
           [taken_down] | [] | the list is empty
-          [catalog.title] | [catalog.title, engagement.views] | fields of one group
+          link: catalog.creator_id | link: tokens.tokens | derived or linked
           [catalog.title] | [tokens.tokens] | derived or linked
           catalog.creator_id | catalog.title | must be a keyword
           weight: 3 | weight: -1 | must be above 0
@@ -90,6 +90,28 @@ class ConfigurationTest {
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining(message)
         .hasMessageNotContaining("hunter2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "b.to, a.to, c.to, a cycle: b to b",
+    "c.to, b.to, a.to, a cycle: b to c to b",
+    "a.to, b.to, c.to, at most 2 hops"
+  })
+  void refusesLinksThatFormACycleOrHaveThreeHops(String b, String c, String d, String message) {
+    String yaml =
+        """
+        owner: a
+        groups:
+          a: {fields: {to: keyword}}
+          b: {link: %s, fields: {to: keyword}}
+          c: {link: %s, fields: {to: keyword}}
+          d: {link: %s, fields: {to: keyword}}
+        """
+            .formatted(b, c, d);
+    assertThatThrownBy(() -> Configuration.parse(yaml))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(message);
   }
 
   @Test

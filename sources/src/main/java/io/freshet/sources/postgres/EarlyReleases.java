@@ -45,7 +45,8 @@ record EarlyReleases(Context context, Session session, List<Table> tables, Set<I
     for (GroupSpec hiding : context.configuration().groups()) {
       for (Table table : tables) {
         int group = table.group().id();
-        if (hiding.canHide() && (hiding.id() == group || hiding.dependsOn(group))) {
+        if (hiding.canHide()
+            && (hiding.id() == group || context.configuration().follows(hiding, group))) {
           deciding.add(group);
         }
       }

@@ -57,7 +57,7 @@ record ItemOrder(Configuration configuration, boolean mayBeServed) {
     }
     boolean isInput =
         configuration.groups().stream()
-            .anyMatch(other -> other.canHide() && other.dependsOn(group.id()));
+            .anyMatch(other -> other.canHide() && configuration.follows(other, group.id()));
     boolean decides = group.canHide() || (group.required() && !owns) || isInput;
     boolean onlyReleases = change.removal() != null ? decides : group.canHide() && !isInput;
     if (mayBeServed && !owns && onlyReleases) {

@@ -151,7 +151,7 @@ final class TableCheck implements Check {
 
   private boolean feedsAHidingGroup() {
     return context.configuration().groups().stream()
-        .anyMatch(other -> other.canHide() && other.dependsOn(group.id()));
+        .anyMatch(other -> other.canHide() && context.configuration().follows(other, group.id()));
   }
 
   private boolean isOwner() {

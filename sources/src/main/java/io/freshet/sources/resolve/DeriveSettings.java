@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Fields;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
@@ -14,6 +15,7 @@ import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
 import io.freshet.staging.Staging;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -30,12 +32,7 @@ public final class DeriveSettings {
   public DeriveSettings(Setting block, GroupSpec group, Configuration configuration) {
     this.group = group;
     derivation = requireNonNull(group.derive());
-    GroupSpec inputGroup = requireNonNull(configuration.group(derivation.inputGroup()));
-    List<FieldSpec> inputs =
-        derivation.from().stream()
-            .flatMap(
-                from -> inputGroup.fields().stream().filter(field -> field.id() == from.field()))
-            .toList();
+    List<FieldSpec> inputs = inputsOf(derivation, configuration);
     if (block.get("builtin").isGiven()) {
       block.allowOnly("from", "model", "builtin");
       Tokenizer tokenizer = tokenizer(block, inputs, group);
@@ -88,5 +85,21 @@ public final class DeriveSettings {
       }
     }
     return new Tokenizer(inputs, group.fields().getFirst());
+  }
+
+  /** With the ids that they have in a debt's inputs, and the names that the service knows. */
+  private static List<FieldSpec> inputsOf(
+      GroupSpec.Derivation derivation, Configuration configuration) {
+    List<FieldSpec> inputs = new ArrayList<>();
+    for (FieldRef from : derivation.from()) {
+      GroupSpec holder = requireNonNull(configuration.group(from.group()));
+      FieldSpec field =
+          holder.fields().stream().filter(one -> one.id() == from.field()).findAny().orElseThrow();
+      inputs.add(
+          derivation.hasSeveralGroups()
+              ? field.as(inputs.size(), holder.name() + "." + field.name())
+              : field);
+    }
+    return inputs;
   }
 }

@@ -74,7 +74,9 @@ final class RecentDebts implements Resolver.Debts {
       }
       // A delete ends a debt too, and its notice names the owner group.
       // A derived group becomes owed under the notice of its inputs.
-      if (notice.group() == (derivation == null ? group : derivation.inputGroup())
+      if ((derivation == null
+              ? notice.group() == group
+              : derivation.from().stream().anyMatch(input -> input.group() == notice.group()))
           || byAge.containsKey(notice.id())) {
         changed.add(notice.id());
       }
@@ -93,7 +95,10 @@ final class RecentDebts implements Resolver.Debts {
     Cell cell = row.cell(group);
     forget(id);
     if (cell.owed() != null && (derivation == null || !cell.bulk())) {
-      Fields inputs = derivation == null ? null : row.cell(derivation.inputGroup()).fields();
+      Fields inputs =
+          derivation == null
+              ? null
+              : derivation.inputsIn(input -> row.cell(input).valueOrEmpty(_ -> Fields.EMPTY));
       Staging.Debt debt = new Staging.Debt(id, cell.owed(), inputs);
       byAge.put(id, debt);
       keptBytes += InputRoom.bytesOf(debt);

@@ -131,7 +131,7 @@ public final class Rederivation {
     if (clears) {
       return latest != null;
     }
-    return row.cell(derivation.inputGroup()).version() != null
+    return derivation.versionOfInputs(row) != null
         && (latest == null || latest.lastPart() < derivation.model());
   }
 }

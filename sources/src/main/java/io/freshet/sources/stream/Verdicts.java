@@ -19,7 +19,7 @@ final class Verdicts {
     for (GroupSpec group : configuration.groups()) {
       if (group.canHide() || group.required()) {
         group.hideWhen().keySet().forEach(fieldsOf(group.id())::set);
-        group.inputs().forEach(input -> fieldsOf(input.group()).set(input.field()));
+        configuration.inputsOf(group).forEach(input -> fieldsOf(input.group()).set(input.field()));
       }
     }
   }

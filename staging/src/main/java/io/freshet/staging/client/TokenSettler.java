@@ -39,17 +39,26 @@ final class TokenSettler {
     CompletableFuture<Fence> spread = settleSpreads(token, deadline);
     // A spread reaches only the items whose links are indexed.
     boolean everyLink = !token.sequences().tailMap(Parents.SPREAD_TOKEN).isEmpty();
-    return token.sequences().isEmpty() || !hasLinksToAwait()
-        ? spread
-        : spread.thenCompose(
-            fence -> Futures.onLoop(loop, () -> links.extend(fence, everyLink, deadline)));
+    CompletableFuture<Fence> settled = spread;
+    // The answer to a first hop sets the link of the second.
+    for (int left = token.sequences().isEmpty() ? 0 : hops(); left > 0; left--) {
+      settled =
+          settled.thenCompose(
+              fence -> Futures.onLoop(loop, () -> links.extend(fence, everyLink, deadline)));
+    }
+    return settled;
   }
 
-  private boolean hasLinksToAwait() {
+  private int hops() {
     ClusterMap map = cluster.map();
     Configuration configuration = map == null ? null : map.configuration();
-    return configuration != null
-        && configuration.groups().stream().anyMatch(group -> group.link() != null);
+    return configuration == null
+        ? 0
+        : configuration.groups().stream()
+            .filter(group -> group.link() != null)
+            .mapToInt(group -> configuration.inputsOf(group).size())
+            .max()
+            .orElse(0);
   }
 
   private CompletableFuture<Fence> settleSpreads(Fence token, long deadline) {

@@ -3,7 +3,6 @@ package io.freshet.staging.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ByteWriter;
-import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Notice;
 import io.freshet.model.config.Configuration;
@@ -109,24 +108,29 @@ public final class LeaderReads {
   /** The items of a linked group wait for their parents, so its source owes only those. */
   public static CompletableFuture<ReadReply> debts(ShardLeader leader, ReadRequest request) {
     Shard shard = leader.shard();
-    int input = inputOf(shard, request.getGroup());
+    GroupSpec.Derivation derivation = derivationOf(shard, request.getGroup());
     List<ItemId> owing = owing(shard, request);
     CompletableFuture<Void> read =
         shard.readAhead(
-            owing.stream().map(id -> input < 0 ? Need.row(id) : Need.value(id, input)).toList());
+            owing.stream()
+                .map(id ->
+                    derivation == null
+                        ? Need.row(id)
+                        : derivation.hasSeveralGroups()
+                            ? Need.wholeRow(id)
+                            : Need.value(id, derivation.from().getFirst().group()))
+                .toList());
     boolean isCurrent = read.isDone();
     return read.thenApply(_ -> debts(shard, request, isCurrent ? owing : owing(shard, request)));
   }
 
-  /** The group that one is derived from; -1 if it is not derived. */
-  private static int inputOf(Shard shard, int derived) {
+  private static GroupSpec.@Nullable Derivation derivationOf(Shard shard, int derived) {
     return shard.groups().stream()
         .filter(group -> group.id() == derived)
         .map(GroupSpec::derive)
         .filter(Objects::nonNull)
-        .mapToInt(GroupSpec.Derivation::inputGroup)
         .findAny()
-        .orElse(-1);
+        .orElse(null);
   }
 
   private static List<ItemId> owing(Shard shard, ReadRequest request) {
@@ -160,7 +164,7 @@ public final class LeaderReads {
   }
 
   private static ReadReply debts(Shard shard, ReadRequest request, List<ItemId> owing) {
-    int input = inputOf(shard, request.getGroup());
+    GroupSpec.Derivation derivation = derivationOf(shard, request.getGroup());
     ByteWriter out = new ByteWriter(256);
     for (ItemId id : owing) {
       if (!shard.splits().owns(id)) {
@@ -169,13 +173,16 @@ public final class LeaderReads {
       Rows.Held held = shard.rows().get(id);
       ItemId name = Parents.isParent(id) ? Parents.nameOf(id) : id;
       requireNonNull(held.row.cell(request.getGroup()).owed()).writeTo(out.sized(name.utf8()));
-      out.varint(input < 0 ? 0 : 1);
-      if (input >= 0) {
+      out.varint(derivation == null ? 0 : 1);
+      if (derivation != null) {
         Configuration configuration = requireNonNull(shard.configuration());
-        Fields inputs = held.row.cell(input).valueOrEmpty(held);
         out.sized(
-            Conversions.asConfigured(
-                    configuration, requireNonNull(configuration.group(input)), inputs)
+            derivation
+                .inputsIn(input ->
+                    Conversions.asConfigured(
+                        configuration,
+                        requireNonNull(configuration.group(input)),
+                        held.row.cell(input).valueOrEmpty(held)))
                 .bytes());
       }
       if (out.size() > MAX_REPLY_BYTES) {

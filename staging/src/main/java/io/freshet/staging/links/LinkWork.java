@@ -7,6 +7,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Loop;
 import io.freshet.staging.client.StagingClient;
+import io.freshet.staging.rules.SecondHops;
 import io.freshet.staging.shard.Shard;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,6 +36,9 @@ public final class LinkWork {
   private long builtIndex;
 
   private long builtAt;
+
+  /** The same, but that these answers may have set the links of second hops. */
+  private long firstHopsAt;
 
   /**
    * @param itemBytes the limit on an item's size while the shard has room, and otherwise 0
@@ -101,9 +105,18 @@ public final class LinkWork {
     if (shard.configurationVersion() < index) {
       return false;
     }
-    if (builtIndex != index || builtAt == 0) {
+    if (builtIndex != index) {
       builtIndex = index;
-      builtAt = answeredThrough(group -> !isServed(group), 1, true);
+      firstHopsAt = 0;
+      builtAt = 0;
+    }
+    if (firstHopsAt == 0) {
+      firstHopsAt = answeredThrough(this::isNeededByBuild, 1, true);
+    }
+    if (builtAt == 0 && firstHopsAt > 0) {
+      boolean hasSecondHops = !SecondHops.in(requireNonNull(shard.configuration())).isEmpty();
+      builtAt =
+          hasSecondHops ? answeredThrough(this::isNeededByBuild, firstHopsAt, true) : firstHopsAt;
     }
     return builtAt > 0 && cut >= builtAt;
   }
@@ -112,6 +125,13 @@ public final class LinkWork {
   public long backfillNanos(int group) {
     LinkResolver resolver = resolvers.get(group);
     return resolver == null ? 0 : resolver.backfillNanos();
+  }
+
+  /** A first hop that is served already may still await its backfill. */
+  private boolean isNeededByBuild(GroupSpec group) {
+    return !isServed(group)
+        || shard.linkedGroups().stream()
+            .anyMatch(other -> other.dependsOn(group.id()) && !isServed(other));
   }
 
   private boolean isServed(GroupSpec group) {

@@ -137,7 +137,8 @@ record Absences(Step step, Cell cell) {
     Version version = removal.version();
     boolean keepsBan = keepsBans() && !removal.pardons();
     Fields stored = step.valueOf(cell);
-    Fields left = keepsBan && isBan(stored) ? stored : Fields.EMPTY;
+    Fields left =
+        keepsBan && isBan(stored) ? stored : removal.pardons() ? Fields.EMPTY : linksToBans(stored);
     if (!winsTie && source.revealsAtStoredVersion(version, left)) {
       return source.conflictWithTakedown(version);
     }
@@ -162,6 +163,16 @@ record Absences(Step step, Cell cell) {
     }
     return step.changed(
         Outcome.APPLIED, requireNonNull(removed.version()), row.with(after.withMarks(marks)));
+  }
+
+  /**
+   * A deleted parent keeps its own links, by which a ban of its parents goes on hiding its items.
+   */
+  private Fields linksToBans(Fields value) {
+    GroupSpec group = step.groupOf(cell);
+    return group.link() == null || group.deletePardons()
+        ? Fields.EMPTY
+        : FieldEdits.only(value, Hiding.inputsAcrossRollback(step, group));
   }
 
   private boolean keepsBans() {

@@ -26,12 +26,13 @@ public final class Hiding {
   public static Set<Integer> inputs(
       Configuration configuration, Row row, GroupSpec group, Function<Cell, Fields> values) {
     return configuration.groups().stream()
-        .filter(other -> other.canHide() && other.dependsOn(group.id()))
+        .filter(other -> other.canHide() && configuration.follows(other, group.id()))
         .filter(other -> {
           Cell cell = row.cell(other.id());
-          return cell.owed() != null || other.hides(values.apply(cell));
+          return isUnsettled(configuration, row, other) || other.hides(values.apply(cell));
         })
-        .flatMap(other -> other.inputs().stream())
+        .flatMap(other -> configuration.inputsOf(other).stream())
+        .filter(input -> input.group() == group.id())
         .map(FieldRef::field)
         .collect(Collectors.toSet());
   }
@@ -43,9 +44,14 @@ public final class Hiding {
   static Set<Integer> inputsAcrossRollback(Step step, GroupSpec group) {
     Configuration present = step.configuration();
     return Stream.concat(Stream.of(present), Stream.ofNullable(present.transition().previous()))
-        .flatMap(configuration -> configuration.groups().stream())
-        .filter(other -> other.canHide() && other.dependsOn(group.id()) && mightHide(step, other))
-        .flatMap(other -> other.inputs().stream())
+        .flatMap(configuration ->
+            configuration.groups().stream()
+                .filter(other ->
+                    other.canHide()
+                        && configuration.follows(other, group.id())
+                        && mightHide(step, other))
+                .flatMap(other -> configuration.inputsOf(other).stream()))
+        .filter(input -> input.group() == group.id())
         .map(FieldRef::field)
         .collect(Collectors.toSet());
   }
@@ -59,7 +65,13 @@ public final class Hiding {
         || !Objects.equals(now.derive(), dependent.derive())
         || dependent.hideWhen().keySet().stream().anyMatch(now.knownFields()::lacks)
         || cell.version() == null
-        || cell.owed() != null
+        || isUnsettled(step.configuration(), step.row(), now)
         || dependent.hides(Conversions.convert(dependent, cell.valueOrEmpty(step.largeValues())));
+  }
+
+  private static boolean isUnsettled(Configuration configuration, Row row, GroupSpec dependent) {
+    GroupSpec first = configuration.firstHopOf(dependent);
+    return row.cell(dependent.id()).owed() != null
+        || (first != null && row.cell(first.id()).owed() != null);
   }
 }

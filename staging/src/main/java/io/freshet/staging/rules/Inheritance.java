@@ -159,7 +159,8 @@ record Inheritance(Step step) {
   private Row withoutDependents(Cell cell, Row row) {
     Row ended = row;
     for (GroupSpec dependent : groups().filter(group -> group.dependsOn(cell.group())).toList()) {
-      ended = ended.with(new Tombstones(step).floor(row.cell(dependent.id())));
+      Cell next = row.cell(dependent.id());
+      ended = withoutDependents(next, ended.with(new Tombstones(step).floor(next)));
     }
     return ended;
   }

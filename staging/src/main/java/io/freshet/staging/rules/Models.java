@@ -32,8 +32,9 @@ record Models(Step step) {
         GroupSpec former = retiring.group(group.name());
         if (former != null && former.id() != group.id()) {
           // Gateways that have not heard of the switch still serve the former model's cell.
-          Cell input = row.cell(requireNonNull(former.derive()).inputGroup());
+          Cell input = row.cell(former.inputs().getFirst().group());
           boolean isWritten = input.changedAt() == step.sequence() && input.version() != null;
+          row = new SeveralInputs(step).owing(row, former);
           row =
               keptAbove(isWritten ? step.withDerivedOwed(row, former, input) : row, group, former);
         }
@@ -48,7 +49,7 @@ record Models(Step step) {
     GroupSpec.Derivation derivation = requireNonNull(later.derive());
     Cell cell = row.cell(later.id());
     Version latest = cell.latest();
-    Version input = row.cell(derivation.inputGroup()).version();
+    Version input = derivation.versionOfInputs(row);
     Version shown = row.cell(earlier.id()).highestShown();
     if (latest == null || input == null || latest.isAfter(shown)) {
       return row;

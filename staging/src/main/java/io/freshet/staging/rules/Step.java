@@ -135,7 +135,8 @@ record Step(
   Row withDerivedOwed(Row changed, GroupSpec group, Cell after) {
     GroupSpec.Derivation derivation = group.derive();
     if (derivation != null
-        && derivation.inputGroup() == after.group()
+        && group.dependsOn(after.group())
+        && !derivation.hasSeveralGroups()
         && ((isSince04() && row.cell(group.id()).latest() == null)
             || differ(derivation.from(), valueOf(row.cell(after.group())), valueOf(after)))) {
       return changed.with(
@@ -158,7 +159,7 @@ record Step(
         : changed;
   }
 
-  private static boolean differ(List<FieldRef> inputs, Fields before, Fields after) {
+  static boolean differ(List<FieldRef> inputs, Fields before, Fields after) {
     return inputs.stream()
         .anyMatch(
             input -> !Objects.deepEquals(before.get(input.field()), after.get(input.field())));
@@ -191,7 +192,10 @@ record Step(
    * group, ends in the same model, and begins alike unless the input has passed it since.
    */
   private @Nullable Version lastOfRemoved(Version plain, GroupSpec.Derivation derivation) {
-    Version input = row.cell(derivation.inputGroup()).sourceVersion();
+    Version input =
+        derivation.hasSeveralGroups()
+            ? Version.of(plain.part(0))
+            : row.cell(derivation.from().getFirst().group()).sourceVersion();
     Version highest = null;
     for (Cell cell : input == null ? List.<Cell>of() : row.cells()) {
       Version shown = cell.highestShown();

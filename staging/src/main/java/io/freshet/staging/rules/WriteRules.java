@@ -105,7 +105,9 @@ public final class WriteRules {
   private Decision decide(Change change, Function<Change, Decision> rules) {
     try {
       return new Models(step)
-          .following(Dependents.following(step, change.group(), rules.apply(change)));
+          .following(
+              new SeveralInputs(step)
+                  .following(Dependents.following(step, change.group(), rules.apply(change))));
     } catch (InvalidInputException e) {
       // The entry is committed, so a throw would stop every replica at every start.
       return Decision.invalid(requireNonNull(e.getMessage()));
@@ -354,7 +356,7 @@ public final class WriteRules {
 
   private Decision rederive(GroupSpec group, Cell cell) {
     GroupSpec.Derivation derivation = requireNonNull(group.derive());
-    Version input = step.row().cell(derivation.inputGroup()).version();
+    Version input = derivation.versionOfInputs(step.row());
     Version known = cell.latest();
     if (input == null || (known != null && known.lastPart() >= derivation.model())) {
       return Decision.unchanged(Outcome.SUPERSEDED, known);

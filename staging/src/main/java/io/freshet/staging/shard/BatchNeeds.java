@@ -37,7 +37,7 @@ final class BatchNeeds {
     this.reader = reader;
     for (GroupSpec group : shard.groups()) {
       if (group.derive() != null) {
-        inputs.set(group.derive().inputGroup());
+        group.inputs().forEach(input -> inputs.set(input.group()));
       }
     }
     for (GroupSpec group : shard.linkedGroups()) {
@@ -107,13 +107,18 @@ final class BatchNeeds {
       return;
     }
     int linking = group.link().group();
+    boolean isFirstHop =
+        shard.linkedGroups().stream().anyMatch(other -> other.dependsOn(group.id()));
     ItemId after = spread.getAfter().isEmpty() ? null : id(spread.getAfter());
     reads.add(
         reader
             .onWorker(
                 () -> shard.links.storedItems(id(spread.getParent()), after, spread.getLimit()))
             .thenCompose(items ->
-                reader.read(items.stream().map(item -> Need.value(item, linking)).toList())));
+                reader.read(
+                    items.stream()
+                        .map(item -> isFirstHop ? Need.wholeRow(item) : Need.value(item, linking))
+                        .toList())));
   }
 
   private static ItemId id(ByteString utf8) {

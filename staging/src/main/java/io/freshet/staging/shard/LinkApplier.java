@@ -9,10 +9,12 @@ import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
+import io.freshet.staging.rules.SecondHops;
 import io.freshet.staging.wire.Backfill;
 import io.freshet.staging.wire.Inheritance;
 import io.freshet.staging.wire.LinkBatch;
@@ -25,11 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class LinkApplier {
   private final Shard shard;
   private final LinkRules rules;
+  private final List<GroupSpec> secondHops;
   private final long nowNanos;
 
   LinkApplier(Shard shard, Edition edition, long nowNanos) {
     this.shard = shard;
     this.rules = new LinkRules(edition);
+    Configuration configuration = shard.configuration();
+    this.secondHops = configuration == null ? List.of() : SecondHops.in(configuration);
     this.nowNanos = nowNanos;
   }
 
@@ -117,8 +122,23 @@ final class LinkApplier {
 
   private void commit(Rows.Held held, @Nullable Cell cell) {
     if (cell != null && shard.splits.owns(held.id)) {
-      shard.commit(
-          held, held.row.with(cell), cell.group(), requireNonNull(cell.latest()), nowNanos);
+      // A fan-out's reads of second parents must not crowd out those of live writes.
+      Cell was = held.row.cell(cell.group());
+      Row after =
+          SecondHops.following(
+              secondHops,
+              held.row,
+              held.row.with(cell),
+              held,
+              was.bulk() || !LinkRules.isUnread(was));
+      for (GroupSpec second : secondHops) {
+        if (after.cell(second.id()).changedAt() == after.sequence()
+            && second.id() != cell.group()) {
+          shard.links.move(
+              held.id, Parents.of(held.row, second, held), Parents.of(after, second, held));
+        }
+      }
+      shard.commit(held, after, cell.group(), requireNonNull(cell.latest()), nowNanos);
     }
   }
 

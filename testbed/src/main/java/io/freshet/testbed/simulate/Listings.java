@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +45,9 @@ import org.jspecify.annotations.Nullable;
 final class Listings {
   private static final String LISTING_GROUP =
       "  listing: {fields: {studio: keyword, blurb: text, mark: %s}}\n";
-  static final String WITHOUT = Schema.CONFIGURATION.yaml() + LISTING_GROUP.formatted("double");
-  static final String WITH =
+  private static final String WITHOUT =
+      Schema.CONFIGURATION.yaml() + LISTING_GROUP.formatted("double");
+  private static final String WITH =
       Schema.CONFIGURATION.yaml()
           + LISTING_GROUP.formatted("long")
           + """
@@ -67,6 +69,9 @@ final class Listings {
   /** The last acknowledged write of a studio, in a group that has had this id. */
   private record Stated(int group, long version, Fence token) {}
 
+  final String with;
+  final String without;
+
   private final Simulation simulation;
   private final World world;
   private final Referee referee;
@@ -83,7 +88,12 @@ final class Listings {
   private long version;
   private boolean running;
 
-  Listings(Simulation simulation) {
+  /**
+   * @param alsoWith further groups beside the two, and {@code alsoWithout} in their place
+   */
+  Listings(Simulation simulation, String alsoWith, String alsoWithout) {
+    with = WITH + alsoWith;
+    without = WITHOUT + alsoWithout;
     this.simulation = simulation;
     this.world = simulation.world;
     this.referee = simulation.referee;
@@ -138,7 +148,7 @@ final class Listings {
     String blurb = "blurb " + version / 50 + ".".repeat(world.random().nextInt(2) * 40);
     Function<Configuration, List<Change>> changes =
         configuration -> {
-          Object mark = configuration.yaml().equals(WITH) ? (Object) 1L : (Object) 1.0;
+          Object mark = configuration.yaml().equals(with) ? (Object) 1L : (Object) 1.0;
           Change put = new Change.Put(id, LISTING, next, Fields.of(studio, blurb, mark));
           Fields catalog = Schema.value(id, Schema.CATALOG, next, false);
           return deletes
@@ -186,7 +196,7 @@ final class Listings {
         });
   }
 
-  private interface Answered {
+  interface Answered {
     /** Takes the last change of a request; null if it had none. */
     void with(@Nullable Change change, WriteResult result);
   }
@@ -194,8 +204,7 @@ final class Listings {
   private record Sent(List<Change> changes, List<WriteResult> results) {}
 
   /** Sends what suits a node's own configuration, until all of it is answered. */
-  private void send(
-      boolean bulk, Function<Configuration, List<Change>> changes, Answered answered) {
+  void send(boolean bulk, Function<Configuration, List<Change>> changes, Answered answered) {
     Runnable resend = () -> world.schedule(RESEND_PAUSE, () -> send(bulk, changes, answered));
     cluster.<Sent>ask(
         cluster.anyMachine(),
@@ -223,21 +232,29 @@ final class Listings {
   }
 
   private void deriveSome(int shard, boolean bulk) {
-    GroupSpec mood = newest.group("mood");
-    if (mood != null) {
+    deriveSome("mood", Listings::moodOf, shard, bulk);
+  }
+
+  void deriveSome(String name, UnaryOperator<Fields> deriver, int shard, boolean bulk) {
+    GroupSpec derived = newest.group(name);
+    if (derived != null) {
       cluster.ask(
           cluster.anyMachine(),
-          node -> node.staging().debts(shard, mood.id(), bulk, null, ITEMS),
-          debts -> send(false, _ -> answers(mood, debts), (_, _) -> {}),
+          node -> node.staging().debts(shard, derived.id(), bulk, null, ITEMS),
+          debts -> send(false, _ -> answers(derived, deriver, debts), (_, _) -> {}),
           () -> {});
     }
   }
 
-  private static List<Change> answers(GroupSpec mood, List<Staging.Debt> debts) {
+  private static List<Change> answers(
+      GroupSpec derived, UnaryOperator<Fields> deriver, List<Staging.Debt> debts) {
     return debts.stream()
         .<Change>map(debt ->
             new Change.Put(
-                debt.id(), mood.id(), debt.version(), moodOf(requireNonNull(debt.inputs()))))
+                debt.id(),
+                derived.id(),
+                debt.version(),
+                deriver.apply(requireNonNull(debt.inputs()))))
         .toList();
   }
 
@@ -281,7 +298,7 @@ final class Listings {
         () -> {});
   }
 
-  private static boolean isInForce(Configuration configuration, int group) {
+  static boolean isInForce(Configuration configuration, int group) {
     return configuration.group(group) != null && configuration.indexes().size() == 1;
   }
 
@@ -394,12 +411,12 @@ final class Listings {
     return Optional.empty();
   }
 
-  private <T> T ask(Function<Node, CompletableFuture<T>> request) {
+  <T> T ask(Function<Node, CompletableFuture<T>> request) {
     return simulation.insist(
         (done, failed) -> cluster.ask(cluster.anyMachine(), request, done, failed));
   }
 
-  private <T> T insist(Consumer<Consumer<T>> request) {
+  <T> T insist(Consumer<Consumer<T>> request) {
     return simulation.insist((done, _) -> request.accept(done));
   }
 }

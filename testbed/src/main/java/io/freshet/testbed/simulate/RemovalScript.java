@@ -15,19 +15,27 @@ final class RemovalScript {
   private final World world;
   private final Cluster cluster;
   private final Listings listings;
+  private final @Nullable Chains chains;
 
-  RemovalScript(Simulation simulation) {
+  RemovalScript(Simulation simulation, boolean withChains) {
     this.simulation = simulation;
     this.world = simulation.world;
     this.cluster = simulation.cluster;
-    this.listings = new Listings(simulation);
+    this.listings =
+        withChains
+            ? new Listings(simulation, Chains.WITH, Chains.without(world.random().nextBoolean()))
+            : new Listings(simulation, "", "");
+    this.chains = withChains ? new Chains(simulation, listings) : null;
   }
 
   void play() {
     simulation.boot();
     simulation.nemesis.leaveConfigurationAlone();
-    insistOn(world.random().nextBoolean() ? Listings.WITH : Listings.WITHOUT);
+    insistOn(world.random().nextBoolean() ? listings.with : listings.without);
     listings.start();
+    if (chains != null) {
+      chains.start();
+    }
     for (int round = 0; round < ROUNDS; round++) {
       // Faults keep most builds from ending, so some rounds have none.
       if (world.random().nextBoolean()) {
@@ -39,8 +47,11 @@ final class RemovalScript {
       }
       simulation.heal();
     }
-    insistOn(Listings.WITH);
+    insistOn(listings.with);
     world.runFor(Duration.ofSeconds(1));
+    if (chains != null) {
+      chains.goOnAndCheck();
+    }
     listings.stopAndCheck();
   }
 
@@ -62,7 +73,7 @@ final class RemovalScript {
           operator.requestOf(node -> node.rebuilds().rollBack());
         }
       }
-      default -> apply(Listings.WITH.equals(present().yaml()) ? Listings.WITHOUT : Listings.WITH);
+      default -> apply(listings.with.equals(present().yaml()) ? listings.without : listings.with);
     }
   }
 
@@ -72,7 +83,7 @@ final class RemovalScript {
 
   private void apply(String yaml) {
     simulation.referee.tell(
-        "the groups are to be " + (yaml.equals(Listings.WITH) ? "served" : "removed"));
+        "the groups are to be " + (yaml.equals(listings.with) ? "served" : "removed"));
     simulation.operator.requestOf(node -> node.rebuilds().apply(yaml));
   }
 

@@ -42,7 +42,9 @@ public enum Scenario {
   /** The same with one assembler and one search node, so that no other can take their place. */
   LONE_ROLES(5),
   /** A linked and a derived group are removed and brought back, beside splits and random faults. */
-  REMOVAL(1);
+  REMOVAL(1),
+  /** The same with a link of two hops, and a group that is derived from two others. */
+  CHAINS(1);
 
   private final int minimumNodes;
 
@@ -58,7 +60,7 @@ public enum Scenario {
     return switch (this) {
       case GROW -> Shape.growing(nodes, 0);
       case REGROUP -> Shape.growing(nodes, 2 * (nodes / 3));
-      case RANDOM, AMBUSH, REBUILD, SPLIT, REMOVAL -> Shape.draw(nodes, random);
+      case RANDOM, AMBUSH, REBUILD, SPLIT, REMOVAL, CHAINS -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
       case SEARCHES -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
@@ -85,7 +87,7 @@ public enum Scenario {
       case POWER_CUT -> scripts.powerCuts();
       case FLOOD -> scripts.flood();
       case REBUILD -> new RebuildScript(simulation).play();
-      case REMOVAL -> new RemovalScript(simulation).play();
+      case REMOVAL, CHAINS -> new RemovalScript(simulation, this == CHAINS).play();
       case SPLIT -> new SplitScript(simulation).splitUnderFaults();
       case GROW -> new SplitScript(simulation).grow();
       case REGROUP -> new SplitScript(simulation).regroup();

@@ -160,7 +160,10 @@ public class MemoryStaging implements Staging {
       Cell cell = row(id).cell(group);
       boolean inLane = (derivation != null && cell.bulk()) == bulk;
       if (cell.owed() != null && inLane) {
-        Fields inputs = derivation == null ? null : row(id).cell(derivation.inputGroup()).fields();
+        Fields inputs =
+            derivation == null
+                ? null
+                : derivation.inputsIn(input -> row(id).cell(input).valueOrEmpty(_ -> Fields.EMPTY));
         debts.add(new Debt(id, cell.owed(), inputs));
       }
     }

@@ -27,6 +27,7 @@ class SimulationTest {
     "REBUILD, 3, 6",
     "REBUILD, 5, 4",
     "REMOVAL, 3, 3",
+    "CHAINS, 3, 3",
     "SPLIT, 1, 1",
     "SPLIT, 3, 3",
     "SPLIT, 5, 3",

@@ -172,7 +172,7 @@ public final class RestoreRoutes {
           group.lookup() != null
               && (group.serveStale() || !group.canHide())
               && configuration.groups().stream()
-                  .anyMatch(other -> other.canHide() && other.dependsOn(group.id()));
+                  .anyMatch(other -> other.canHide() && configuration.follows(other, group.id()));
       boolean servesUnjudged =
           holdsInputs
               || (group.canHide()

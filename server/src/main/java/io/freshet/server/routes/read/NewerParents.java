@@ -18,6 +18,7 @@ import io.freshet.staging.Staging;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
+import io.freshet.staging.rules.SecondHops;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,6 +41,7 @@ final class NewerParents {
   private final LongConsumer hold;
   private final List<Staging.Item> items;
   private final List<GroupSpec> linked;
+  private final List<GroupSpec> secondHops;
 
   /** In the items' order, with the oldest of each parent's changes that an item shows. */
   private final SequencedMap<ItemId, Long> unread = new LinkedHashMap<>();
@@ -61,6 +63,7 @@ final class NewerParents {
     this.turns = turns;
     this.hold = hold;
     this.items = items;
+    secondHops = SecondHops.in(requireNonNull(map.configuration()));
     linked =
         requireNonNull(map.configuration()).groups().stream()
             .filter(group -> group.link() != null)
@@ -147,7 +150,9 @@ final class NewerParents {
                   .spread(row, NewerParents::leftOut, group, parent, row.sequence());
       reached = cell == null ? reached : reached.with(cell);
     }
-    return reached;
+    return reached.equals(row)
+        ? row
+        : SecondHops.following(secondHops, row, reached, NewerParents::leftOut, true);
   }
 
   /** None while the link is unread: the group is then pending, whatever its parent says. */

@@ -1,6 +1,7 @@
 package io.freshet.server.routes.status;
 
 import static io.freshet.model.SourceState.PROMISED;
+import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
@@ -249,12 +250,17 @@ record ClusterStatus(
   /** Null if it is not known, as with a gap. A derived group is as late as its inputs. */
   private static @Nullable Long sourceLag(
       Configuration configuration, GroupSpec group, Staleness staleness) {
-    GroupSpec input =
-        group.derive() == null ? null : configuration.group(group.derive().inputGroup());
-    if (input != null) {
-      return sourceLag(configuration, input, staleness);
-    }
     long longest = 0;
+    if (group.derive() != null) {
+      for (int input : group.derive().inputGroups()) {
+        Long lag = sourceLag(configuration, requireNonNull(configuration.group(input)), staleness);
+        if (lag == null) {
+          return null;
+        }
+        longest = Math.max(longest, lag);
+      }
+      return longest;
+    }
     for (String source : configuration.sourcesOf(group)) {
       Long lag = staleness.lagMillis(source);
       if (lag == null) {
