@@ -20,6 +20,10 @@
       <artifactId>freshet-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.freshet</groupId>
+      <artifactId>freshet-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

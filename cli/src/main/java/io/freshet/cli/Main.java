@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.storage.Location;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
@@ -14,8 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,7 +34,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
     abbreviateSynopsis = true,
     usageHelpWidth = 100)
 public final class Main {
-  private static final Pattern URL = Pattern.compile("[A-Za-z][A-Za-z0-9+.:-]+:/+");
 
   private Main() {}
 
@@ -63,6 +61,7 @@ public final class Main {
         .setErr(new PrintWriter(new OutputStreamWriter(System.err, UTF_8), true))
         .setExpandAtFiles(false)
         .registerConverter(Path.class, Main::localPath)
+        .registerConverter(Location.class, Main::location)
         .setExecutionStrategy(Main::runUnlessGarbled)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((refusal, _) -> reportUsage(refusal))
@@ -71,13 +70,22 @@ public final class Main {
 
   /** As a path, {@code s3://bucket/x} would name a local folder {@code s3:}. */
   private static Path localPath(String text) {
-    Matcher url = URL.matcher(text);
-    if (url.lookingAt()) {
+    String scheme = Location.schemeOf(text);
+    if (scheme != null) {
       // The rest may hold a password.
       throw new TypeConversionException(
-          "'" + url.group() + "' begins a URL, but this takes a file or a folder on this machine");
+          "'" + scheme + "' begins a URL, but this takes a file or a folder on this machine");
     }
     return Path.of(text);
+  }
+
+  private static Location location(String text) {
+    try {
+      return Location.parse(text);
+    } catch (InvalidInputException e) {
+      // picocli would quote the whole argument for any other exception.
+      throw new TypeConversionException(e.getMessage());
+    }
   }
 
   /** The JVM puts U+FFFD for each byte of an argument that the locale's encoding does not have. */

@@ -110,7 +110,7 @@ class MainTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "backup s3://bucket/x",
+        "backup s3:/bucket/x",
         "restore gs://bucket/x",
         "import https://me:secret@files.example/a.csv --group g",
         "init dbfs:/a.csv",

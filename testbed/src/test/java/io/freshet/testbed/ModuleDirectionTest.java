@@ -16,6 +16,7 @@ class ModuleDirectionTest {
           "model",
           "packing",
           "runtime",
+          "storage",
           "simulation",
           "consensus",
           "control",

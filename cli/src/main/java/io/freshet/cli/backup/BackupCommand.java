@@ -10,11 +10,8 @@ import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
+import io.freshet.storage.Location;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -37,8 +34,8 @@ import tools.jackson.databind.JsonNode;
 public final class BackupCommand extends RemoteCommand {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  @Parameters(paramLabel = "DIR")
-  private Path folder;
+  @Parameters(paramLabel = "DIR", description = "A folder, or s3://bucket/path.")
+  private Location folder;
 
   @Option(names = "--full", description = "Copies everything again, not only what changed.")
   private boolean full;
@@ -55,12 +52,9 @@ public final class BackupCommand extends RemoteCommand {
       throw new InvalidInputException("--keep-days cannot be negative");
     }
     requireOwnFolder(client.call(START));
-    Files.createDirectories(folder);
-    try (FileChannel lock =
-            FileChannel.open(
-                folder.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try (Location.Lock lock = folder.tryLock();
         FreshetClient patient = connect(PATIENCE)) {
-      if (lock.tryLock() == null) {
+      if (lock == null) {
         throw new CommandException("another backup is writing to " + folder);
       }
       BackupFolder backups = new BackupFolder(folder);
@@ -70,8 +64,7 @@ public final class BackupCommand extends RemoteCommand {
         // The checkpoints come first, so that the rows hold every event that they have passed.
         JsonNode before = patient.call(START);
         int format = Manifest.formatOf(before);
-        ShardCopier copier =
-            new ShardCopier(patient, Files.createDirectories(backups.partsOfNext(format)));
+        ShardCopier copier = new ShardCopier(patient, backups.partsOfNext(format));
         List<Manifest.Part> state = copier.copyState();
         Instant takenAt = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         JsonNode start = patient.call(START);
@@ -83,6 +76,7 @@ public final class BackupCommand extends RemoteCommand {
         try {
           Optional<Manifest> taken = take(copier, takenAt, start, base, state);
           if (taken.isPresent()) {
+            lock.confirm();
             return finish(backups, taken.get(), base);
           }
         } catch (ShardCopier.DivergedException e) {
@@ -103,10 +97,10 @@ public final class BackupCommand extends RemoteCommand {
 
   /** The newest point, if a run may build on it. */
   private Optional<Manifest> lastIfWhole(BackupFolder backups) throws IOException {
-    Path parts = backups.partsOfNext(Manifest.FORMAT);
+    Location parts = backups.partsOfNext(Manifest.FORMAT);
     Optional<Manifest> last =
         backups.newest().filter(point -> !full && backups.partsOf(point).equals(parts));
-    Optional<Path> damaged =
+    Optional<Location> damaged =
         Manifest.firstDamaged(parts, last.map(Manifest::rowParts).orElse(List.of()));
     damaged.ifPresent(file ->
         err()

@@ -5,11 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Iterables;
 import io.freshet.cli.CommandException;
 import io.freshet.model.InvalidInputException;
-import io.freshet.runtime.disk.DurableFiles;
+import io.freshet.storage.Location;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,12 +24,12 @@ import java.util.stream.Stream;
 final class BackupFolder {
   private static final String INNER = "format-4";
 
-  private final Path folder;
-  private final Path innerFolder;
+  private final Location folder;
+  private final Location innerFolder;
   private final RestorePoints.Listing outer;
   private final RestorePoints.Listing inner;
 
-  BackupFolder(Path folder) throws IOException {
+  BackupFolder(Location folder) throws IOException {
     this.folder = folder;
     innerFolder = folder.resolve(INNER);
     outer = new RestorePoints(folder).list();
@@ -41,12 +39,12 @@ final class BackupFolder {
     }
   }
 
-  private List<Path> damaged() {
+  private List<Location> damaged() {
     return Stream.concat(outer.damaged().stream(), inner.damaged().stream()).toList();
   }
 
   void warnOfDamage(PrintWriter err) {
-    for (Path file : damaged()) {
+    for (Location file : damaged()) {
       err.println(file + " is damaged, so the folder's other manifests are used.");
     }
   }
@@ -95,26 +93,25 @@ final class BackupFolder {
   }
 
   /** Where the parts of one of its points lie. */
-  Path partsOf(Manifest point) {
+  Location partsOf(Manifest point) {
     return inner.sound().contains(point) ? innerFolder : folder;
   }
 
-  Path groupsFile(Manifest point) {
+  Location groupsFile(Manifest point) throws IOException {
     return new RestorePoints(partsOf(point)).groupsFile(point);
   }
 
   /** Where the parts of the next point go, if it has this format. */
-  Path partsOfNext(int format) {
+  Location partsOfNext(int format) throws IOException {
     boolean isNewerThanOuter = outer.newest().filter(point -> point.format() < format).isPresent();
-    return isNewerThanOuter || Files.isDirectory(innerFolder) ? innerFolder : folder;
+    return isNewerThanOuter || innerFolder.isFolder() ? innerFolder : folder;
   }
 
   /** Adds a point, and drops those that are not needed to go back to any moment since then. */
   void add(Manifest taken, Instant keptSince) throws IOException {
-    Path parts = partsOfNext(taken.format());
+    Location parts = partsOfNext(taken.format());
     RestorePoints points = new RestorePoints(parts);
     points.add(taken);
-    DurableFiles.sync(folder);
     points.dropBefore(keptSince);
     if (parts.equals(folder)) {
       return;
@@ -135,18 +132,18 @@ final class BackupFolder {
   }
 
   /** The earlier release needs its own point's groups there, while this one can do with them. */
-  private void keepAtTheTop(Path groups) throws IOException {
-    if (Files.exists(groups)) {
-      String text = new String(Files.readAllBytes(groups), UTF_8);
+  private void keepAtTheTop(Location groups) throws IOException {
+    if (groups.isFile()) {
+      String text = new String(groups.readAll(), UTF_8);
       if (!hasAtTheTop(text)) {
-        Manifest.replace(folder, Manifest.GROUPS_FILE, text);
+        folder.resolve(Manifest.GROUPS_FILE).replace(text.getBytes(UTF_8));
       }
     }
   }
 
   /** Whether these are the groups with which an operator is told to start a new cluster. */
   boolean hasAtTheTop(String groups) throws IOException {
-    Path top = folder.resolve(Manifest.GROUPS_FILE);
-    return Files.exists(top) && Arrays.equals(Files.readAllBytes(top), groups.getBytes(UTF_8));
+    Location top = folder.resolve(Manifest.GROUPS_FILE);
+    return top.isFile() && Arrays.equals(top.readAll(), groups.getBytes(UTF_8));
   }
 }

@@ -10,8 +10,8 @@ import io.freshet.client.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
+import io.freshet.storage.Location;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +33,7 @@ final class BackupLoader {
   private static final JsonMapper DEEP = JsonMapper.shared();
 
   private final FreshetClient client;
-  private final Path folder;
+  private final Location folder;
   private final Manifest backup;
   private final Set<String> linkedGroups;
   private final Tokens tokens = new Tokens();
@@ -42,7 +42,7 @@ final class BackupLoader {
   private final Set<String> deletedLater = new HashSet<>();
   private long refused;
 
-  BackupLoader(FreshetClient client, Path folder, Manifest backup) {
+  BackupLoader(FreshetClient client, Location folder, Manifest backup) {
     this.client = client;
     this.folder = folder;
     this.backup = backup;
@@ -64,7 +64,7 @@ final class BackupLoader {
       deletedLater.addAll(deletedInRun);
       InParallel.run(
           run.stream()
-              .<Callable<Path>>map(part -> () -> loadRows(folder.resolve(part.file())))
+              .<Callable<Location>>map(part -> () -> loadRows(folder.resolve(part.file())))
               .toList());
     }
     readState(entries -> send(entries.stream().filter(entry -> !isKey(entry)).toList()));
@@ -85,7 +85,7 @@ final class BackupLoader {
     client.call(Request.of("PUT", "/v1/backup/state").withJson(Map.of("state", state)));
   }
 
-  private Path loadRows(Path file) throws IOException {
+  private Location loadRows(Location file) throws IOException {
     PartFile.readInBatches(
         file,
         batch -> {

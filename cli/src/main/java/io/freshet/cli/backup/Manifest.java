@@ -1,24 +1,26 @@
 package io.freshet.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
+import com.google.common.hash.HashingInputStream;
+import com.google.common.io.ByteStreams;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
-import io.freshet.runtime.disk.DurableFiles;
 import io.freshet.server.routes.admin.BackupRoutes;
+import io.freshet.storage.Location;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -63,8 +65,16 @@ record Manifest(
 
   private static final String FILE = "manifest.json";
 
-  /** One gzipped file of JSON lines. */
-  record Part(String file, long lines, String sha256) {}
+  /**
+   * One gzipped file of JSON lines.
+   *
+   * @param seal what it got from a store which guards its content; null from any other
+   */
+  record Part(
+      String file,
+      long lines,
+      String sha256,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String seal) {}
 
   static final class DamagedException extends IOException {
     private static final long serialVersionUID = 1;
@@ -75,17 +85,17 @@ record Manifest(
     return start.has("format") ? FORMAT : 3;
   }
 
-  static Path fileIn(Path folder) {
+  static Location fileIn(Location folder) {
     return folder.resolve(FILE);
   }
 
-  static Optional<Manifest> read(Path folder) throws IOException {
-    Path file = folder.resolve(FILE);
-    if (Files.notExists(file)) {
+  static Optional<Manifest> read(Location folder) throws IOException {
+    Location file = folder.resolve(FILE);
+    if (!file.exists()) {
       return Optional.empty();
     }
     try {
-      JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
+      JsonNode json = Json.MAPPER.readTree(file.readAll());
       int format = json.path("format").asInt(0);
       if (format == 1) {
         upgrade((ObjectNode) json);
@@ -109,13 +119,13 @@ record Manifest(
     json.put("format", 2).remove("parts");
   }
 
-  void write(Path folder) throws IOException {
+  void write(Location folder) throws IOException {
     writeGroups(folder);
-    replace(folder, FILE, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this));
+    fileIn(folder).replace(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
   }
 
-  void writeGroups(Path folder) throws IOException {
-    replace(folder, GROUPS_FILE, groups());
+  void writeGroups(Location folder) throws IOException {
+    folder.resolve(GROUPS_FILE).replace(groups().getBytes(UTF_8));
   }
 
   String groups() {
@@ -158,22 +168,25 @@ record Manifest(
   }
 
   /** The first of the parts that is not as it was written. */
-  static Optional<Path> firstDamaged(Path folder, List<Part> parts) throws IOException {
+  static Optional<Location> firstDamaged(Location folder, List<Part> parts) throws IOException {
+    List<Callable<Optional<Location>>> checks = new ArrayList<>();
     for (Part part : parts) {
-      Path file = folder.resolve(part.file());
-      if (Files.notExists(file) || !sha256(file).equals(part.sha256())) {
-        return Optional.of(file);
-      }
+      Location file = folder.resolve(part.file());
+      checks.add(() -> isWhole(file, part) ? Optional.empty() : Optional.of(file));
     }
-    return Optional.empty();
+    return InParallel.run(checks).stream().flatMap(Optional::stream).findFirst();
   }
 
-  static void replace(Path folder, String name, String text) throws IOException {
-    Path draft = Files.writeString(Files.createTempFile(folder, name, ".tmp"), text);
-    DurableFiles.sync(draft);
-    DurableFiles.sync(folder);
-    Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.sync(folder);
+  /** A file that has kept its seal need not be fetched. */
+  private static boolean isWhole(Location file, Part part) throws IOException {
+    Location.Facts facts = file.facts();
+    if (facts == null || (part.seal() != null && part.seal().equals(facts.seal()))) {
+      return facts != null;
+    }
+    try (HashingInputStream in = new HashingInputStream(Hashing.sha256(), file.read())) {
+      ByteStreams.exhaust(in);
+      return in.hash().toString().equals(part.sha256());
+    }
   }
 
   List<Part> rowParts() {
@@ -186,9 +199,5 @@ record Manifest(
 
   long lines() {
     return rowParts().stream().mapToLong(Part::lines).sum();
-  }
-
-  static String sha256(Path file) throws IOException {
-    return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
   }
 }

@@ -2,7 +2,9 @@ package io.freshet.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.freshet.runtime.disk.DurableFiles;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingOutputStream;
+import io.freshet.storage.Location;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.Closeable;
@@ -10,16 +12,15 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.output.CloseShieldOutputStream;
 
 /** A gzipped file of JSON lines, as it is written. */
 final class PartFile implements Closeable {
@@ -31,17 +32,19 @@ final class PartFile implements Closeable {
   /** With the line that passes it, a batch still fits in one request. */
   private static final int BATCH_BYTES = 512 << 10;
 
-  private final Path file;
+  private final Location file;
+  private final Location.Draft draft;
+  private final HashingOutputStream hashed;
   private final Writer out;
   private long lines;
 
-  PartFile(Path folder) throws IOException {
-    // Like the manifest it is made as a temporary file, which only its owner can read.
-    file = Files.createTempFile(folder, PREFIX, SUFFIX);
+  PartFile(Location folder) throws IOException {
+    file = folder.resolve(PREFIX + UUID.randomUUID() + SUFFIX);
+    draft = file.write();
+    hashed = new HashingOutputStream(Hashing.sha256(), CloseShieldOutputStream.wrap(draft));
     out =
         new BufferedWriter(
-            new OutputStreamWriter(
-                new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES), UTF_8));
+            new OutputStreamWriter(new GZIPOutputStream(hashed, BUFFER_BYTES), UTF_8));
   }
 
   void add(String line) throws IOException {
@@ -51,23 +54,23 @@ final class PartFile implements Closeable {
 
   /** Makes the file durable. One without lines is no part. */
   List<Manifest.Part> finish() throws IOException {
-    close();
-    DurableFiles.sync(file);
-    return lines == 0
-        ? List.of()
-        : List.of(new Manifest.Part(file.getFileName().toString(), lines, Manifest.sha256(file)));
+    out.close();
+    if (lines == 0) {
+      return List.of();
+    }
+    String seal = draft.commit();
+    return List.of(new Manifest.Part(file.name(), lines, hashed.hash().toString(), seal));
   }
 
   @Override
   public void close() throws IOException {
-    out.close();
+    draft.close();
   }
 
-  static void readInBatches(Path file, Consumer<List<byte[]>> action) throws IOException {
+  static void readInBatches(Location file, Consumer<List<byte[]>> action) throws IOException {
     try (BufferedReader in =
         new BufferedReader(
-            new InputStreamReader(
-                new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES), UTF_8))) {
+            new InputStreamReader(new GZIPInputStream(file.read(), BUFFER_BYTES), UTF_8))) {
       for (List<byte[]> batch = nextBatch(in); !batch.isEmpty(); batch = nextBatch(in)) {
         action.accept(batch);
       }
@@ -86,13 +89,14 @@ final class PartFile implements Closeable {
   }
 
   /** Those of earlier backups, and of runs that failed. */
-  static void deleteAllBut(Path folder, List<Manifest.Part> parts) throws IOException {
+  static void deleteAllBut(Location folder, List<Manifest.Part> parts) throws IOException {
     Set<String> kept = parts.stream().map(Manifest.Part::file).collect(Collectors.toSet());
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, PREFIX + "*" + SUFFIX)) {
-      for (Path file : files) {
-        if (!kept.contains(file.getFileName().toString())) {
-          Files.delete(file);
-        }
+    for (Location file : folder.list()) {
+      // A draft's name goes on after the suffix.
+      if (file.name().startsWith(PREFIX)
+          && file.name().contains(SUFFIX)
+          && !kept.contains(file.name())) {
+        file.delete();
       }
     }
   }

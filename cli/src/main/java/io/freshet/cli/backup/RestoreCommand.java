@@ -15,8 +15,8 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
 import io.freshet.server.security.Keys;
+import io.freshet.storage.Location;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -47,8 +47,8 @@ public final class RestoreCommand extends RemoteCommand {
   private static final int KEYS_AT_ONCE = 100;
   private static final Duration POLL = Duration.ofMillis(100);
 
-  @Parameters(paramLabel = "DIR")
-  private Path folder;
+  @Parameters(paramLabel = "DIR", description = "A folder, or s3://bucket/path.")
+  private Location folder;
 
   @Option(
       names = "--at",
@@ -93,7 +93,7 @@ public final class RestoreCommand extends RemoteCommand {
         at == null
             ? pointUnderWay(client, backups).orElseGet(backups::toRestore)
             : backups.toRestore(at.toInstant());
-    Optional<Path> damaged = Manifest.firstDamaged(backups.partsOf(backup), backup.allParts());
+    Optional<Location> damaged = Manifest.firstDamaged(backups.partsOf(backup), backup.allParts());
     if (damaged.isPresent()) {
       throw new CommandException(damaged.get() + " is damaged or missing; nothing was restored");
     }
@@ -162,7 +162,7 @@ public final class RestoreCommand extends RemoteCommand {
         });
   }
 
-  private int listPoints(BackupFolder backups) {
+  private int listPoints(BackupFolder backups) throws IOException {
     ObjectNode reply = Json.MAPPER.createObjectNode();
     ArrayNode rows = reply.putArray("points");
     for (Manifest point : backups.points()) {
@@ -237,7 +237,7 @@ public final class RestoreCommand extends RemoteCommand {
   }
 
   /** A connector that ran first would sweep too early, and miss the rows deleted since. */
-  private static void prepare(FreshetClient client, Manifest backup, Path groupsFile) {
+  private static void prepare(FreshetClient client, Manifest backup, Location groupsFile) {
     try {
       awaitSettled(client);
       configure(client, backup.groups());

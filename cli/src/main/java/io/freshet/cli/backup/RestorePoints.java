@@ -1,12 +1,8 @@
 package io.freshet.cli.backup;
 
 import com.google.common.collect.Iterables;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import io.freshet.runtime.disk.DurableFiles;
+import io.freshet.storage.Location;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -23,10 +19,10 @@ final class RestorePoints {
   private static final DateTimeFormatter NAME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
-  private final Path folder;
-  private final Path points;
+  private final Location folder;
+  private final Location points;
 
-  RestorePoints(Path folder) {
+  RestorePoints(Location folder) {
     this.folder = folder;
     points = folder.resolve("points");
   }
@@ -39,21 +35,24 @@ final class RestorePoints {
    * @param lost the times of the points that have no sound manifest left
    */
   record Listing(
-      List<Manifest> sound, Optional<Manifest> newest, List<Instant> lost, List<Path> damaged) {}
+      List<Manifest> sound,
+      Optional<Manifest> newest,
+      List<Instant> lost,
+      List<Location> damaged) {}
 
   /** A folder of 0.2.0 or earlier has only the manifest at its top. */
   Listing list() throws IOException {
-    List<Path> damaged = new ArrayList<>();
+    List<Location> damaged = new ArrayList<>();
     Optional<Manifest> top = read(folder, damaged);
     TreeMap<Instant, Manifest> byTime = new TreeMap<>();
     top.ifPresent(point -> byTime.put(point.takenAt(), point));
     List<Instant> lost = new ArrayList<>();
-    for (Path place : Files.isDirectory(points) ? MoreFiles.listFiles(points) : List.<Path>of()) {
-      if (Files.isDirectory(place)) {
+    for (Location place : points.list()) {
+      if (place.isFolder()) {
         read(place, damaged).ifPresent(point -> byTime.put(point.takenAt(), point));
       }
       if (damaged.contains(Manifest.fileIn(place))) {
-        lost.add(NAME.parse(place.getFileName().toString(), Instant::from));
+        lost.add(NAME.parse(place.name(), Instant::from));
       }
     }
     lost.removeIf(byTime::containsKey);
@@ -62,7 +61,8 @@ final class RestorePoints {
     return new Listing(List.copyOf(byTime.values()), newest, lost, damaged);
   }
 
-  private static Optional<Manifest> read(Path place, List<Path> damaged) throws IOException {
+  private static Optional<Manifest> read(Location place, List<Location> damaged)
+      throws IOException {
     try {
       return Manifest.read(place);
     } catch (Manifest.DamagedException e) {
@@ -90,11 +90,8 @@ final class RestorePoints {
     List<Instant> times = before.sound().stream().map(Manifest::takenAt).toList();
     for (Instant time : Iterables.concat(times, before.lost())) {
       if (times.stream().anyMatch(later -> later.isAfter(time) && later.isBefore(moment))) {
-        deleteIfThere(placeOf(time));
+        placeOf(time).delete();
       }
-    }
-    if (Files.isDirectory(points)) {
-      DurableFiles.sync(points);
     }
     Listing kept = list();
     // Nothing tells which parts a damaged manifest names, and it may yet be put back.
@@ -105,31 +102,22 @@ final class RestorePoints {
   }
 
   void dropAll() throws IOException {
-    deleteIfThere(points);
-    deleteIfThere(Manifest.fileIn(folder));
-    DurableFiles.sync(folder);
+    points.delete();
+    Manifest.fileIn(folder).delete();
     PartFile.deleteAllBut(folder, List.of());
   }
 
-  private static void deleteIfThere(Path path) throws IOException {
-    if (Files.exists(path)) {
-      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
-  }
-
   /** The file to start a cluster with, for restoring this point. */
-  Path groupsFile(Manifest point) {
-    return (Files.isDirectory(placeOf(point.takenAt())) ? placeOf(point.takenAt()) : folder)
+  Location groupsFile(Manifest point) throws IOException {
+    return (placeOf(point.takenAt()).isFolder() ? placeOf(point.takenAt()) : folder)
         .resolve(Manifest.GROUPS_FILE);
   }
 
   private void keep(Manifest point) throws IOException {
-    point.write(Files.createDirectories(placeOf(point.takenAt())));
-    DurableFiles.sync(points);
-    DurableFiles.sync(folder);
+    point.write(placeOf(point.takenAt()));
   }
 
-  private Path placeOf(Instant time) {
+  private Location placeOf(Instant time) {
     return points.resolve(NAME.format(time));
   }
 }

@@ -5,8 +5,8 @@ import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
 import io.freshet.model.Fence;
+import io.freshet.storage.Location;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +14,7 @@ import java.util.concurrent.Callable;
 import tools.jackson.databind.JsonNode;
 
 /** Copies a cluster's pages into the files of a backup. */
-record ShardCopier(FreshetClient client, Path folder) {
+record ShardCopier(FreshetClient client, Location folder) {
   static final Request START = Request.of("GET", "/v1/backup");
   static final int TRIES = 5;
 

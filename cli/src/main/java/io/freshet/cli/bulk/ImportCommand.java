@@ -11,8 +11,8 @@ import io.freshet.client.WriteResult.Outcome;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.VersionJson;
+import io.freshet.storage.Location;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -40,8 +40,9 @@ public final class ImportCommand extends RemoteCommand {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "A file with an id column, or a folder of them. Text may be gzipped.")
-  private Path path;
+      description =
+          "A file with an id column, or a folder of them, here or at s3://bucket/path. Text may be gzipped.")
+  private Location path;
 
   @Option(
       names = "--group",
@@ -151,11 +152,7 @@ public final class ImportCommand extends RemoteCommand {
         Input input = new Input(path, target.columns(), options)) {
       job =
           new JobRecord(
-              patient,
-              client,
-              jobName(input, target, schema),
-              group,
-              path.toAbsolutePath().toString());
+              patient, client, jobName(input, target, schema), group, path.real().toString());
       completion =
           complete
               ? new Completion(patient, job, asOf != null ? asOf : fence, input.age(), version, yes)

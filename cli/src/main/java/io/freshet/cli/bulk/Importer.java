@@ -6,7 +6,7 @@ import io.freshet.client.FreshetClient;
 import io.freshet.client.WriteResult;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.ChangeReader;
-import java.nio.file.Path;
+import io.freshet.storage.Location;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class Importer {
    *
    * @param problem why it was not sent, if it was not
    */
-  private record Place(Path file, long line, @Nullable String problem) {}
+  private record Place(Location file, long line, @Nullable String problem) {}
 
   private record Batch(
       List<Place> places, double progress, CompletableFuture<List<WriteResult>> answers) {}

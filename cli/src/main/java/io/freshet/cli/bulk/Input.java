@@ -8,11 +8,10 @@ import io.freshet.cli.files.FileOptions;
 import io.freshet.cli.files.Row;
 import io.freshet.cli.files.TypedRows;
 import io.freshet.model.InvalidInputException;
+import io.freshet.storage.Location;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -22,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a file, or of all the files under a folder in the order of their names. */
 final class Input implements Closeable {
-  private final List<Path> files;
+  private final List<Location> files;
   private final List<Column> columns;
   private final FileOptions options;
   private int opened;
   private @Nullable TypedRows rows;
 
-  Input(Path path, List<Column> columns, FileOptions options) throws IOException {
+  Input(Location path, List<Column> columns, FileOptions options) throws IOException {
     this.files = DataFiles.under(path, columns);
     this.columns = columns;
     this.options = options;
@@ -37,11 +36,11 @@ final class Input implements Closeable {
   /** The same for the same files, unchanged. A pipe is never the same twice. */
   String fingerprint() throws IOException {
     StringBuilder text = new StringBuilder();
-    for (Path file : files) {
+    for (Location file : files) {
+      Location.Facts facts = file.facts();
       text.append(
-          Files.isRegularFile(file)
-              ? List.of(
-                  file.toRealPath().toString(), Files.size(file), Files.getLastModifiedTime(file))
+          facts != null
+              ? List.of(file.real(), facts.size(), facts.writtenAt(), String.valueOf(facts.seal()))
               : UUID.randomUUID());
     }
     return text.append(options).append(columns).toString();
@@ -51,9 +50,10 @@ final class Input implements Closeable {
   Duration age() throws IOException {
     Instant now = Instant.now();
     Instant oldest = now;
-    for (Path file : files) {
-      if (Files.isRegularFile(file)) {
-        oldest = Comparators.min(oldest, Files.getLastModifiedTime(file).toInstant());
+    for (Location file : files) {
+      Location.Facts facts = file.facts();
+      if (facts != null) {
+        oldest = Comparators.min(oldest, facts.writtenAt());
       }
     }
     return Duration.between(oldest, now);
@@ -72,7 +72,7 @@ final class Input implements Closeable {
   }
 
   /** The file of the last row. */
-  Path file() {
+  Location file() {
     return files.get(opened - 1);
   }
 
@@ -91,8 +91,8 @@ final class Input implements Closeable {
   /** Says whether the file has anything to read. Exports leave empty parts among their others. */
   private boolean openNext() throws IOException {
     close();
-    Path file = files.get(opened++);
-    if (files.size() > 1 && Files.size(file) == 0) {
+    Location file = files.get(opened++);
+    if (files.size() > 1 && file.size() == 0) {
       return false;
     }
     try {

@@ -2,9 +2,8 @@ package io.freshet.cli.files;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
+import io.freshet.storage.Location;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -15,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * perhaps a takedown. That takes the user's word.
  */
 final class AbsentColumns {
-  private final Path file;
+  private final Location file;
   private final Table table;
   private final List<Column> columns;
   private final FileOptions options;
 
-  AbsentColumns(Path file, Table table, List<Column> columns, FileOptions options) {
+  AbsentColumns(Location file, Table table, List<Column> columns, FileOptions options) {
     this.file = file;
     this.table = table;
     this.columns = columns;
@@ -76,10 +75,8 @@ final class AbsentColumns {
 
   /** An export that is partitioned by a column has its value only in a folder's name. */
   private void refuseIfPartition(Column column) {
-    for (Path folder = file.toAbsolutePath().getParent();
-        folder != null;
-        folder = folder.getParent()) {
-      String name = String.valueOf(folder.getFileName());
+    for (Location folder = file.parent(); folder != null; folder = folder.parent()) {
+      String name = folder.name();
       if (name.contains("=") && column.isCalled(name.substring(0, name.indexOf('=')))) {
         throw new InvalidInputException(
             "the file lacks the partition column %s, which only the folder %s gives. Export the rows with that column in the files"
@@ -94,7 +91,7 @@ final class AbsentColumns {
 
   /** JSON Lines may leave a key out of most rows. A pipe cannot be read twice to find it. */
   private void dropThoseFurtherDown(List<Column> missing) throws IOException {
-    if (missing.isEmpty() || !table.namesColumnsByRow() || !Files.isRegularFile(file)) {
+    if (missing.isEmpty() || !table.namesColumnsByRow() || !file.isFile()) {
       return;
     }
     try (Table ahead = Table.open(file, options, columns.getFirst(), _ -> true)) {

@@ -1,14 +1,16 @@
 package io.freshet.cli.files;
 
-import com.google.common.collect.Streams;
 import io.freshet.model.InvalidInputException;
+import io.freshet.storage.Location;
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -17,42 +19,57 @@ import java.util.stream.Stream;
  * replaced, so there its log decides.
  */
 public final class DataFiles {
+  private static final String HUDI = ".hoodie";
+  private static final String ICEBERG = "metadata";
+
   private DataFiles() {}
 
   /** The file itself, or those under a folder in the order of their names. */
-  public static List<Path> under(Path path, List<Column> columns) throws IOException {
-    if (!Files.exists(path)) {
-      throw new InvalidInputException("there is no file or folder " + path);
+  public static List<Location> under(Location path, List<Column> columns) throws IOException {
+    if (!isVisibleFolder(path)) {
+      if (!path.exists()) {
+        throw new InvalidInputException("there is no file or folder " + path);
+      }
+      return List.of(path.pinned());
     }
-    if (!Files.isDirectory(path)) {
-      return List.of(path);
-    }
-    Path root = path.toRealPath();
-    NavigableSet<Path> files = new TreeSet<>();
-    List<Path> folders = new ArrayList<>();
+    Location root = path.real();
+    List<Location> folders = new ArrayList<>();
+    Set<Location> innerFolders = new HashSet<>();
     // The folder may be one partition of a table.
-    for (Path above = root.getParent(); above != null; above = above.getParent()) {
+    for (Location above = root; above != null; above = above.parent()) {
       folders.add(above);
+      for (String name : List.of(DeltaLog.FOLDER, HUDI, ICEBERG)) {
+        if (isVisibleFolder(above.resolve(name))) {
+          innerFolders.add(above.resolve(name));
+        }
+      }
     }
-    try (Stream<Path> all = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-      all.filter(entry -> !isBookkeeping(root.relativize(entry)))
-          .forEach(entry -> {
-            if (Files.isDirectory(entry)) {
-              folders.add(entry);
-            } else if (Files.isRegularFile(entry)) {
-              files.add(entry);
-            }
-          });
+    NavigableSet<Location> files = new TreeSet<>();
+    Map<Location, Location> listed = new HashMap<>();
+    for (Location entry : root.tree()) {
+      boolean counts = !isBookkeeping(entry.below(root));
+      if (entry.isFolder()) {
+        innerFolders.add(entry);
+        if (counts) {
+          folders.add(entry);
+        }
+      } else if (entry.isFile()) {
+        listed.put(entry, entry);
+        if (counts) {
+          files.add(entry);
+        }
+      }
     }
-    NavigableSet<Path> plain = new TreeSet<>(files);
-    for (Path folder : folders) {
-      if (Files.isDirectory(folder.resolve(DeltaLog.FOLDER))) {
-        files.removeIf(file -> file.startsWith(folder));
-        plain.removeIf(file -> file.startsWith(folder));
-        DeltaLog.presentFiles(folder, columns).stream()
-            .filter(file -> file.startsWith(root))
-            .forEach(files::add);
-      } else if (Files.isDirectory(folder.resolve(".hoodie")) || isIceberg(folder)) {
+    NavigableSet<Location> plain = new TreeSet<>(files);
+    for (Location folder : folders) {
+      if (innerFolders.contains(folder.resolve(DeltaLog.FOLDER))) {
+        files.removeIf(file -> file.isWithin(folder));
+        plain.removeIf(file -> file.isWithin(folder));
+        DeltaLog.presentFiles(folder, columns, listed.keySet()).stream()
+            .filter(file -> file.isWithin(root))
+            .forEach(file -> files.add(listed.getOrDefault(file, file)));
+      } else if (innerFolders.contains(folder.resolve(HUDI))
+          || (innerFolders.contains(folder.resolve(ICEBERG)) && isIceberg(folder))) {
         throw unreadable(folder, "an Iceberg or Hudi table, which keeps replaced rows too");
       }
     }
@@ -60,28 +77,41 @@ public final class DataFiles {
     if (files.isEmpty()) {
       throw new InvalidInputException("the folder " + path + " holds no files");
     }
-    return files.stream().map(file -> path.resolve(root.relativize(file))).toList();
+    return files.stream()
+        .map(file -> path.equals(root) ? file : path.resolve(file.below(root)))
+        .toList();
   }
 
-  static InvalidInputException unreadable(Path table, String what) {
+  /** A user may be allowed to read an export, and not to look around it. */
+  private static boolean isVisibleFolder(Location place) throws IOException {
+    try {
+      return place.isFolder();
+    } catch (AccessDeniedException e) {
+      return false;
+    }
+  }
+
+  static List<Location> visibleIn(Location folder) throws IOException {
+    try {
+      return folder.list();
+    } catch (AccessDeniedException e) {
+      return List.of();
+    }
+  }
+
+  static InvalidInputException unreadable(Location table, String what) {
     return new InvalidInputException(
         table + " is " + what + ". Export its rows to plain files, and import those");
   }
 
-  private static boolean isIceberg(Path folder) throws IOException {
-    Path metadata = folder.resolve("metadata");
-    if (!Files.isDirectory(metadata) || !Files.isReadable(metadata)) {
-      return false;
-    }
-    try (Stream<Path> files = Files.list(metadata)) {
-      return files.anyMatch(file -> file.toString().endsWith(".metadata.json"));
-    }
+  private static boolean isIceberg(Location folder) throws IOException {
+    return visibleIn(folder.resolve(ICEBERG)).stream()
+        .anyMatch(file -> file.name().endsWith(".metadata.json"));
   }
 
   /** Such as {@code _SUCCESS}, {@code .part-0.crc} and all under {@code _temporary}. */
-  private static boolean isBookkeeping(Path relative) {
-    return Streams.stream(relative)
-        .map(Path::toString)
+  private static boolean isBookkeeping(String names) {
+    return Stream.of(names.split("/"))
         .anyMatch(name -> name.startsWith(".") || name.startsWith("_"));
   }
 }

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
+import io.freshet.storage.Location;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -45,7 +44,7 @@ final class DeltaLog {
           "variantShredding",
           "variantType");
 
-  private final Path table;
+  private final Location table;
 
   /** By a data file's path, whether a deletion vector takes some of its rows out. */
   private final Map<String, Boolean> live = new HashMap<>();
@@ -54,47 +53,55 @@ final class DeltaLog {
 
   private JsonNode protocol = MissingNode.getInstance();
 
-  private DeltaLog(Path table) {
+  private DeltaLog(Location table) {
     this.table = table;
   }
 
   /**
+   * @param listed files that are known to be there
    * @throws InvalidInputException if those files, read whole, would not give the table's rows
    */
-  static List<Path> presentFiles(Path table, List<Column> columns) throws IOException {
+  static List<Location> presentFiles(Location table, List<Column> columns, Set<Location> listed)
+      throws IOException {
     DeltaLog log = new DeltaLog(table);
     log.replay();
     log.requirePlain(columns);
-    return log.live.keySet().stream().map(log::resolve).toList();
+    List<Location> files = new ArrayList<>();
+    for (String path : log.live.keySet()) {
+      Location file = log.resolve(path);
+      if (!file.isWithin(table) || !(listed.contains(file) || file.isFile())) {
+        throw log.refusal("its file " + Names.quote(path) + " is not in the folder");
+      }
+      files.add(file);
+    }
+    return files;
   }
 
   private void replay() throws IOException {
-    NavigableMap<Long, Path> commits = new TreeMap<>();
-    Map<String, List<Path>> parts = new HashMap<>();
-    NavigableMap<Long, List<Path>> checkpoints = new TreeMap<>(Map.of(-1L, List.of()));
-    try (Stream<Path> files = Files.list(table.resolve(FOLDER))) {
-      for (Path file : files.toList()) {
-        Matcher commit = COMMIT.matcher(file.getFileName().toString());
-        Matcher checkpoint = CHECKPOINT.matcher(file.getFileName().toString());
-        if (commit.matches()) {
-          commits.put(Long.parseLong(commit.group(1)), file);
-        } else if (checkpoint.matches()) {
-          String count = checkpoint.group(2) == null ? "1" : checkpoint.group(2);
-          List<Path> found =
-              parts.computeIfAbsent(checkpoint.group(1) + "." + count, _ -> new ArrayList<>());
-          found.add(file);
-          if (found.size() == Long.parseLong(count)) {
-            checkpoints.put(Long.parseLong(checkpoint.group(1)), found);
-          }
+    NavigableMap<Long, Location> commits = new TreeMap<>();
+    Map<String, List<Location>> parts = new HashMap<>();
+    NavigableMap<Long, List<Location>> checkpoints = new TreeMap<>(Map.of(-1L, List.of()));
+    for (Location file : table.resolve(FOLDER).list()) {
+      Matcher commit = COMMIT.matcher(file.name());
+      Matcher checkpoint = CHECKPOINT.matcher(file.name());
+      if (commit.matches()) {
+        commits.put(Long.parseLong(commit.group(1)), file);
+      } else if (checkpoint.matches()) {
+        String count = checkpoint.group(2) == null ? "1" : checkpoint.group(2);
+        List<Location> found =
+            parts.computeIfAbsent(checkpoint.group(1) + "." + count, _ -> new ArrayList<>());
+        found.add(file);
+        if (found.size() == Long.parseLong(count)) {
+          checkpoints.put(Long.parseLong(checkpoint.group(1)), found);
         }
       }
     }
     long version = checkpoints.lastKey();
-    for (Path part : checkpoints.lastEntry().getValue()) {
+    for (Location part : checkpoints.lastEntry().getValue()) {
       // What a checkpoint lists as removed is out of the table already.
       apply(new ParquetTable(part, action -> ACTIONS.contains(action) && !action.equals("remove")));
     }
-    for (Map.Entry<Long, Path> commit : commits.tailMap(version, false).entrySet()) {
+    for (Map.Entry<Long, Location> commit : commits.tailMap(version, false).entrySet()) {
       if (commit.getKey() != ++version) {
         throw refusal("its log lacks version " + version + ", so its present files are not known");
       }
@@ -154,16 +161,21 @@ final class DeltaLog {
     }
   }
 
-  private Path resolve(String path) {
+  private Location resolve(String path) {
     try {
-      Path file = table.resolve(String.valueOf(new URI(path).getPath())).normalize();
-      if (file.startsWith(table) && Files.isRegularFile(file)) {
-        return file;
+      URI uri = new URI(path);
+      String names = String.valueOf(uri.getPath());
+      Path local = table.path();
+      if (local != null) {
+        return Location.of(local.resolve(names).normalize());
       }
+      // Spark calls the scheme s3a.
+      return uri.isAbsolute()
+          ? Location.parse("s3://" + uri.getAuthority() + names)
+          : table.resolve(names);
     } catch (URISyntaxException e) {
       throw refusal("its log names the file " + Names.quote(path) + " wrongly");
     }
-    throw refusal("its file " + Names.quote(path) + " is not in the folder");
   }
 
   private InvalidInputException refusal(String why) {

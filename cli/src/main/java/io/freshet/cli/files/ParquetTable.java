@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
 import com.google.common.base.Utf8;
-import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
@@ -18,10 +17,10 @@ import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
 import io.freshet.cli.NativeLibraries;
 import io.freshet.model.InvalidInputException;
+import io.freshet.storage.Location;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.file.Path;
 import java.time.temporal.Temporal;
 import java.util.Iterator;
 import java.util.List;
@@ -55,9 +54,9 @@ final class ParquetTable implements Table {
   private @Nullable RowReader rows;
   private long number;
 
-  ParquetTable(Path path, Predicate<String> wanted) throws IOException {
+  ParquetTable(Location path, Predicate<String> wanted) throws IOException {
     try {
-      file = ParquetFileReader.open(InputFile.of(path));
+      file = ParquetFileReader.open(RemoteParquet.open(path));
       header =
           file.getFileSchema().getRootNode().children().stream().map(SchemaNode::name).toList();
       decoded =

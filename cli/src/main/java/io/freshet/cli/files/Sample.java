@@ -7,8 +7,8 @@ import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.ValueReader;
+import io.freshet.storage.Location;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,8 @@ public final class Sample {
   private Sample() {}
 
   /** By header, in the file's order, without the id column. */
-  public static Map<String, FieldType> types(Path file, FileOptions options) throws IOException {
+  public static Map<String, FieldType> types(Location file, FileOptions options)
+      throws IOException {
     Column id = Column.id(options);
     try (Table table = Table.open(file, options, id, _ -> true)) {
       List<Row> rows = table.firstRows();

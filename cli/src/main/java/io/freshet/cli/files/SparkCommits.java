@@ -1,17 +1,16 @@
 package io.freshet.cli.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.MoreFiles;
 import io.freshet.model.InvalidInputException;
+import io.freshet.storage.Location;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.InputStreamReader;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -33,20 +32,20 @@ final class SparkCommits {
   private final Set<String> jobs = new HashSet<>();
   private boolean isStream;
 
-  private SparkCommits(Path folder) throws IOException {
-    for (Path entry : Files.isReadable(folder) ? MoreFiles.listFiles(folder) : List.<Path>of()) {
-      Matcher marker = MARKER.matcher(nameOf(entry.toString()));
-      if (marker.matches() && Files.isRegularFile(entry)) {
+  private SparkCommits(Location folder) throws IOException {
+    for (Location entry : DataFiles.visibleIn(folder)) {
+      Matcher marker = MARKER.matcher(entry.name());
+      if (marker.matches() && entry.isFile()) {
         jobs.add(marker.group(2));
         if (marker.group(1).equals("committed")) {
-          JsonNode commit = parse(entry, Files.readString(entry));
+          JsonNode commit = parse(entry, new String(entry.readAll(), UTF_8));
           commit.path("added").forEach(part -> added.add(nameOf(part.asString())));
           commit.path("removed").forEach(part -> removed.add(nameOf(part.asString())));
         }
-      } else if (entry.endsWith(STREAM_LOG) && Files.isDirectory(entry)) {
+      } else if (entry.name().equals(STREAM_LOG) && entry.isFolder()) {
         isStream = true;
-        for (Path batch : MoreFiles.listFiles(entry)) {
-          if (BATCH.matcher(nameOf(batch.toString())).matches()) {
+        for (Location batch : entry.list()) {
+          if (BATCH.matcher(batch.name()).matches()) {
             readBatch(batch);
           }
         }
@@ -59,18 +58,18 @@ final class SparkCommits {
    *
    * @throws InvalidInputException if a part was replaced or never committed
    */
-  static void requireCommitted(Collection<Path> files) throws IOException {
-    Map<Path, SparkCommits> byFolder = new HashMap<>();
-    for (Path file : files) {
-      String name = nameOf(file.toString());
-      boolean isInTable = name.startsWith("part-") && Files.size(file) > 0;
+  static void requireCommitted(Collection<Location> files) throws IOException {
+    Map<Location, SparkCommits> byFolder = new HashMap<>();
+    for (Location file : files) {
+      String name = file.name();
+      boolean isInTable = name.startsWith("part-") && file.size() > 0;
       // A stream's log lies above the folders of its partitions, such as day=3.
-      for (Path folder = file; isInTable; isInTable = nameOf(folder.toString()).contains("=")) {
-        folder = requireNonNull(folder.getParent());
+      for (Location folder = file; isInTable; isInTable = folder.name().contains("=")) {
+        folder = requireNonNull(folder.parent());
         if (!byFolder.containsKey(folder)) {
           byFolder.put(folder, new SparkCommits(folder));
         }
-        if (byFolder.get(folder).disowns(name, folder.equals(file.getParent()))) {
+        if (byFolder.get(folder).disowns(name, folder.equals(file.parent()))) {
           throw new InvalidInputException(
               ("%s was replaced or never committed, as Spark has recorded in %s. Move such parts"
                       + " away, or export the rows anew. To import every part, move %s, _started_*"
@@ -88,15 +87,15 @@ final class SparkCommits {
   }
 
   /** The first line is the format's version. */
-  private void readBatch(Path batch) throws IOException {
-    try (BufferedReader in = Files.newBufferedReader(batch)) {
+  private void readBatch(Location batch) throws IOException {
+    try (BufferedReader in = new BufferedReader(new InputStreamReader(batch.read(), UTF_8))) {
       in.lines()
           .filter(line -> line.startsWith("{"))
           .forEach(line -> added.add(nameOf(parse(batch, line).path("path").asString(""))));
     }
   }
 
-  private static JsonNode parse(Path record, String text) {
+  private static JsonNode parse(Location record, String text) {
     try {
       return JsonLinesTable.parseJson(text);
     } catch (InvalidInputException e) {

@@ -1,9 +1,9 @@
 package io.freshet.cli.files;
 
 import com.google.common.io.Files;
+import io.freshet.storage.Location;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -52,7 +52,7 @@ interface Table extends Closeable {
    * @param id finds the header of a CSV file
    * @param wanted says which columns a Parquet file needs to decode
    */
-  static Table open(Path file, FileOptions options, Column id, Predicate<String> wanted)
+  static Table open(Location file, FileOptions options, Column id, Predicate<String> wanted)
       throws IOException {
     String name = file.toString().toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
     FileOptions.Format byName =

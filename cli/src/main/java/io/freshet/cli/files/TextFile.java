@@ -1,17 +1,15 @@
 package io.freshet.cli.files;
 
 import com.google.common.io.CountingInputStream;
+import io.freshet.storage.Location;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -32,9 +30,9 @@ final class TextFile implements Closeable {
   private final long size;
   private final Charset charset;
 
-  TextFile(Path file, Charset unlessMarked) throws IOException {
-    size = Files.size(file);
-    bytes = new CountingInputStream(new FileInputStream(file.toFile()));
+  TextFile(Location file, Charset unlessMarked) throws IOException {
+    size = file.size();
+    bytes = new CountingInputStream(file.read());
     InputStream plain =
         file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
             ? unpack(new BufferedInputStream(bytes, BUFFER_BYTES))

@@ -4,9 +4,9 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.sources.values.ConversionTable;
+import io.freshet.storage.Location;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -25,7 +25,7 @@ public final class TypedRows implements Closeable {
   private static final int ABSENT = -1;
   private static final Pattern SUM = Pattern.compile("(?i)(grand )?totals?:?|sum:?");
 
-  private final Path file;
+  private final Location file;
   private final FileOptions options;
   private final Table table;
   private final List<Column> columns;
@@ -38,7 +38,7 @@ public final class TypedRows implements Closeable {
   /** Keys such as {@code _score} that a row has had beside {@code score}, and so are not it. */
   private final Set<Integer> otherColumns = new HashSet<>();
 
-  private TypedRows(Path file, Table table, List<Column> columns, FileOptions options) {
+  private TypedRows(Location file, Table table, List<Column> columns, FileOptions options) {
     this.file = file;
     this.options = options;
     this.table = table;
@@ -51,7 +51,7 @@ public final class TypedRows implements Closeable {
    *
    * @param columns the id first
    */
-  public static TypedRows open(Path file, List<Column> columns, FileOptions options)
+  public static TypedRows open(Location file, List<Column> columns, FileOptions options)
       throws IOException {
     List<String> names = columns.stream().map(Column::name).toList();
     for (String renamed : options.columns.keySet()) {

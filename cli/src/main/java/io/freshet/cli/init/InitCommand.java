@@ -9,6 +9,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
+import io.freshet.storage.Location;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -68,7 +69,7 @@ public final class InitCommand implements Subcommand {
     ObjectNode draft = Json.MAPPER.createObjectNode().put("owner", group);
     ObjectNode fields = draft.putObject("groups").putObject(group).putObject("fields");
     if (file != null && url == null && table == null) {
-      Sample.types(file, options)
+      Sample.types(Location.of(file), options)
           .forEach((header, type) -> fields.put(fieldName(header, fields), type.label()));
     } else if (file == null && url != null && table != null) {
       draftSource(draft.putObject("sources").putObject("database"), fields, url, table);

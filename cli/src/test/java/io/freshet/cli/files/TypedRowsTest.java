@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldType;
+import io.freshet.storage.Location;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
@@ -221,7 +222,7 @@ class TypedRowsTest {
         write(
             "a.csv",
             "id,Title,creator_id,zip,n,score,ok,at\na,Rye at home,7,01234,3,4.0,yes,2026-03-01\nb,Buns,8,12345,4,5.0,no,2026-03-02");
-    assertThat(Sample.types(file, options))
+    assertThat(Sample.types(Location.of(file), options))
         .hasToString(
             "{Title=TEXT, creator_id=KEYWORD, zip=KEYWORD, n=LONG, score=DOUBLE, ok=BOOLEAN, at=TIMESTAMP}");
   }
@@ -326,7 +327,7 @@ class TypedRowsTest {
   @Test
   void deltaTableGivesOnlyItsPresentRowsAndADecimalIdIsText() throws Exception {
     List<String> rows = new ArrayList<>();
-    for (Path file : DataFiles.under(resource("delta"), List.of())) {
+    for (Path file : filesUnder(resource("delta"))) {
       rows.addAll(read(file, "score:double"));
     }
     assertThat(rows).containsExactlyInAnyOrder("[\"10\", 0.5]", "[\"20\", 0.9]", "[\"30\", 0.3]");
@@ -350,7 +351,7 @@ class TypedRowsTest {
     Files.createDirectories(folder.resolve("t").resolve(name).getParent());
     write("t/" + name, text);
     write("t/a.csv", "id,n\na,1\n");
-    assertThatThrownBy(() -> DataFiles.under(folder, List.of())).hasMessageContaining(why);
+    assertThatThrownBy(() -> filesUnder(folder)).hasMessageContaining(why);
   }
 
   @Test
@@ -714,11 +715,10 @@ class TypedRowsTest {
     Path stale = write("d=1/part-0-tid-1-a.csv", "id,n\na,1\n");
     Path present = write("d=1/part-0-tid-2-b.csv", "id,n\na,2\n");
     for (Path imported : List.of(folder, partition)) {
-      assertThatThrownBy(() -> DataFiles.under(imported, List.of()))
-          .hasMessageContaining("part-0-tid-1-a.csv");
+      assertThatThrownBy(() -> filesUnder(imported)).hasMessageContaining("part-0-tid-1-a.csv");
     }
     Files.delete(stale);
-    assertThat(DataFiles.under(folder, List.of())).containsExactly(present);
+    assertThat(filesUnder(folder)).containsExactly(present);
   }
 
   @ParameterizedTest
@@ -872,7 +872,7 @@ class TypedRowsTest {
           Column.field(parts[0], FieldType.valueOf(parts[1].toUpperCase(Locale.ROOT)), options));
     }
     List<String> rows = new ArrayList<>();
-    try (TypedRows in = TypedRows.open(file, columns, options)) {
+    try (TypedRows in = TypedRows.open(Location.of(file), columns, options)) {
       for (Row row = in.next(); row != null; row = in.next()) {
         rows.add(
             row.problem() != null
@@ -881,5 +881,9 @@ class TypedRowsTest {
       }
     }
     return rows;
+  }
+
+  private static List<Path> filesUnder(Path folder) throws IOException {
+    return DataFiles.under(Location.of(folder), List.of()).stream().map(Location::path).toList();
   }
 }

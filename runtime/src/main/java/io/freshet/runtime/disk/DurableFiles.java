@@ -25,7 +25,8 @@ public final class DurableFiles {
     return requireNonNull(path.getParent());
   }
 
-  static void createFolders(Path folder) throws IOException {
+  /** Makes a folder and those above it. Its path must be absolute. */
+  public static void createFolders(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createFolders(parent(folder));
       Files.createDirectories(folder);

@@ -10,6 +10,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.json.ChangeReader;
 import io.freshet.model.json.Json;
+import io.freshet.storage.Location;
 import io.freshet.testbed.workload.Catalogue;
 import io.freshet.testbed.workload.ChangeStream;
 import io.freshet.testbed.workload.Items;
@@ -106,7 +107,7 @@ public final class IntakeBenchCommand implements Subcommand {
     long rows = 0;
     try (TypedRows in =
         TypedRows.open(
-            file,
+            Location.of(file),
             List.of(Column.id(options), Column.field("score", FieldType.DOUBLE, options)),
             options)) {
       while (in.next() != null) {

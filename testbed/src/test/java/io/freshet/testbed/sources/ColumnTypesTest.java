@@ -19,6 +19,7 @@ import io.freshet.model.json.Json;
 import io.freshet.model.json.ValueReader;
 import io.freshet.sources.Finding;
 import io.freshet.sources.Sources;
+import io.freshet.storage.Location;
 import io.freshet.testbed.sources.TypedTable.Column;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -239,7 +240,7 @@ class ColumnTypesTest {
         .fields()
         .forEach(field ->
             wanted.add(io.freshet.cli.files.Column.field(field.name(), field.type(), options)));
-    try (TypedRows rows = TypedRows.open(file, wanted, options)) {
+    try (TypedRows rows = TypedRows.open(Location.of(file), wanted, options)) {
       Row row = rows.next();
       assertThat(row.problem()).isNull();
       Object[] values = new Object[group.fieldSlots()];

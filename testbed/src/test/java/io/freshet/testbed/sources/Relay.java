@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Passes connections on to a port of this machine, and can lose them as a vanished server does. */
 final class Relay implements AutoCloseable {
   private final ServerSocket door = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final Set<Socket> silenced = ConcurrentHashMap.newKeySet();
+  private final AtomicLong bytesToBreak = new AtomicLong();
 
   Relay(int target) throws IOException {
     Thread.startVirtualThread(() -> accept(target));
@@ -26,6 +28,15 @@ final class Relay implements AutoCloseable {
   /** They pass nothing any more, not even their end. */
   void silenceOpenConnections() {
     silenced.addAll(sockets);
+  }
+
+  /** The connection that passes the last of so many more bytes is closed in mid-flight. */
+  void breakAfter(long bytes) {
+    bytesToBreak.set(bytes);
+  }
+
+  boolean isToBreak() {
+    return bytesToBreak.get() > 0;
   }
 
   private void accept(int target) {
@@ -47,6 +58,11 @@ final class Relay implements AutoCloseable {
     try {
       for (int count;
           (count = from.getInputStream().read(bytes)) >= 0 && !silenced.contains(to); ) {
+        long left = bytesToBreak.addAndGet(-count);
+        if (left <= 0 && left + count > 0) {
+          from.close();
+          break;
+        }
         to.getOutputStream().write(bytes, 0, count);
       }
       if (!silenced.contains(to)) {
