@@ -39,4 +39,4 @@ Such a release may wait for one more batch.
 One call of staging is not atomic. In 0.4.0 it could be cut at 512 KB for a shard, or be throttled halfway for room, and if both groups have a `hide_when`, the order of the statements then decided.
 Two tests in `RoomTest` forced each, and failed. Since 0.5.0, `Overtaking.belongTogether` keeps such neighbours in one request, and throttles the first with the second.
 
-By reading, they can still be parted where one log entry has rewritten 8 MB of large values (`Rewrites`), or where one item's rows that can hide come to 2.5 MB. An atomic write to several groups would end that.
+[An atomic write](../atomic-writes.md) has since replaced that, and nothing remains.

@@ -46,18 +46,32 @@ public final class FreshetClient implements AutoCloseable {
 
   /** Sends one change and waits for its answer. For many, a {@link #newWriter writer} is faster. */
   public WriteResult write(Change change) {
+    return write(CHANGES, List.of(change)).getFirst();
+  }
+
+  /**
+   * Sends changes of which each item's become visible together. If one of an item's is a conflict
+   * or invalid, none of them applies.
+   *
+   * @return their answers, in order
+   */
+  public List<WriteResult> writeAtomically(List<Change> changes) {
+    return write(CHANGES.with("atomic", true), changes);
+  }
+
+  private List<WriteResult> write(Request request, List<Change> changes) {
     // Staging remembers a window of each writer's seqs, which a stalled call must not fall out of.
     Identity identity =
         Objects.requireNonNullElseGet(
             idleIdentities.pollFirst(),
             () -> new Identity(UUID.randomUUID().toString(), new AtomicLong()));
     try {
-      return gateways
-          .write(
-              CHANGES,
-              Urgency.WRITE,
-              List.of(change.toLine(identity.name(), identity.seq()::incrementAndGet)))
-          .getFirst();
+      return gateways.write(
+          request,
+          Urgency.WRITE,
+          changes.stream()
+              .map(change -> change.toLine(identity.name(), identity.seq()::incrementAndGet))
+              .toList());
     } finally {
       idleIdentities.addFirst(identity);
     }

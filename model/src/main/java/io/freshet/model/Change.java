@@ -235,6 +235,13 @@ public sealed interface Change {
   sealed interface Versioned extends Change {
     Version version();
 
+    /** Makes its group owe its version. A tombstone takes nothing but a creation. */
+    default Versioned asAnnouncement() {
+      return this instanceof Create
+          ? new AnnounceCreation(id(), group(), version(), null)
+          : new Announce(id(), group(), version());
+    }
+
     /** What an event states, at another version. Any other change stays as it is. */
     default Versioned at(Version other) {
       return switch (this) {

@@ -73,7 +73,8 @@ final class Intake implements Context.Writer {
   @Override
   public CompletableFuture<List<WriteResult>> write(
       Configuration configuration, Origin origin, List<? extends Change> changes) {
-    Map<Integer, Lookup> byGroup = origin.bulk() ? Map.of() : lookups.apply(configuration);
+    Map<Integer, Lookup> byGroup =
+        origin.bulk() || origin.isAtomic() ? Map.of() : lookups.apply(configuration);
     Set<ItemId> announced = new HashSet<>();
     for (Change change : changes) {
       if (change.unplaced() instanceof Change.Announce && byGroup.containsKey(change.group())) {

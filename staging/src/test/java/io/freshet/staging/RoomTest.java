@@ -11,6 +11,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.Claim;
 import io.freshet.staging.wire.RoomReport;
 import java.time.Duration;
@@ -35,6 +36,7 @@ class RoomTest {
       PLENTY.toBuilder().setDiskRefuses(Claim.CLAIM_ITEMS).build();
   private static final int SHARDS = 3;
   private static final Origin LIVE = Origin.live("test");
+  private static final Origin ATOMIC = LIVE.with(Atomicity.OWING_FAILURES);
   private static final Origin BULK = Origin.bulk("test");
 
   private final StagingCluster cluster =
@@ -174,9 +176,9 @@ class RoomTest {
     write(LIVE, takedown("old"));
     Change release = put("old", "moderation", 2);
 
-    assertThat(write(LIVE, release, review(1, Fields.of("up", "e".repeat(12_000)))))
+    assertThat(write(ATOMIC, release, review(1, Fields.of("up", "e".repeat(12_000)))))
         .containsOnly(THROTTLED);
-    assertThat(write(LIVE, release, review(1, Fields.of("up", "mended")))).containsOnly(APPLIED);
+    assertThat(write(ATOMIC, release, review(1, Fields.of("up", "mended")))).containsOnly(APPLIED);
   }
 
   @Test
@@ -185,10 +187,35 @@ class RoomTest {
         List.of(review(1, Fields.of("up", "e".repeat(600_000))), put("old", "moderation", 2));
 
     List<WriteResult> results =
-        cluster.world.await(cluster.staging().write(cluster.configuration(), LIVE, changes));
+        cluster.world.await(cluster.staging().write(cluster.configuration(), ATOMIC, changes));
 
     assertThat(results).extracting(WriteResult::outcome).containsOnly(APPLIED);
     assertThat(results.getLast().sequence()).isEqualTo(results.getFirst().sequence());
+  }
+
+  @Test
+  void anEntryThatIsFullOfRewritesEndsBetweenTwoItemsOfAnAtomicWrite() {
+    write(LIVE, review(1, Fields.of("open", "e".repeat(500_000))));
+    List<Change> patches =
+        LongStream.range(2, 42).mapToObj(seq -> review(seq, Fields.of("s" + seq))).toList();
+
+    List<WriteResult> results =
+        cluster.world.await(cluster.staging().write(cluster.configuration(), ATOMIC, patches));
+
+    assertThat(results).extracting(WriteResult::outcome).containsOnly(APPLIED);
+    assertThat(results.getLast().sequence()).isEqualTo(results.getFirst().sequence());
+  }
+
+  @Test
+  void groupWhoseChangeFailsIsOwedInTheSameStep() {
+    int group = cluster.configuration().group("transcript").id();
+    Fields unchanged = Fields.of(Fields.Marker.KEEP);
+    Change baseless = new Change.Amend(ItemId.of("old"), group, Version.of(7), unchanged);
+
+    assertThat(write(ATOMIC, put("old", "quality", 7), baseless))
+        .containsExactly(APPLIED, Outcome.CONFLICT);
+    assertThat(cluster.world.await(cluster.staging().read(baseless.id())).cell(group).owed())
+        .isEqualTo(Version.of(7));
   }
 
   private Change takedown(String id) {

@@ -19,6 +19,7 @@ paths:
       parameters:
         - {name: source, in: query, schema: {type: string}, description: The name under which live changes get their fair share.}
         - {name: bulk, in: query, schema: {type: string}, description: Sends the lines as bulk rows of this job.}
+        - {name: atomic, in: query, schema: {type: boolean, default: false}, description: "Each item's lines become visible together, and if one fails, none applies. The body may have 2 MiB."}
         - {name: as_of, in: query, schema: {type: string}, description: The fence of bulk rows without a version.}
         - {name: correct, in: query, schema: {type: string}, description: A fence. The puts also replace wrong values that were written before it.}
         - {name: replaces, in: query, schema: {type: string}, description: "With correct, the wrong values' version, or `any`. The default is each line's own."}

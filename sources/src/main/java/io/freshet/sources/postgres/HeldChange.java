@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param ordinal that of its last change
  * @param values as in {@link Table.Tuple}; null if the row is deleted
  * @param isNew whether it was inserted, or came from another id
- * @param hadRow whether the id had a row before the transaction
  * @param lacksBase whether the values that it leaves out are not the ones that staging holds
  */
 record HeldChange(
@@ -23,18 +22,7 @@ record HeldChange(
     long ordinal,
     @Nullable Object @Nullable [] values,
     boolean isNew,
-    boolean hadRow,
     boolean lacksBase) {
-  HeldChange(
-      ItemId id,
-      int group,
-      long ordinal,
-      @Nullable Object @Nullable [] values,
-      boolean isNew,
-      boolean lacksBase) {
-    this(id, group, ordinal, values, isNew, !isNew, lacksBase);
-  }
-
   static HeldChange deletion(ItemId id, int group, long ordinal) {
     return new HeldChange(id, group, ordinal, null, false, false);
   }
@@ -46,14 +34,14 @@ record HeldChange(
   /** One change with the effect of both. */
   HeldChange after(HeldChange earlier) {
     if (values == null || isNew || earlier.values == null) {
-      return new HeldChange(id, group, ordinal, values, isNew, earlier.hadRow, lacksBase);
+      return new HeldChange(id, group, ordinal, values, isNew, lacksBase);
     }
     @Nullable Object[] merged = values.clone();
     for (int i = 0; i < merged.length; i++) {
       merged[i] = Table.UNCHANGED.equals(merged[i]) ? earlier.values[i] : merged[i];
     }
     return new HeldChange(
-        id, group, ordinal, merged, earlier.isNew, earlier.hadRow, lacksBase || earlier.lacksBase);
+        id, group, ordinal, merged, earlier.isNew, lacksBase || earlier.lacksBase);
   }
 
   /** About what it takes on the heap. */
@@ -83,7 +71,6 @@ record HeldChange(
       }
     }
     out.writeBoolean(isNew);
-    out.writeBoolean(hadRow);
     out.writeBoolean(lacksBase);
   }
 
@@ -102,7 +89,6 @@ record HeldChange(
             default -> new ServerText.Unreadable(in.readUTF(), "");
           };
     }
-    return new HeldChange(
-        id, group, ordinal, values, in.readBoolean(), in.readBoolean(), in.readBoolean());
+    return new HeldChange(id, group, ordinal, values, in.readBoolean(), in.readBoolean());
   }
 }

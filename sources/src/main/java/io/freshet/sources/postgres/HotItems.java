@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.model.Change;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.stream.Sink;
 import java.time.Duration;
@@ -130,21 +131,21 @@ final class HotItems {
    */
   void add(LoggedRow logged, @Nullable Sighting later) throws InterruptedException {
     Wait wait = waits.isEmpty() ? null : waits.get(Key.of(logged));
-    if ((wait != null || later != null) && isTakedown(logged)) {
-      // A takedown waits for nothing, and hides its item whether it is whole or owed.
-      release(Key.of(logged));
-      handOn(logged);
-    } else if (wait != null) {
+    if (wait != null && !isTakedown(logged)) {
       append(wait, logged);
-    } else if (later == null) {
-      handOn(logged);
-    } else {
-      flushUnlessWith(logged);
+      return;
+    }
+    if (wait != null) {
+      release(Key.of(logged));
+    }
+    handOn(logged);
+    // A takedown waits for nothing, and hides its item whether the rest is whole or owed.
+    if (later != null && leaving.stream().noneMatch(HotItems::isTakedown)) {
+      leaving.removeLast();
       wait = new Wait(leaving, logged, later);
       leaving.clear();
       waits.put(Key.of(logged), wait);
       weight += wait.weight;
-      shed();
     }
   }
 
@@ -173,50 +174,35 @@ final class HotItems {
 
   /** Call it once a transaction has no further change of the last item. */
   void flush() throws InterruptedException {
+    // The log has not yet told whose rows the sightings are, so the oldest go on as owed.
+    while (weight > MAX_WEIGHT) {
+      release(waits.firstEntry().getKey());
+    }
+    sendLeaving();
+  }
+
+  private void sendLeaving() throws InterruptedException {
     sink.takeTogether(leaving.stream().map(LoggedRow::reading).toList());
     leaving.clear();
   }
 
-  private void flushUnlessWith(LoggedRow next) throws InterruptedException {
-    if (!leaving.isEmpty()
-        && (leaving.getLast().commit() != next.commit()
-            || !Key.of(leaving.getLast()).equals(Key.of(next)))) {
-      flush();
-    }
-  }
-
-  /** What hides the item goes first, even if only its reading has shown that. */
   private void handOn(LoggedRow logged) throws InterruptedException {
-    flushUnlessWith(logged);
-    GroupSpec group = logged.row().table().group();
-    boolean hides =
-        logged.removal() != null
-            ? logged.removal().deletes() || (group.required() && group.link() == null)
-            : ItemOrder.hides(logged.row())
-                || (logged.mustBeRead() && group.canHide() && !group.serveStale());
-    if (hides && !logged.row().isCreation()) {
-      sink.take(logged.reading());
-    } else {
-      leaving.add(logged);
+    if (!leaving.isEmpty()
+        && (leaving.getLast().commit() != logged.commit()
+            || !Key.of(leaving.getLast()).equals(Key.of(logged)))) {
+      sendLeaving();
     }
+    leaving.add(logged);
   }
 
-  private void append(Wait wait, LoggedRow logged) throws InterruptedException {
+  private void append(Wait wait, LoggedRow logged) {
     wait.changes.add(logged);
     weigh(wait, logged.row().weight());
-    shed();
   }
 
   private void weigh(Wait wait, long more) {
     wait.weight += more;
     weight += more;
-  }
-
-  /** The log has not yet told whose row the sighting is, so the oldest go on as owed. */
-  private void shed() throws InterruptedException {
-    while (weight > MAX_WEIGHT) {
-      release(waits.firstEntry().getKey());
-    }
   }
 
   /** The row has no further change that the sighting showed. */
@@ -239,6 +225,10 @@ final class HotItems {
   }
 
   private static boolean isTakedown(LoggedRow logged) {
-    return !logged.row().table().group().serveStale() && ItemOrder.hides(logged.row());
+    Change removal = logged.removal();
+    GroupSpec group = logged.row().table().group();
+    return removal != null
+        ? removal.deletes() || group.required()
+        : !group.serveStale() && logged.row().hides();
   }
 }

@@ -29,7 +29,7 @@ final class LastVerdicts {
     Target parent = new Target(row.id(), group.id());
     LoggedRow last = rows.asMap().remove(parent);
     Table.Tuple verdict = change.verdict();
-    if (verdict != null && ItemOrder.hides(verdict)) {
+    if (verdict != null && verdict.hides()) {
       rows.put(parent, change.completedBy(verdict));
     }
     return change.removal() == null ? null : last;

@@ -4,17 +4,18 @@ import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
-import io.freshet.model.config.Configuration;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
+import io.freshet.staging.wire.Atomicity;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a slot's changes to staging, in bounded batches, and each item's in commit order. A
- * transaction's changes are {@linkplain HeldChanges held} until its commit.
+ * transaction's changes are {@linkplain HeldChanges held} until its commit, and those of one item
+ * are staged in one atomic write.
  *
  * <p>A change that does not carry its whole row may leave the group owed. Its version then has the
  * transaction's id as a fourth part, so that {@link RowFetcher} can wait until the row shows it.
@@ -82,7 +84,11 @@ final class LogReader implements AutoCloseable {
                 session.tables),
             session.tables,
             change -> change instanceof Change.Create || change instanceof Change.AnnounceCreation);
-    sink = new Sink(context, Origin.live(session.activity.name()), session.activity);
+    sink =
+        new Sink(
+            context,
+            Origin.live(session.activity.name()).with(Atomicity.OWING_FAILURES),
+            session.activity);
     relations = new Relations(session.tables);
     names = new TableNames(session);
     hot = new HotItems(sink);
@@ -247,7 +253,7 @@ final class LogReader implements AutoCloseable {
     }
     ItemId id = after == null ? null : idOf(after);
     boolean inDoubt = standing == TableNames.Standing.PERHAPS_IDLE;
-    if (after != null && inDoubt && !ItemOrder.hides(after)) {
+    if (after != null && inDoubt && !after.hides()) {
       after = TableNames.inDoubt(after);
     }
     if (after != null && id != null) {
@@ -275,18 +281,16 @@ final class LogReader implements AutoCloseable {
 
   /** A parent that may be pardoned waits for the changes of items that came before it. */
   private boolean precedesTheItems(HeldChange parent) {
-    Table.Tuple row = toStage(parent, true).row();
-    return parent.ordinal() < firstEdit || !row.table().group().canHide() || ItemOrder.hides(row);
+    Table.Tuple row = toStage(parent).row();
+    return parent.ordinal() < firstEdit || !row.table().group().canHide() || row.hides();
   }
 
   private void handOn(List<HeldChange> ofOneId) throws InterruptedException {
     List<LoggedRow> changes = new ArrayList<>();
-    ofOneId.forEach(held -> changes.add(toStage(held, ofOneId.size() == 1)));
+    ofOneId.forEach(held -> changes.add(toStage(held)));
     changes.removeIf(this::isTruncatedAway);
-    if (changes.size() > 1 && changes.getFirst().row().table().group().link() == null) {
-      Configuration configuration = session.context.configuration();
-      new ItemOrder(configuration, truncations.containsKey(configuration.owner())).sort(changes);
-    }
+    // The other rows are for the item that the owner's row leaves.
+    changes.sort(Comparator.comparing(change -> !change.row().table().mapping().owns()));
     List<LoggedRow> all = new ArrayList<>();
     for (LoggedRow change : changes) {
       LoggedRow verdict = verdicts.before(change);
@@ -305,14 +309,10 @@ final class LogReader implements AutoCloseable {
     return truncation != null
         && change.removal() == null
         && row.place().part(Epoch.ORDINAL_PART) < truncation.ordinal()
-        && (row.table().mapping().owns() ? !ItemOrder.hides(row) : !row.table().group().canHide());
+        && (row.table().mapping().owns() ? !row.hides() : !row.table().group().canHide());
   }
 
-  /**
-   * @param isAlone if not, a row that replaces another is a plain update, and so travels with the
-   *     item's other rows, which a creation does not
-   */
-  private LoggedRow toStage(HeldChange held, boolean isAlone) {
+  private LoggedRow toStage(HeldChange held) {
     Table table = session.tableOf(held.group());
     Version version = epoch.versionOf(transaction, held.ordinal());
     @Nullable Object[] values = held.values();
@@ -323,7 +323,7 @@ final class LogReader implements AutoCloseable {
       Table.Tuple row = new Table.Tuple(table, version, onlyId, false);
       return new LoggedRow(row, transaction.xid(), false, removal);
     }
-    boolean creates = held.isNew() && table.mapping().owns() && (isAlone || !held.hadRow());
+    boolean creates = held.isNew() && table.mapping().owns();
     Table.Tuple row = new Table.Tuple(table, version, values, creates);
     boolean mustBeRead =
         row.isPartial()

@@ -24,7 +24,7 @@ record LoggedRow(Table.Tuple row, long xid, boolean mustBeRead, @Nullable Change
    */
   Version versionToRead() {
     Table.Tuple verdict = verdict();
-    boolean isHarmless = verdict != null && !ItemOrder.hides(verdict);
+    boolean isHarmless = verdict != null && !verdict.hides();
     return row.place().withPart(RowFetcher.XID_PART, isHarmless ? xid | HarmlessDebts.MARK : xid);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -15,19 +16,23 @@ import io.freshet.sources.support.Task;
 import io.freshet.sources.support.WriteStep;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import io.freshet.staging.wire.Atomicity;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a new item under a deleted id the rows that the source's other tables have for it. The
- * tombstone has kept those of the creation's transaction. What it kept of earlier ones may be out
- * of date, as no sweep looks at it. So the creation's own request announces those groups, which
- * {@link RowFetcher} then reads. It goes by what staging holds, so it holds after a crash too.
+ * Gives a new item under a deleted id the rows that the source's other tables have for it. Those of
+ * the creation's transaction come with it. What the tombstone kept of earlier ones may be out of
+ * date, as no sweep looks at it. So the creation's own request announces those groups, which {@link
+ * RowFetcher} then reads. It goes by what staging holds, so it holds after a crash too.
  *
  * @param groups those of the source's that belong to an item, but for the owner
  * @param mayCreate whether a change of the owner group may be an item's first
@@ -62,53 +67,52 @@ record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCre
   @Override
   public List<WriteResult> write(Origin origin, List<? extends Change> changes)
       throws InterruptedException {
-    List<? extends Change> creations = changes.stream().filter(this::creates).toList();
+    Set<ItemId> created = new HashSet<>();
+    changes.stream().filter(this::creates).forEach(creation -> created.add(creation.id()));
+    Map<Boolean, List<Change>> byCreated =
+        changes.stream().collect(Collectors.partitioningBy(one -> created.contains(one.id())));
     // The others are of other items, and must not wait for the read.
     CompletableFuture<List<WriteResult>> others =
-        WriteStep.send(
-            context, origin, changes.stream().filter(change -> !creates(change)).toList());
-    Iterator<WriteResult> ofCreations = create(origin, creations).iterator();
+        WriteStep.send(context, origin, requireNonNull(byCreated.get(false)));
+    Iterator<WriteResult> ofCreated =
+        create(origin, requireNonNull(byCreated.get(true))).iterator();
     Iterator<WriteResult> ofOthers = Task.await(others).iterator();
-    List<WriteResult> results = new ArrayList<>();
-    for (Change change : changes) {
-      results.add((creates(change) ? ofCreations : ofOthers).next());
-    }
-    return results;
+    return changes.stream()
+        .map(change -> (created.contains(change.id()) ? ofCreated : ofOthers).next())
+        .toList();
   }
 
   private boolean creates(Change change) {
     return change.group() == context.configuration().owner() && mayCreate.test(change);
   }
 
-  private List<WriteResult> create(Origin origin, List<? extends Change> creations)
+  /** An item's creation, its other changes and its announcements are throttled or taken as one. */
+  private List<WriteResult> create(Origin origin, List<Change> changes)
       throws InterruptedException {
+    List<Change> creations = changes.stream().filter(this::creates).toList();
     Map<Target, Row> rows = Target.read(context, creations.stream().map(Target::of).toList());
-    List<Change> all = new ArrayList<>();
+    Set<Target> coming = new HashSet<>();
+    changes.stream()
+        .filter(change -> !(change instanceof Change.Amend))
+        .forEach(change -> coming.add(Target.of(change)));
+    List<Change> all = new ArrayList<>(changes);
     for (Change creation : creations) {
-      all.add(creation);
       Row row = requireNonNull(rows.get(Target.of(creation)));
       for (int group : groups) {
         Change filling = filling((Change.Versioned) creation, row, group);
-        if (filling != null) {
+        if (filling != null && !coming.contains(Target.of(filling))) {
           all.add(filling);
         }
       }
     }
-    List<WriteResult> answers = Task.await(WriteStep.send(context, origin, all));
-    List<WriteResult> results = new ArrayList<>();
-    for (int i = 0; i < all.size(); i++) {
-      WriteResult answer = answers.get(i);
-      if (creates(all.get(i))) {
-        results.add(answer);
-        if (answer.outcome() == Outcome.APPLIED) {
-          wakeForKeptDebts(requireNonNull(rows.get(Target.of(all.get(i)))), answer);
-        }
-
-      } else if (answer.outcome().asksForResend() && !results.getLast().outcome().asksForResend()) {
-        results.set(results.size() - 1, answer);
+    Origin atomic = origin.with(Atomicity.OWING_FAILURES);
+    List<WriteResult> answers = Task.await(WriteStep.send(context, atomic, all));
+    for (int i = 0; i < changes.size(); i++) {
+      if (creates(changes.get(i)) && answers.get(i).outcome() == Outcome.APPLIED) {
+        wakeForKeptDebts(requireNonNull(rows.get(Target.of(changes.get(i)))), answers.get(i));
       }
     }
-    return results;
+    return answers.subList(0, changes.size());
   }
 
   /** A tombstone's debts fall due with the creation, and no announcement tells their resolver. */

@@ -35,7 +35,7 @@ record Sighting(Table.Tuple row, long writer, Visibility visibility, boolean isO
         column > 0 && group.hideWhen().containsKey(group.fields().get(column - 1).id());
     return isOfSoleTable
         && row.table().columns().get(column).attribute().isGenerated()
-        && (!isVerdict || ItemOrder.hides(row));
+        && (!isVerdict || row.hides());
   }
 
   /** Whether it has every value that the log gives. */

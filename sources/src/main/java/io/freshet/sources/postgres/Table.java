@@ -106,6 +106,15 @@ record Table(
       }
     }
 
+    /** False if the row does not fit, or leaves out the field that decides. */
+    boolean hides() {
+      try {
+        return table.group().canHide() && table.group().hides(fields());
+      } catch (InvalidInputException unfit) {
+        return false;
+      }
+    }
+
     @Nullable String idText() {
       return values[0] instanceof String text ? table.columns().getFirst().id(text) : null;
     }

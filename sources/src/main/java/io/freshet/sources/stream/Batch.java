@@ -22,10 +22,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Events on their way to staging, arranged in waves. Each wave is durable before the next is sent,
- * and within one only the order among an id's groups matters, which staging keeps. No change passes
- * one of its id's other groups, since either may be what hides the item, unless it is folded into
- * an earlier one and no {@linkplain Verdicts verdict} on the item has changed since that one.
+ * Events on their way to staging, arranged in waves. Each wave is durable before the next is sent.
+ * An id's events stay in their order from wave to wave, and those of one transaction share a wave,
+ * which an atomic write shows all at once.
  *
  * <p>Puts and announcements commute, so most batches are one wave. A delete or a creation keeps its
  * place among all the changes of its id. An amendment, and an event that names no version, keep
@@ -51,9 +50,8 @@ final class Batch {
    * @param index its place in its wave; negative if no later change may be folded into it
    * @param ordered whether later events must wait for it
    * @param highest the highest version among the target's changes so far
-   * @param turn its id's {@linkplain #turns turn}
    */
-  private record Slot(int wave, int index, boolean ordered, @Nullable Version highest, int turn) {}
+  private record Slot(int wave, int index, boolean ordered, @Nullable Version highest) {}
 
   private record Statement(Target target, Version version) {
     static Statement of(Change.Versioned change) {
@@ -97,24 +95,30 @@ final class Batch {
   private final Map<Statement, Change> statements = new HashMap<>();
   private final Set<LogEntry> logEntries = new HashSet<>();
   private final Map<ItemId, Integer> firstGroup = new HashMap<>();
-  private final Map<ItemId, Integer> lastGroup = new HashMap<>();
-
-  /** Counts an id's changes that may hide or release it. In between it stays served, or hidden. */
-  private final Map<ItemId, Integer> turns = new HashMap<>();
 
   /** The ids whose events here are all amendments that leave the same fields unchanged. */
   private final Map<ItemId, Unchanged> onlyAmended = new HashMap<>();
 
-  private final Verdicts verdicts;
   private int events;
   private long bytes;
   private long eventBytes;
 
-  Batch(Verdicts verdicts) {
-    this.verdicts = verdicts;
+  void add(Change change, Event event) {
+    add(change, event, waveFor(change, event));
   }
 
-  void add(Change change, Event event) {
+  /** Adds one transaction's changes of one id, all to one wave. */
+  void addTogether(List<Entry> entries) {
+    int wave = 0;
+    for (Entry entry : entries) {
+      wave = Math.max(wave, waveFor(entry.change(), entry.event()));
+    }
+    for (Entry entry : entries) {
+      add(entry.change(), entry.event(), wave);
+    }
+  }
+
+  private void add(Change change, Event event, int wave) {
     events++;
     eventBytes += event.bytes();
     bytes += bytesOf(change);
@@ -130,8 +134,8 @@ final class Batch {
     } else if (!onlyAmends(change.id(), unchanged)) {
       onlyAmended.remove(change.id());
     }
-    if (!foldIntoNewest(change, event)) {
-      append(change, event);
+    if (!foldIntoNewest(change, event, wave)) {
+      append(change, event, wave);
     }
     noteLogEntry(change.id(), event);
   }
@@ -147,21 +151,6 @@ final class Batch {
     return logEntries.contains(LogEntry.of(change.id(), event));
   }
 
-  /** Adds changes to several groups of one id, none in a later wave than a release among them. */
-  void addTogether(List<Entry> entries) {
-    ItemId id = entries.getFirst().change().id();
-    int last = lastWave.getOrDefault(id, 0);
-    if (entries.stream()
-        .anyMatch(one ->
-            firstWaveFor(one.change(), one.event()) > last
-                && withNewest(one.change(), one.event()) == null)) {
-      lastWave.put(id, last + 1);
-      lastGroup.remove(id);
-      nextTurn(id);
-    }
-    entries.forEach(one -> add(one.change(), one.event()));
-  }
-
   void reject(Event event, Rejection rejection) {
     events++;
     eventBytes += event.bytes();
@@ -171,14 +160,13 @@ final class Batch {
     int wave = 0;
     if (announcement != null && !event.leavesOutValues()) {
       // The value before it is staged too, and not folded away: later events are judged by it.
-      wave = append(announcement, event);
+      wave = firstWaveFor(announcement, event);
+      append(announcement, event, wave);
       // Nor is this folded away, as its outcome says whether the letter needs a hold.
       if (event.inStream() != null) {
         newest.compute(
             Target.of(announcement),
-            (_, slot) ->
-                new Slot(
-                    requireNonNull(slot).wave(), -1, slot.ordered(), slot.highest(), slot.turn()));
+            (_, slot) -> new Slot(requireNonNull(slot).wave(), -1, slot.ordered(), slot.highest()));
       }
     } else if (id != null) {
       Target target = new Target(id, rejection.group());
@@ -186,7 +174,7 @@ final class Batch {
       // A letter that needs the event before it must see what that one has left.
       int after = slot == null ? 0 : slot.wave() + (announcement != null ? 1 : 0);
       wave = Math.max(after, lastDeleteOrCreation.getOrDefault(id, 0));
-      note(target, new Slot(wave, -1, true, slot == null ? null : slot.highest(), nextTurn(id)));
+      note(target, new Slot(wave, -1, true, slot == null ? null : slot.highest()));
     }
     wave(wave).rejections().put(event, rejection);
     noteLogEntry(id, event);
@@ -222,9 +210,7 @@ final class Batch {
     return Math.min(1, Math.max((double) events / MAX_EVENTS, ofBytes));
   }
 
-  /**
-   * Across batches an id's groups keep their order, so that a mended title precedes its release.
-   */
+  /** An id's transactions keep their order across batches too. */
   private boolean hasOtherGroupOf(Target target) {
     return firstGroup.getOrDefault(target.id(), target.group()) != target.group();
   }
@@ -258,7 +244,7 @@ final class Batch {
     if (slot == null
         || slot.index() < 0
         || hasLogEntryOf(change, event)
-        || slot.wave() < lastDeleteOrCreation.getOrDefault(change.id(), 0)) {
+        || slot.wave() <= lastDeleteOrCreation.getOrDefault(change.id(), -1)) {
       return null;
     }
     List<Entry> entries = wave(slot.wave()).entries();
@@ -281,65 +267,54 @@ final class Batch {
     return fold(earlier, change);
   }
 
-  private boolean foldIntoNewest(Change change, Event event) {
+  private boolean foldIntoNewest(Change change, Event event, int wave) {
     Change.Versioned folded = withNewest(change, event);
-    if (folded == null) {
+    Slot slot = newest.get(Target.of(change));
+    if (folded == null || requireNonNull(slot).wave() != wave) {
       return false;
     }
-    Slot slot = requireNonNull(newest.get(Target.of(change)));
-    List<Entry> entries = wave(slot.wave()).entries();
-    Change earlier = entries.get(slot.index()).change();
-    int wave = slot.wave();
-    int index = slot.index();
-    ItemId id = change.id();
-    int turn = verdicts.agree(earlier, folded) ? requireNonNull(turns.get(id)) : nextTurn(id);
-    if (turn == slot.turn() || Objects.equals(lastGroup.get(id), change.group())) {
-      entries.set(index, new Entry(folded, event));
-      newest.put(Target.of(change), new Slot(wave, index, slot.ordered(), folded.version(), turn));
-    } else {
-      // Both keep their places. The later has the effect of both, so it needs no wave of its own.
-      wave = requireNonNull(lastWave.get(id));
-      index = wave(wave).entries().size();
-      wave(wave).entries().add(new Entry(folded, event));
-      bytes += Math.max(0, bytesOf(folded) - bytesOf(change));
-      note(Target.of(change), new Slot(wave, index, slot.ordered(), folded.version(), turn));
-    }
+    wave(wave).entries().set(slot.index(), new Entry(folded, event));
+    newest.put(Target.of(change), new Slot(wave, slot.index(), slot.ordered(), folded.version()));
     return true;
   }
 
-  private int nextTurn(ItemId id) {
-    return turns.merge(id, 1, Integer::sum);
-  }
-
-  private static int bytesOf(Change change) {
+  static int bytesOf(Change change) {
     return change instanceof Change.Valued value ? value.fields().bytes().length : 0;
   }
 
-  /** Gives the change's wave. */
-  private int append(Change change, Event event) {
-    ItemId id = change.id();
+  private static boolean endsOrStartsItem(Change change) {
+    return change instanceof Change.Create
+        || change instanceof Change.AnnounceCreation
+        || change.deletes();
+  }
+
+  private void append(Change change, Event event, int wave) {
     Target target = Target.of(change);
     boolean commutes = commutes(change, event);
-    int wave = firstWaveFor(change, event);
     Slot slot = newest.get(target);
-    if (change instanceof Change.Create
-        || change instanceof Change.AnnounceCreation
-        || change.deletes()) {
-      wave = lastWave.getOrDefault(id, -1) + 1;
-      lastDeleteOrCreation.put(id, wave);
+    if (endsOrStartsItem(change)) {
+      lastDeleteOrCreation.put(change.id(), wave);
     }
     List<Entry> entries = wave(wave).entries();
     Version before = slot == null ? null : slot.highest();
     Version version = change instanceof Change.Versioned named ? named.version() : null;
     // An amendment must not take its unchanged values from a change that came late.
     int index = version != null && version.isAfter(before) ? entries.size() : -1;
-    note(target, new Slot(wave, index, !commutes, Version.max(before, version), nextTurn(id)));
+    note(target, new Slot(wave, index, !commutes, Version.max(before, version)));
     entries.add(new Entry(change, event));
-    return wave;
+  }
+
+  private int waveFor(Change change, Event event) {
+    return withNewest(change, event) != null
+        ? requireNonNull(lastWave.get(change.id()))
+        : firstWaveFor(change, event);
   }
 
   private int firstWaveFor(Change change, Event event) {
     ItemId id = change.id();
+    if (endsOrStartsItem(change)) {
+      return lastWave.getOrDefault(id, -1) + 1;
+    }
     int wave =
         Math.max(lastDeleteOrCreation.getOrDefault(id, -1) + 1, lastWave.getOrDefault(id, 0));
     Slot slot = newest.get(Target.of(change));
@@ -352,7 +327,6 @@ final class Batch {
     newest.put(target, slot);
     lastWave.merge(target.id(), slot.wave(), Math::max);
     firstGroup.putIfAbsent(target.id(), target.group());
-    lastGroup.put(target.id(), target.group());
     if (slot.ordered() || hasOtherGroupOf(target)) {
       ordered.add(target.id());
     }

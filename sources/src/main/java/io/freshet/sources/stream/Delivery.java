@@ -46,13 +46,7 @@ final class Delivery {
       if (result.outcome().isFailure()
           && entry.change() instanceof Change.Versioned change
           && (!event.leavesOutValues() || event.canBeReadAgain())) {
-        // A tombstone takes nothing but a creation.
-        withheld.add(
-            event.placed(
-                change instanceof Change.Create
-                    ? new Change.AnnounceCreation(
-                        change.id(), change.group(), change.version(), null)
-                    : new Change.Announce(change.id(), change.group(), change.version())));
+        withheld.add(event.placed(change.asAnnouncement()));
       }
       if (result.outcome() == Outcome.SUPERSEDED && event.inStream() != null) {
         rejections.computeIfPresent(event, (_, unfit) -> unfit.as(Rejection.Kind.NOT_HIGHER));

@@ -34,15 +34,17 @@ public final class Sink implements AutoCloseable {
   /** Batches that wait go one after another, so a long line of small ones would only add delay. */
   private static final int MOST_WAITING_FLIGHTS = 2;
 
+  /** The same item's earlier changes in the batch need room in the atomic write too. */
+  private static final int MAX_BYTES_TOGETHER = Origin.MAX_ATOMIC_BYTES - (2 << 20);
+
   /** A batch, from its first event until it is durable. */
   private static final class Flight {
-    final Batch batch;
+    final Batch batch = new Batch();
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
     final boolean waits;
     @Nullable Thread thread;
 
-    Flight(Verdicts verdicts, boolean waits) {
-      batch = new Batch(verdicts);
+    Flight(boolean waits) {
       this.waits = waits;
     }
 
@@ -52,7 +54,6 @@ public final class Sink implements AutoCloseable {
   }
 
   private final Delivery delivery;
-  private final Verdicts verdicts;
   private final Semaphore room = new Semaphore(ROOM);
   private final List<Flight> flights = new ArrayList<>();
   private CompletableFuture<?> allSent = completedFuture(true);
@@ -64,9 +65,8 @@ public final class Sink implements AutoCloseable {
   public Sink(Context context, Origin origin, Activity activity) {
 
     delivery = new Delivery(context, origin, activity);
-    verdicts = new Verdicts(context.configuration());
-    open = new Flight(verdicts, false);
-    waiting = new Flight(verdicts, true);
+    open = new Flight(false);
+    waiting = new Flight(true);
   }
 
   /** Adds a change to a group that its source numbers. A full batch is sent. */
@@ -92,25 +92,44 @@ public final class Sink implements AutoCloseable {
   }
 
   /**
-   * Takes what one transaction did to an item. If several of its groups may each release it, no
-   * order is safe, so they go in one call of staging. A refused one goes first, as its group is
-   * then withheld.
+   * Takes what one transaction did to an item. If the sink's origin is atomic, no query sees a part
+   * of it. A row that cannot be used makes its group owed in the same step.
    */
   public void takeTogether(List<Reading> readings) throws InterruptedException {
-    if (!mustGoTogether(readings)) {
-      for (Reading reading : readings) {
-        take(reading);
-      }
+    if (readings.size() == 1) {
+      take(readings.getFirst());
       return;
     }
     List<Batch.Entry> entries = new ArrayList<>();
+    long bytes = 0;
     for (Reading reading : readings) {
-      if (reading.change() == null) {
-        take(reading);
-      } else {
-        entries.add(new Batch.Entry(reading.change(), reading.event()));
+      Rejection refusal = reading.rejection();
+      Change change = refusal == null ? reading.change() : refusal.announcement(reading.event());
+      if (change != null) {
+        entries.add(new Batch.Entry(change, reading.event()));
+        bytes += Batch.bytesOf(change);
       }
     }
+    boolean isTooLarge = bytes > MAX_BYTES_TOGETHER;
+    addTogether(isTooLarge ? entries.stream().map(Sink::announced).toList() : entries);
+    if (isTooLarge) {
+      // The groups are pending until their values have come, one by one.
+      Task.await(send(true));
+    }
+    for (Reading reading : readings) {
+      if (isTooLarge || reading.change() == null) {
+        take(reading);
+      }
+    }
+  }
+
+  private static Batch.Entry announced(Batch.Entry entry) {
+    return entry.change() instanceof Change.Versioned value && Batch.bytesOf(value) > 0
+        ? new Batch.Entry(value.asAnnouncement(), entry.event())
+        : entry;
+  }
+
+  private void addTogether(List<Batch.Entry> entries) throws InterruptedException {
     if (!entries.isEmpty()) {
       batchFor(
               entries.getFirst().change().id(),
@@ -119,18 +138,6 @@ public final class Sink implements AutoCloseable {
           .addTogether(entries);
       sendIfFull();
     }
-  }
-
-  private boolean mustGoTogether(List<Reading> readings) {
-    // An item that is yet to be created is not served, and a creation has a wave of its own.
-    return readings.size() > 1
-        && readings.stream().noneMatch(reading -> reading.event().isCreation())
-        && readings.stream()
-                .map(Reading::target)
-                .filter(target -> target != null && verdicts.hasASay(target.group()))
-                .distinct()
-                .count()
-            > 1;
   }
 
   /** Returns once everything added is durable, in staging or as a dead letter. */
@@ -156,14 +163,14 @@ public final class Sink implements AutoCloseable {
     if (!open.batch.waves.isEmpty()) {
       launch(open);
       allSent = CompletableFuture.allOf(allSent, open.done);
-      open = new Flight(verdicts, false);
+      open = new Flight(false);
     }
     if (!waiting.batch.waves.isEmpty()) {
       allSent = CompletableFuture.allOf(allSent, waiting.done);
       long inLine = flights.stream().filter(one -> one.waits && !one.done.isDone()).count();
       if (all || inLine < MOST_WAITING_FLIGHTS || waiting.batch.fullness() == 1) {
         launch(waiting);
-        waiting = new Flight(verdicts, true);
+        waiting = new Flight(true);
       }
     }
     return allSent;

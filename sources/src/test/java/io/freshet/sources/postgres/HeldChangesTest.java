@@ -56,14 +56,10 @@ class HeldChangesTest {
   }
 
   @Test
-  void onlyARowThatWasThereBeforeIsReplaced() throws Exception {
-    HeldChange delete = HeldChange.deletion(A, OWNER, 2);
-    assertThat(outcome(delete, row(OWNER, 3, true, "y")))
+  void deleteAndInsertLeaveOneNewRow() throws Exception {
+    assertThat(outcome(HeldChange.deletion(A, OWNER, 2), row(OWNER, 3, true, "y")))
         .singleElement()
-        .matches(HeldChange::hadRow);
-    assertThat(outcome(row(OWNER, 1, true, "x"), delete, row(OWNER, 3, true, "y")))
-        .singleElement()
-        .matches(row -> row.isNew() && !row.hadRow());
+        .matches(HeldChange::isNew);
   }
 
   @Test

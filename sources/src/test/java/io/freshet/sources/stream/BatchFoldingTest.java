@@ -6,38 +6,19 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
-import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** An item's changes fold although its groups alternate, and that serves nothing hidden. */
+/** An item's changes fold although its groups alternate, and no wave ends within a transaction. */
 class BatchFoldingTest {
   private static final ItemId ID = ItemId.of("a");
-  private static final int CATALOG = 0;
-  private static final int VERDICT = 1;
-  private static final int LICENCE = 2;
   private static final int GROUPS = 4;
-
-  /** The first field of {@code catalog} and of {@code verdict} hides the item if it is "down". */
-  private static final Verdicts VERDICTS =
-      new Verdicts(
-          Configuration.parse(
-              """
-              owner: catalog
-              groups:
-                catalog: {fields: {creator: keyword, title: text}}
-                verdict: {fields: {state: keyword, why: text}, hide_when: {state: [down]}}
-                licence: {fields: {kind: keyword, terms: text}, required: true}
-                notes: {fields: {kind: keyword, note: text}}
-                maker: {link: catalog.creator, fields: {state: keyword}, hide_when: {state: [down]}}
-              """));
-
+  private static final Fields OWED = Fields.of("owed");
   private static final Event EVENT = new AnyEvent("", Json.MAPPER.nullNode(), true, true);
 
   private record AnyEvent(
@@ -45,94 +26,88 @@ class BatchFoldingTest {
       implements Event {}
 
   @Test
-  void busyItemIsStagedAFewTimesWhileItsVerdictsStay() {
+  void busyItemIsStagedOnceForEachGroup() {
     List<Change> log = new ArrayList<>();
-    for (int i = 0; i < 1000; i++) {
-      log.add(new Change.Amend(ID, i % GROUPS, next(log), Fields.of("ok", "v" + i)));
+    for (int i = 1; i <= 1000; i++) {
+      log.add(new Change.Amend(ID, i % GROUPS, Version.of(i), Fields.of("ok", "v" + i)));
     }
 
-    assertThat(staged(log).size()).isLessThan(2 * GROUPS);
-    assertThat(staged(log)).containsAll(log.subList(log.size() - GROUPS, log.size()));
+    assertThat(waves(log.stream().map(List::of).toList()))
+        .containsExactly(log.subList(log.size() - GROUPS, log.size()));
   }
 
   @Test
-  void noValueIsServedThatTheLogKeptHidden() {
+  void eachWaveLeavesTheItemAsSomeTransactionLeftItAndInTheirOrder() {
     for (int seed = 0; seed < 20_000; seed++) {
-      List<Change> log = log(new Random(seed));
-      Item oneByOne = new Item(log);
-      Item folded = new Item(staged(log));
+      List<List<Change>> log = transactions(new Random(seed));
+      List<List<Fields>> committed = states(log);
+      List<List<Fields>> staged = states(waves(log));
 
-      assertThat(oneByOne.served.containsAll(folded.served)).as("%s", log).isTrue();
-      assertThat(folded.values).as("%s", log).isEqualTo(oneByOne.values);
+      int reached = 0;
+      for (List<Fields> state : staged) {
+        int further = committed.subList(reached, committed.size()).indexOf(state);
+        assertThat(further).as("%s", log).isNotNegative();
+        reached += further;
+      }
+      assertThat(staged.getLast()).as("%s", log).isEqualTo(committed.getLast());
     }
   }
 
-  private static List<Change> log(Random random) {
-    List<Change> log = new ArrayList<>();
-    while (log.size() < 16) {
-      int group = random.nextInt(GROUPS);
-      Version version = next(log);
-      String text = "v" + version;
-      log.add(
-          switch (random.nextInt(12)) {
-            case 0 -> new Change.Announce(ID, group, version);
-            case 1 -> new Change.Remove(ID, group, version);
-            case 2, 3 -> new Change.Put(ID, group, version, Fields.of("down", text));
-            case 4, 5, 6 ->
-                new Change.Amend(ID, group, version, Fields.of(Fields.Marker.KEEP, text));
-            default -> new Change.Put(ID, group, version, Fields.of("ok", text));
-          });
+  private static List<List<Change>> transactions(Random random) {
+    List<List<Change>> log = new ArrayList<>();
+    for (int count = 1; log.size() < 10; ) {
+      List<Change> changes = new ArrayList<>();
+      int groups = 1 + random.nextInt((1 << GROUPS) - 1);
+      for (int group = 0; group < GROUPS; group++) {
+        if ((groups & 1 << group) != 0) {
+          changes.add(change(random, group, Version.of(count++)));
+        }
+      }
+      log.add(changes);
     }
     return log;
   }
 
-  private static Version next(List<Change> log) {
-    return Version.of(log.size() + 1);
+  private static Change change(Random random, int group, Version version) {
+    String text = "v" + version;
+    return switch (random.nextInt(12)) {
+      case 0 -> new Change.Announce(ID, group, version);
+      case 1 -> new Change.Remove(ID, group, version);
+      case 2, 3 -> new Change.Put(ID, group, version, Fields.of("down", text));
+      case 4, 5, 6 -> new Change.Amend(ID, group, version, Fields.of(Fields.Marker.KEEP, text));
+      default -> new Change.Put(ID, group, version, Fields.of("ok", text));
+    };
   }
 
-  private static List<Change> staged(List<Change> log) {
-    Batch batch = new Batch(VERDICTS);
-    log.forEach(change -> batch.add(change, EVENT));
+  private static List<List<Change>> waves(List<List<Change>> log) {
+    Batch batch = new Batch();
+    for (List<Change> transaction : log) {
+      batch.addTogether(transaction.stream().map(one -> new Batch.Entry(one, EVENT)).toList());
+    }
     return batch.waves.stream()
-        .flatMap(wave -> wave.entries().stream())
-        .map(Batch.Entry::change)
+        .map(wave -> wave.entries().stream().map(Batch.Entry::change).toList())
         .toList();
   }
 
-  /** Notes each value that a query could have seen. */
-  private static final class Item {
-    private static final Fields OWED = Fields.of("owed");
-
-    final List<Fields> values = new ArrayList<>();
-    final Set<Fields> served = new HashSet<>(Set.of(OWED, Fields.EMPTY));
-
-    Item(List<Change> changes) {
-      for (int group = 0; group < GROUPS; group++) {
-        values.add(Fields.of("ok", "first of " + group));
-      }
-      served.addAll(values);
-      for (Change change : changes) {
+  /** The groups' values after each step. */
+  private static List<List<Fields>> states(List<List<Change>> steps) {
+    List<Fields> values = new ArrayList<>(Collections.nCopies(GROUPS, Fields.of("ok", "first")));
+    List<List<Fields>> states = new ArrayList<>();
+    for (List<Change> step : steps) {
+      for (Change change : step) {
         Fields old = values.get(change.group());
+        boolean hasValue = !old.equals(OWED) && !old.equals(Fields.EMPTY);
         values.set(
             change.group(),
             switch (change) {
               case Change.Put put -> put.fields();
-              case Change.Amend amend when hasValue(old) -> Batch.fill(amend.fields(), old);
+              case Change.Amend amend when hasValue -> Batch.fill(amend.fields(), old);
               case Change.Remove _ -> Fields.EMPTY;
               default -> OWED;
             });
-        if (allows(CATALOG) && allows(VERDICT) && hasValue(values.get(LICENCE))) {
-          served.addAll(values);
-        }
       }
+      states.add(List.copyOf(values));
     }
-
-    private boolean allows(int group) {
-      return !values.get(group).equals(OWED) && !"down".equals(values.get(group).get(0));
-    }
-
-    private static boolean hasValue(Fields value) {
-      return !value.equals(OWED) && !value.equals(Fields.EMPTY);
-    }
+    return states;
   }
 }

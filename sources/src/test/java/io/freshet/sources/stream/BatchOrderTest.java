@@ -112,7 +112,7 @@ class BatchOrderTest {
     List<Integer> starts = new ArrayList<>();
     for (int at = 0; at < log.size(); ) {
       starts.add(at);
-      Batch batch = new Batch(new Verdicts(CONFIGURATION));
+      Batch batch = new Batch();
       for (int end = Math.min(log.size(), at + 1 + random.nextInt(4)); at < end; at++) {
         batch.add(log.get(at), event);
       }

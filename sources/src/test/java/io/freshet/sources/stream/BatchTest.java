@@ -6,7 +6,6 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
-import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,17 +15,6 @@ class BatchTest {
   private static final ItemId A = ItemId.of("a");
   private static final ItemId B = ItemId.of("b");
   private static final Event EVENT = new AnyEvent("", Json.MAPPER.nullNode(), false, false);
-
-  private static final Verdicts VERDICTS =
-      new Verdicts(
-          Configuration.parse(
-              """
-              owner: catalog
-              groups:
-                catalog: {fields: {title: text}}
-                notes: {fields: {note: text, body: text}}
-                verdict: {fields: {state: keyword}, hide_when: {state: [down]}}
-              """));
 
   private record AnyEvent(
       String position, JsonNode content, boolean canBeReadAgain, boolean comesInOrder)
@@ -57,22 +45,14 @@ class BatchTest {
   }
 
   @Test
-  void changeIsNotFoldedPastOneOfItsItemsOtherGroups() {
-    assertThat(waves(of(put(A, 1, 1), put(A, 2, 2), put(A, 1, 3), put(A, 1, 4))))
-        .containsExactly(List.of(put(A, 1, 1), put(A, 2, 2), put(A, 1, 4)));
-  }
-
-  @Test
-  void amendmentsThatAlternateWithAnotherGroupShareAWave() {
-    Change first = amend(1, 1, Fields.of("x", Fields.Marker.KEEP));
-    Change second = amend(1, 3, Fields.of(Fields.Marker.KEEP, "y"));
-    Event inOrder = new AnyEvent("", Json.MAPPER.nullNode(), true, true);
-    Batch batch = new Batch(VERDICTS);
-    Change takedown = new Change.Put(A, 2, Version.of(4), Fields.of("down"));
-    List.of(first, put(A, 2, 2), second, takedown).forEach(each -> batch.add(each, inOrder));
+  void transactionsChangesShareAWaveAndAreNotFoldedIntoAnEarlierOne() {
+    Change remove = new Change.Remove(A, 1, Version.of(3));
+    Batch batch = of(put(A, 1, 1), put(A, 2, 2));
+    batch.addTogether(
+        List.of(new Batch.Entry(remove, EVENT), new Batch.Entry(put(A, 2, 4), EVENT)));
 
     assertThat(waves(batch))
-        .containsExactly(List.of(first, put(A, 2, 2), amend(1, 3, Fields.of("x", "y")), takedown));
+        .containsExactly(List.of(put(A, 1, 1), put(A, 2, 2)), List.of(remove, put(A, 2, 4)));
   }
 
   @Test
@@ -87,7 +67,7 @@ class BatchTest {
   }
 
   private static List<List<Change>> afterVersion2(Change.Place ofVersion3) {
-    Batch batch = new Batch(VERDICTS);
+    Batch batch = new Batch();
     batch.add(
         put(A, 1, 2), new PlacedEvent("", EVENT.content(), false, new Change.Place(1, 5, 50, 50)));
     batch.add(put(A, 1, 3), new PlacedEvent("", EVENT.content(), false, ofVersion3));
@@ -152,7 +132,7 @@ class BatchTest {
   }
 
   private static Batch of(Change... changes) {
-    Batch batch = new Batch(VERDICTS);
+    Batch batch = new Batch();
     for (Change change : changes) {
       batch.add(change, EVENT);
     }

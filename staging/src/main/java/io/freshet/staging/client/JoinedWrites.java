@@ -3,6 +3,7 @@ package io.freshet.staging.client;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
@@ -29,8 +30,15 @@ final class JoinedWrites {
     WriteRequest first = parts.getFirst().request();
     return first.getSource().equals(request.getSource())
         && first.getUrgent() + request.getUrgent() == 0
+        && !joinsAtomicWrites(first.getBatch(), request.getBatch())
         && first.getConfiguration() == request.getConfiguration()
         && first.getBatch().getSplits() == request.getBatch().getSplits();
+  }
+
+  /** Two requests for one item must not fail as one, and a batch has one kind of atomicity. */
+  private static boolean joinsAtomicWrites(Batch first, Batch next) {
+    return first.getAtomicity() != next.getAtomicity()
+        || next.getAtomicity() == Atomicity.ALL_OR_NONE;
   }
 
   CompletableFuture<WriteReply> add(WriteRequest request) {

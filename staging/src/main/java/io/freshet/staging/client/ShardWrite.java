@@ -7,6 +7,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
+import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
@@ -21,6 +22,8 @@ import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,9 +37,6 @@ import java.util.stream.IntStream;
 final class ShardWrite {
   private static final int MAX_REQUEST_BYTES = 512 << 10;
   private static final int MAX_BULK_ROWS_PER_REQUEST = 256;
-
-  /** One more change of the largest size still fits a log entry. */
-  private static final int MAX_BYTES_KEPT_TOGETHER = 3 << 20;
 
   /** How often the rest goes again at once, after a log entry took only the start of a request. */
   private static final int MOST_CUTS = 16;
@@ -77,14 +77,11 @@ final class ShardWrite {
     }
 
     boolean endsBefore(Change next) {
-      int bytes = encoded.size();
-      if (whole.origin().bulk()) {
-        return bytes >= MAX_REQUEST_BYTES || count == MAX_BULK_ROWS_PER_REQUEST;
-      }
-      return bytes >= MAX_REQUEST_BYTES
-          && (bytes >= MAX_BYTES_KEPT_TOGETHER
-              || !Overtaking.belongTogether(
-                  whole.configuration(), whole.changes().get(lastPlace), next));
+      boolean isFull =
+          encoded.size() >= MAX_REQUEST_BYTES
+              || (whole.origin().bulk() && count >= MAX_BULK_ROWS_PER_REQUEST);
+      return isFull
+          && !(whole.origin().isAtomic() && whole.changes().get(lastPlace).id().equals(next.id()));
     }
   }
 
@@ -111,15 +108,25 @@ final class ShardWrite {
   static List<ShardWrite> route(Whole whole, ClusterMap map, IntStream places) {
     ShardWrite[] byShard = new ShardWrite[map.shards().size()];
     List<ShardWrite> writes = new ArrayList<>();
-    places.forEach(place -> {
-      int shard = map.shardOf(whole.changes().get(place).id());
-      if (byShard[shard] == null) {
-        byShard[shard] = new ShardWrite(whole, shard, map.sharding().splitsOf(shard));
-        writes.add(byShard[shard]);
-      }
-      byShard[shard].add(place);
-    });
+    (whole.origin().isAtomic() ? itemByItem(whole, places) : places)
+        .forEach(place -> {
+          int shard = map.shardOf(whole.changes().get(place).id());
+          if (byShard[shard] == null) {
+            byShard[shard] = new ShardWrite(whole, shard, map.sharding().splitsOf(shard));
+            writes.add(byShard[shard]);
+          }
+          byShard[shard].add(place);
+        });
     return writes;
+  }
+
+  private static IntStream itemByItem(Whole whole, IntStream places) {
+    Map<ItemId, List<Integer>> byItem = new LinkedHashMap<>();
+    places.forEach(place ->
+        byItem
+            .computeIfAbsent(whole.changes().get(place).id(), _ -> new ArrayList<>(2))
+            .add(place));
+    return byItem.values().stream().flatMap(List::stream).mapToInt(Integer::intValue);
   }
 
   /**
@@ -264,8 +271,11 @@ final class ShardWrite {
   private CompletableFuture<Boolean> sendUrgentOf(int[] places) {
     ShardWrite urgent = followUp(0);
     urgent.takesAlong = true;
-    Overtaking.urgentPlaces(whole.configuration(), changesAt(places)).stream()
-        .forEach(at -> urgent.add(places[at], true));
+    BitSet going =
+        whole.origin().isAtomic()
+            ? Overtaking.urgentItems(whole.configuration(), changesAt(places))
+            : Overtaking.urgentPlaces(whole.configuration(), changesAt(places));
+    going.stream().forEach(at -> urgent.add(places[at], true));
     return urgent.send();
   }
 
@@ -290,6 +300,7 @@ final class ShardWrite {
             .setBatch(
                 part.batch
                     .setBulk(whole.origin().bulk())
+                    .setAtomicity(whole.origin().atomicity())
                     .setCount(part.count)
                     .setSplits(splits)
                     .setChanges(part.encoded.toByteString()))

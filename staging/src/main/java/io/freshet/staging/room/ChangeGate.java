@@ -7,6 +7,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
@@ -17,11 +18,13 @@ import io.freshet.staging.rules.Overtaking;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.shard.Shard;
+import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.Claim;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,23 +62,41 @@ final class ChangeGate {
       return leader.apply(request);
     }
     Overtaking<String> order = new Overtaking<>(configuration, changes);
+    boolean isAtomic = batch.getAtomicity() != Atomicity.EACH_ALONE;
+    BitSet withTakedown = isAtomic ? Overtaking.urgentItems(configuration, changes) : new BitSet();
     BitSet urgent = allFit ? new BitSet() : Overtaking.urgentPlaces(configuration, changes);
     for (int place = 0; place < changes.size(); place++) {
       Change change = changes.get(place);
-      String why = order.heldBack(place);
+      String why = isAtomic ? null : order.heldBack(place);
       why = why != null ? why : whyTooLarge(change);
-      why = why != null || allFit ? why : take(change, batch.getBulk(), urgent.get(place));
+      why =
+          why != null || allFit
+              ? why
+              : take(change, batch.getBulk(), urgent.get(place), withTakedown.get(place));
       if (why != null) {
         order.waits(place, why);
       } else {
         sizes.keepLast();
       }
     }
-    Map<Integer, String> refused = order.refusals();
+    Map<Integer, String> refused =
+        isAtomic ? wholeItems(changes, order.refusals()) : order.refusals();
     CompletableFuture<WriteReply> reply =
         refused.isEmpty() ? leader.apply(request) : writeSome(request, changes, refused, leader);
     sizes.holdUntil(reply);
     return reply;
+  }
+
+  private static Map<Integer, String> wholeItems(
+      List<Change> changes, Map<Integer, String> refused) {
+    Set<ItemId> items = new HashSet<>();
+    refused.keySet().forEach(place -> items.add(changes.get(place).id()));
+    for (int place = 0; place < changes.size(); place++) {
+      if (items.contains(changes.get(place).id())) {
+        refused.putIfAbsent(place, "another change of the same atomic write found no room");
+      }
+    }
+    return refused;
   }
 
   private @Nullable String whyTooLarge(Change change) {
@@ -90,8 +111,10 @@ final class ChangeGate {
    * Null if there is room for the change.
    *
    * @param goesWithTakedown whether it is urgent, or an urgent one must take it along
+   * @param isBound whether an atomic write binds it to an urgent one
    */
-  private @Nullable String take(Change change, boolean bulk, boolean goesWithTakedown) {
+  private @Nullable String take(
+      Change change, boolean bulk, boolean goesWithTakedown, boolean isBound) {
     Rows.Held held = shard.rows().get(change.id());
     Row row = held.row;
     if (change.deletes() || (row.isDeleted() && !Overtaking.creates(change))) {
@@ -101,7 +124,8 @@ final class ChangeGate {
     boolean isNewId = row.isDeleted() || row.sequence() == 0;
     boolean isNewGroup = isNewId || row.cell(change.group()).latest() == null;
     boolean mayHide = mayHide(change);
-    boolean isTakedown = Overtaking.isUrgent(configuration, change) && !(isOwner && isNewGroup);
+    boolean isTakedown =
+        (isBound || Overtaking.isUrgent(configuration, change)) && !(isOwner && isNewGroup);
     long slots = ItemSlots.addedBy(change, held);
     if (slots <= ItemSlots.OF_A_TAKEDOWN && (isTakedown || mayHide)) {
       // The takedown of an unknown id hides nothing yet. It is the last thing to be refused, and is

@@ -1,7 +1,5 @@
 package io.freshet.staging.rules;
 
-import static java.util.Objects.requireNonNull;
-
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,20 +62,6 @@ public final class Overtaking<R> {
             });
   }
 
-  /**
-   * Whether two neighbours change groups of one item that can both hide it. Either may be a release
-   * that the other has earned, so the first should not be applied alone.
-   */
-  public static boolean belongTogether(Configuration configuration, Change first, Change next) {
-    return first.group() != next.group()
-        && first.id().equals(next.id())
-        && !isUrgent(configuration, first)
-        && !creates(first)
-        && Stream.of(first, next)
-            .map(change -> configuration.group(change.group()))
-            .allMatch(group -> group != null && group.canHide());
-  }
-
   public static boolean creates(Change change) {
     return switch (change.unplaced()) {
       case Change.Create _, Change.AnnounceCreation _ -> true;
@@ -109,6 +92,19 @@ public final class Overtaking<R> {
           created.add(change.id());
         }
       }
+    }
+    return places;
+  }
+
+  /** The same for an atomic write, in which an urgent change takes along all of its item's. */
+  public static BitSet urgentItems(Configuration configuration, List<? extends Change> changes) {
+    Set<ItemId> items = new HashSet<>();
+    changes.stream()
+        .filter(change -> isUrgent(configuration, change))
+        .forEach(change -> items.add(change.id()));
+    BitSet places = new BitSet();
+    for (int place = 0; place < changes.size(); place++) {
+      places.set(place, items.contains(changes.get(place).id()));
     }
     return places;
   }
@@ -156,20 +152,7 @@ public final class Overtaking<R> {
           .forEach(at -> takenAlong.remove(going[at]));
       takenAlong.forEach(refused::putIfAbsent);
     }
-    List.copyOf(refused.keySet()).forEach(this::holdBackPartnersOf);
     return refused;
-  }
-
-  private void holdBackPartnersOf(int place) {
-    R why = requireNonNull(refused.get(place));
-    for (int at = place - 1;
-        at >= 0
-            && !refused.containsKey(at)
-            && belongTogether(configuration, changes.get(at), changes.get(at + 1))
-            && !urgent().get(at);
-        at--) {
-      refused.put(at, why);
-    }
   }
 
   private BitSet urgent() {

@@ -27,8 +27,11 @@ final class Rewrites {
     this.limit = edition.isSince04() ? rows.surplusBytes() + MOST_BYTES : Long.MAX_VALUE;
   }
 
+  boolean isFull() {
+    return rows.surplusBytes() >= limit;
+  }
+
   boolean hasRoomFor(Rows.Held held, Decision decision) {
-    return rows.surplusBytes() < limit
-        || Rows.surplusOf(held.withLargeValues(decision.touched())) == 0;
+    return !isFull() || Rows.surplusOf(held.withLargeValues(decision.touched())) == 0;
   }
 }

@@ -2,7 +2,6 @@ package io.freshet.staging.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.StateMachine;
@@ -10,23 +9,19 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
-import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.RowKeys;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.staging.earlier.LinesBeforeCreations;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.ParentChange;
 import io.freshet.staging.rules.Parents;
-import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;
 import io.freshet.staging.wire.Batch;
@@ -313,19 +308,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
         continue;
       }
       ByteWriter out = new ByteWriter(8 * batch.getCount());
-      LinesBeforeCreations named = LinesBeforeCreations.notedIn(batch);
-      boolean cut = false;
-      for (List<Change> next :
-          Lists.partition(decoded.changes().get(decisions.size()), Rows.WARMED_AT_ONCE)) {
-        rows.warm(next, Change::id);
-        for (Change change : next) {
-          Decision decision =
-              cut ? Rewrites.CUT : apply(change, batch, named, edition, rewrites, now);
-          cut = decision.outcome() == Outcome.THROTTLED;
-          ChangeCodec.write(out, conflicts.bounded(decision));
-        }
-        rows.shrinkTo(budget);
-      }
+      new BatchApplier(this, env, batch, edition, rewrites, now)
+          .apply(
+              decoded.changes().get(decisions.size()),
+              budget,
+              decision -> ChangeCodec.write(out, conflicts.bounded(decision)));
       batch.getWritersList().forEach(writers::merge);
       if (batch.hasLinks()) {
         new LinkApplier(this, edition, now).apply(batch.getLinks(), out);
@@ -438,70 +425,9 @@ public final class Shard implements StateMachine<List<ByteString>> {
             : next.groups().stream().filter(group -> group.link() != null).toList();
   }
 
-  private Decision apply(
-      Change sent,
-      Batch batch,
-      LinesBeforeCreations named,
-      Edition edition,
-      Rewrites rewrites,
-      long now) {
-    Change change = sent.lifeless();
-    boolean bulk = batch.getBulk();
-    Configuration current =
-        requireNonNull(configuration, "a leader logs the configuration before any change");
-    Rows.Held held = rows.get(change.id());
-    Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && held.row.isDeleted() ? Row.EMPTY : held.row;
-    Change.WriterSeq once = writerSeqOf(change);
-    if (once == null) {
-      once = named.nameOf(change, row, current, WriteRules::tombstoneTakes);
-    }
-    Fingerprint fingerprint =
-        once == null ? Fingerprint.NONE : Fingerprint.of(change, current, edition);
-    WriterWindows.Standing standing =
-        once == null
-            ? WriterWindows.Standing.NEW
-            : writers.standing(once, change.id(), fingerprint);
-    if (standing == WriterWindows.Standing.APPLIED) {
-      return Resends.answer(change, held);
-    }
-    if (standing == WriterWindows.Standing.DELETED) {
-      return row.isDeleted()
-          ? Decision.unchanged(Outcome.DELETED, row.deletedAt())
-          : Decision.unchanged(Outcome.SUPERSEDED, null);
-    }
-    if (standing == WriterWindows.Standing.TAKEN) {
-      return Decision.invalid(
-          "this writer has already used this seq for a different write; a writer whose seqs start"
-              + " again needs a new name");
-    }
-    if (standing == WriterWindows.Standing.FORGOTTEN) {
-      return Decision.invalid(
-          "this seq is older than the writer's last "
-              + WriterWindows.REMEMBERED
-              + ", so it is not known whether it was applied");
-    }
-    // Without that defence a bulk row sees an empty group, and so replaces whatever is there.
-    Row seen =
-        bulk && !env.has(Defence.BULK_PRECEDENCE) && !row.isDeleted()
-            ? row.with(Cell.absent(change.group()))
-            : row;
-    WriteRules rules =
-        new WriteRules(current, seen, held, bulk, sequence() + 1, edition)
-            .sentWith(SenderFields.of(batch, change.group()));
-    Decision decision = rules.decide(sent);
-    if (!rewrites.hasRoomFor(held, decision)) {
-      return Rewrites.CUT;
-    }
-    if (once != null && edition.keepsMarks() && change instanceof Change.Expect expect) {
-      Fingerprint attempt = fingerprint.ofTry(expect);
-      if (decision.outcome() == Outcome.APPLIED
-          && writers.hasConflicted(once, change.id(), attempt)) {
-        return rules.conflictAgain(expect);
-      }
-      if (decision.outcome() == Outcome.CONFLICT && rules.mayComeTrue(expect)) {
-        writers.markConflicted(once, attempt);
-      }
-    }
+  /** Stores what the rules have decided of a change. */
+  void keep(
+      Rows.Held held, Change change, Decision decision, boolean bulk, Edition edition, long now) {
     if (edition.isSince04() && change instanceof Change.Rederive) {
       indexLink(held, change.group());
     }
@@ -513,16 +439,10 @@ public final class Shard implements StateMachine<List<ByteString>> {
           changed,
           bulk,
           decision.touched(),
-          changed.isDeleted() ? current.owner() : change.group(),
+          changed.isDeleted() ? requireNonNull(configuration).owner() : change.group(),
           requireNonNull(decision.version()),
           now);
     }
-    if (once != null && decision.outcome() == Outcome.APPLIED) {
-      writers.markApplied(once, fingerprint);
-    } else if (once != null && decision.outcome() == Outcome.DELETED && edition.keepsMarks()) {
-      writers.markDeleted(once, fingerprint);
-    }
-    return decision;
   }
 
   /** Gives a row's change the next sequence and its notice. */

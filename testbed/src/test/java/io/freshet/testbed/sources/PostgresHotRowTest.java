@@ -98,11 +98,12 @@ class PostgresHotRowTest extends PostgresFixture {
     sql("update videos set name = 'secret' where id = 'a'");
     sql("update videos set name = 'mended' where id = 'a'");
     sql("begin; savepoint s; update verdicts set ruling = 'Good'; commit");
+    Set<String> served = rig.watchServed("catalog");
     rig.start();
     catchUp();
 
     rig.expect("a", "verdict", "{'state':'good'}");
-    assertThat(rig.appliedTo("a").getFirst()).isInstanceOf(Change.Announce.class);
+    assertThat(served).isNotEmpty().noneMatch(shown -> shown.contains("secret"));
   }
 
   @Test
@@ -114,11 +115,12 @@ class PostgresHotRowTest extends PostgresFixture {
     }
     sql("update videos set name = 'mended', body = null where id = 'a'");
     sql("update verdicts set ruling = 'Good'");
+    Set<String> served = rig.watchServed("catalog");
     rig.start();
     catchUp();
 
     rig.expect("a", "verdict", "{'state':'good'}");
-    assertThat(rig.appliedTo("a").getFirst()).isInstanceOf(Change.Announce.class);
+    assertThat(served).isNotEmpty().noneMatch(shown -> shown.contains("body"));
   }
 
   @Test
@@ -132,12 +134,12 @@ class PostgresHotRowTest extends PostgresFixture {
     sql("update videos set doc = 'Second'");
     sql("insert into verdicts values ('a', 'banned')");
     sql("update videos set doc = 'Secret'");
+    Set<String> served = rig.watchServed("catalog");
     rig.start();
     catchUp();
 
     rig.expect("a", "catalog", "{'title':'same','slug':'secret'}");
-    assertThat(rig.appliedTo("a").stream().takeWhile(each -> each.group() != rig.group("verdict")))
-        .noneMatch(Change.Put.class::isInstance);
+    assertThat(served).isNotEmpty().noneMatch(shown -> shown.contains("secret"));
   }
 
   @Test
@@ -146,12 +148,13 @@ class PostgresHotRowTest extends PostgresFixture {
     sql("update verdicts set ruling = 'Banned'; update videos set name = 'secret' where id = 'a'");
     sql("update videos set name = 'new' where id = 'b'");
     sql("update verdicts set ruling = 'BANNED'");
+    Set<String> served = rig.watchServed("catalog");
     rig.start();
     catchUp();
 
     expectTitle("a", "secret");
     rig.expect("a", "verdict", "{'state':'banned'}");
-    assertThat(rig.appliedTo("a").getFirst().group()).isEqualTo(rig.group("verdict"));
+    assertThat(served).isNotEmpty().noneMatch(shown -> shown.contains("secret"));
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.freshet.sources.support.Stored;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -116,11 +117,13 @@ class PostgresItemsTest extends PostgresFixture {
   }
 
   @Test
-  void hidingGroupComesBeforeTheOwnerInTheLog() {
+  void hidingGroupComesWithTheOwnerInTheLog() {
     startWithoutAudit(yamlWithAccess());
+    Set<String> served = rig.watchServed("catalog");
     sql("insert into videos (id, name, state) values ('a', 'secret', 'draft')");
     catchUp();
-    assertThat(groupsInOrderOfArrival("a")).containsExactly("access", "catalog");
+    expectTitle("a", "secret");
+    assertThat(served).isNotEmpty().noneMatch(shown -> shown.contains("secret"));
   }
 
   @Test
@@ -146,6 +149,7 @@ class PostgresItemsTest extends PostgresFixture {
   @Test
   void itemsOfALargeTransactionAppearOnlyWithTheirOtherRows() {
     startWithoutAudit(yamlWithOffers());
+    Set<String> served = rig.watchServed("offer");
     sql(
         """
         begin;
@@ -160,8 +164,9 @@ class PostgresItemsTest extends PostgresFixture {
     rig.expect("2", "catalog", "deleted");
     for (int id = 3; id <= 1000; id++) {
       expectLongRow("" + id, "new");
-      assertThat(groupsInOrderOfArrival("" + id)).containsExactly("offer", "catalog");
     }
+    Rig.eventually(() -> assertThat(served).hasSize(999));
+    assertThat(served).allMatch(shown -> shown.contains("price"));
   }
 
   @Test
@@ -384,14 +389,12 @@ class PostgresItemsTest extends PostgresFixture {
     sql("insert into videos values ('a', 'old')");
     sql("insert into verdicts values ('a', 'banned'), ('b', 'approved')");
     startWithoutAudit(yaml);
-    rig.applied.clear();
+    Set<String> served = rig.watchServed("verdict");
     sql("begin; delete from videos; update verdicts set state = 'purged' where id = 'a'; commit");
     sql("begin; delete from verdicts; insert into videos values ('b', 'new'); commit");
     catchUp();
     expectTitle("b", "new");
-    // The tombstone answers for the later ones, which are thus not among the applied.
-    assertThat(groupsInOrderOfArrival("a")).containsExactly("catalog");
-    assertThat(groupsInOrderOfArrival("b")).containsExactly("verdict", "catalog");
+    assertThat(served).filteredOn(shown -> !shown.startsWith("marker")).containsExactly("b {}");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.freshet.assembly.RecordBuilder;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
@@ -32,11 +33,13 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
 
 /** Real sources on a staging that a test can throttle, and that records what it applies. */
@@ -117,6 +120,7 @@ final class Rig implements AutoCloseable {
                             ? WriteResult.refused(Outcome.THROTTLED, WriteResult.ITEM_TOO_LARGE)
                             : writeOne(configuration, origin, change))
                     .toList();
+            changes.stream().filter(_ -> origin.isAtomic()).forEach(afterEachChange);
             IntStream.range(0, changes.size())
                 .filter(i -> results.get(i).outcome() == Outcome.APPLIED)
                 .forEach(i -> applied.add(changes.get(i).unplaced()));
@@ -126,7 +130,9 @@ final class Rig implements AutoCloseable {
           private WriteResult writeOne(Configuration configuration, Origin origin, Change change) {
             WriteResult result =
                 super.write(configuration, origin, List.of(change)).join().getFirst();
-            afterEachChange.accept(change);
+            if (!origin.isAtomic()) {
+              afterEachChange.accept(change);
+            }
             return result;
           }
         };
@@ -189,6 +195,25 @@ final class Rig implements AutoCloseable {
   void expect(String id, String group, String shown) {
     eventually(() ->
         assertThat(shown(id, group)).as("%s; %s", id, sources.status().join()).isEqualTo(shown));
+  }
+
+  /**
+   * From now on, gathers what a query could be shown of some groups, each time it could see one.
+   */
+  Set<String> watchServed(String... groups) {
+    Set<String> served = ConcurrentHashMap.newKeySet();
+    afterEachChange =
+        change -> {
+          Row row = staging.row(change.id());
+          if (!row.isDeleted() && new RecordBuilder(node.configuration()).whyHidden(row) == null) {
+            String id = change.id().toString();
+            served.add(
+                Stream.of(groups)
+                    .map(group -> shown(id, group))
+                    .collect(Collectors.joining(" ", id + " ", "")));
+          }
+        };
+    return served;
   }
 
   List<Change> appliedTo(String id) {

@@ -22,6 +22,7 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.routes.MapProof;
 import io.freshet.server.security.Grant;
+import io.freshet.staging.Origin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -94,6 +95,7 @@ final class ChangeBatch implements BulkTurns.Rows {
   private final ChangeReader reader;
   private final UnaryOperator<Change> meant;
   private final boolean bulk;
+  private final int maxBodyBytes;
   private final String tokenPrefix;
 
   /** For bulk rows, the groups whose versions are places in a log, which no export knows. */
@@ -121,12 +123,13 @@ final class ChangeBatch implements BulkTurns.Rows {
       Configuration configuration,
       ChangeReader reader,
       UnaryOperator<Change> meant,
-      boolean bulk) {
+      Origin origin) {
     this.meant = meant;
     this.call = call;
     this.configuration = configuration;
     this.reader = reader;
-    this.bulk = bulk;
+    this.bulk = origin.bulk();
+    this.maxBodyBytes = origin.isAtomic() ? SLICE_BYTES : MAX_BODY_BYTES;
     this.slices = new Slices(configuration, lines, bulk);
     closedToBulk =
         configuration.groups().stream()
@@ -139,7 +142,7 @@ final class ChangeBatch implements BulkTurns.Rows {
   /** Reads the body. Live changes are parsed as they arrive. */
   CompletableFuture<Void> read() {
     AtomicLong packed = new AtomicLong();
-    return call.stream(MAX_BODY_BYTES, more -> tryHold(more, packed.addAndGet(more)), this::accept)
+    return call.stream(maxBodyBytes, more -> tryHold(more, packed.addAndGet(more)), this::accept)
         .thenRun(splitter::finish);
   }
 
@@ -172,6 +175,24 @@ final class ChangeBatch implements BulkTurns.Rows {
         .map(Slices::changeOf)
         .map(meant)
         .toList();
+  }
+
+  /** An atomic request's changes. A line that was not read may be of any item, so then none go. */
+  List<Change> allOrNone() {
+    if (!misread.isEmpty()) {
+      Line first = misread.getFirst();
+      WriteResult refusal =
+          WriteResult.refused(
+              Outcome.INVALID,
+              "nothing of this atomic write was applied, because line "
+                  + first.number
+                  + " is invalid");
+      lines.stream().filter(line -> line.change != null).forEach(misread::add);
+      misread.stream().filter(line -> line.change != null).forEach(line -> line.result = refusal);
+    }
+    return outOfRoom || !misread.isEmpty()
+        ? List.of()
+        : nextSlice(Integer.MAX_VALUE, Integer.MAX_VALUE);
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.freshet.server.routes.MapProof;
 import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.security.Permission;
 import io.freshet.staging.Origin;
+import io.freshet.staging.wire.Atomicity;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +56,7 @@ public final class ChangeRoutes {
     return List.of(
         Route.post("/v1/changes", this::write)
             .allow(Permission.WRITE)
-            .taking("source", "bulk", "as_of", "correct", "replaces", "reload"));
+            .taking("source", "bulk", "as_of", "correct", "replaces", "reload", "atomic"));
   }
 
   private CompletableFuture<Reply> write(Call call) {
@@ -85,7 +86,7 @@ public final class ChangeRoutes {
     }
     ChangeReader reader =
         restores ? ChangeReader.forBackup(configuration) : reader(configuration, origin, asOf);
-    ChangeBatch batch = new ChangeBatch(call, configuration, reader, meant, origin.bulk());
+    ChangeBatch batch = new ChangeBatch(call, configuration, reader, meant, origin);
     return batch
         .read()
         .thenCompose(_ -> requireReached(asOf.merge(correct)))
@@ -121,15 +122,20 @@ public final class ChangeRoutes {
 
   private static Origin origin(Call call) {
     String job = call.parameter("bulk");
+    boolean atomic = call.flag("atomic");
+    if (job != null && atomic) {
+      throw new InvalidInputException("atomic is for live writes, so it does not go with bulk");
+    }
     if (job != null) {
       return Origin.bulk(Call.name("job", job));
     }
     // A key that could name its own source could take many fair shares.
     String source = call.parameter("source");
     return Origin.live(
-        source != null && call.grant().isAdmin()
-            ? Call.name("source", source)
-            : call.grant().name());
+            source != null && call.grant().isAdmin()
+                ? Call.name("source", source)
+                : call.grant().name())
+        .with(atomic ? Atomicity.ALL_OR_NONE : Atomicity.EACH_ALONE);
   }
 
   private ChangeReader reader(Configuration configuration, Origin origin, Fence asOf) {
@@ -186,7 +192,10 @@ public final class ChangeRoutes {
 
   private CompletableFuture<Boolean> submit(
       Call call, Configuration configuration, Origin origin, ChangeBatch batch) {
-    List<Change> slice = batch.nextSlice(ChangeBatch.SLICE_LINES, ChangeBatch.SLICE_BYTES);
+    List<Change> slice =
+        origin.isAtomic()
+            ? batch.allOrNone()
+            : batch.nextSlice(ChangeBatch.SLICE_LINES, ChangeBatch.SLICE_BYTES);
     if (slice.isEmpty()) {
       return completedFuture(true);
     }
@@ -196,7 +205,9 @@ public final class ChangeRoutes {
         .thenComposeAsync(
             results -> {
               batch.settle(results);
-              return submit(call, configuration, origin, batch);
+              return origin.isAtomic()
+                  ? completedFuture(true)
+                  : submit(call, configuration, origin, batch);
             },
             call.eventLoop());
   }

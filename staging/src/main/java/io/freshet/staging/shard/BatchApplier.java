@@ -1,0 +1,230 @@
+package io.freshet.staging.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Defence;
+import io.freshet.runtime.Environment;
+import io.freshet.staging.earlier.LinesBeforeCreations;
+import io.freshet.staging.rules.Edition;
+import io.freshet.staging.rules.SenderFields;
+import io.freshet.staging.rules.WriteRules;
+import io.freshet.staging.rules.WriteRules.Decision;
+import io.freshet.staging.wire.Atomicity;
+import io.freshet.staging.wire.Batch;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the changes of one batch. An entry is applied in one task of the loop, so no fetch sees a
+ * part of it. An atomic write therefore only needs all its changes of an item in one entry.
+ */
+final class BatchApplier {
+  /** A decision, and what its writer's window is to remember once it is kept. */
+  private record Ruling(
+      Decision decision, Change.@Nullable WriterSeq once, Fingerprint fingerprint) {
+    static Ruling settled(Decision decision) {
+      return new Ruling(decision, null, Fingerprint.NONE);
+    }
+  }
+
+  private final Shard shard;
+  private final Environment env;
+  private final Batch batch;
+  private final Edition edition;
+  private final Rewrites rewrites;
+  private final long now;
+  private final LinesBeforeCreations named;
+  private boolean isCut;
+
+  BatchApplier(
+      Shard shard, Environment env, Batch batch, Edition edition, Rewrites rewrites, long now) {
+    this.shard = shard;
+    this.env = env;
+    this.batch = batch;
+    this.edition = edition;
+    this.rewrites = rewrites;
+    this.now = now;
+    named = LinesBeforeCreations.notedIn(batch);
+  }
+
+  /**
+   * @param budget what the rows may take on the heap
+   * @param answers takes each change's decision, in order
+   */
+  void apply(List<Change> changes, long budget, Consumer<Decision> answers) {
+    int applied = 0;
+    int warmed = 0;
+    for (List<Change> next : Lists.partition(changes, Rows.WARMED_AT_ONCE)) {
+      shard.rows.warm(next, Change::id);
+      for (warmed += next.size(); applied < warmed; ) {
+        if (batch.getAtomicity() == Atomicity.EACH_ALONE) {
+          answers.accept(isCut ? Rewrites.CUT : apply(changes.get(applied), true));
+          applied++;
+        } else {
+          List<Change> ofItem = ofOneItem(changes, applied);
+          applyTogether(ofItem, answers);
+          applied += ofItem.size();
+        }
+      }
+      shard.rows.shrinkTo(budget);
+    }
+  }
+
+  private static List<Change> ofOneItem(List<Change> changes, int first) {
+    int end = first + 1;
+    while (end < changes.size() && changes.get(end).id().equals(changes.get(first).id())) {
+      end++;
+    }
+    return changes.subList(first, end);
+  }
+
+  private void applyTogether(List<Change> changes, Consumer<Decision> answers) {
+    isCut |= rewrites.isFull();
+    if (isCut) {
+      changes.forEach(_ -> answers.accept(Rewrites.CUT));
+    } else if (batch.getAtomicity() == Atomicity.OWING_FAILURES) {
+      changes.forEach(change -> answers.accept(applyOrOwe(change)));
+    } else if (changes.size() == 1 || !refuse(changes, answers)) {
+      changes.forEach(change -> answers.accept(apply(change, false)));
+    }
+  }
+
+  private Decision applyOrOwe(Change change) {
+    Decision decision = apply(change, false);
+    if (decision.outcome().isFailure() && change.stated() instanceof Change.Versioned failed) {
+      var _ = apply(change.around(failed.asAnnouncement()), false);
+    }
+    return decision;
+  }
+
+  /** Tries the changes on a copy of their row. If one fails, it answers them all. */
+  private boolean refuse(List<Change> changes, Consumer<Decision> answers) {
+    Rows.Held held = shard.rows.get(changes.getFirst().id());
+    Row row = held.row;
+    long sequence = shard.sequence();
+    Set<Change.WriterSeq> seqs = new HashSet<>();
+    for (int place = 0; place < changes.size(); place++) {
+      Change change = changes.get(place);
+      Change.WriterSeq once = Shard.writerSeqOf(change.lifeless());
+      Decision decision =
+          once != null && !seqs.add(once)
+              ? Decision.invalid("an earlier line of this atomic write has the same writer and seq")
+              : decide(change, held, row, sequence + 1, false).decision();
+      if (decision.outcome().isFailure()) {
+        for (int other = 0; other < changes.size(); other++) {
+          answers.accept(other == place ? decision : undone(change, decision));
+        }
+        return true;
+      }
+      if (decision.row() != null) {
+        row = decision.row();
+        sequence++;
+      }
+    }
+    return false;
+  }
+
+  private Decision undone(Change failed, Decision failure) {
+    GroupSpec group = configuration().group(failed.group());
+    String reason =
+        "nothing of this item's atomic write was applied, because its line for group %s failed"
+            .formatted(group == null ? failed.group() : group.name());
+    return new Decision(failure.outcome(), null, null, List.of(), null, reason);
+  }
+
+  private Decision apply(Change sent, boolean mayBeCut) {
+    Rows.Held held = shard.rows.get(sent.id());
+    Ruling ruling = decide(sent, held, held.row, shard.sequence() + 1, mayBeCut);
+    Decision decision = ruling.decision();
+    isCut = decision.outcome() == Outcome.THROTTLED;
+    if (!isCut) {
+      shard.keep(held, sent.lifeless(), decision, batch.getBulk(), edition, now);
+    }
+    Change.WriterSeq once = ruling.once();
+    if (once != null && decision.outcome() == Outcome.APPLIED) {
+      shard.writers.markApplied(once, ruling.fingerprint());
+    } else if (once != null && decision.outcome() == Outcome.DELETED && edition.keepsMarks()) {
+      shard.writers.markDeleted(once, ruling.fingerprint());
+    }
+    return decision;
+  }
+
+  /** It changes no row. A conflict is final, so that much is noted at once. */
+  private Ruling decide(Change sent, Rows.Held held, Row stored, long sequence, boolean mayBeCut) {
+    Change change = sent.lifeless();
+    boolean bulk = batch.getBulk();
+    Configuration current = configuration();
+    WriterWindows writers = shard.writers;
+    Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && stored.isDeleted() ? Row.EMPTY : stored;
+    Change.WriterSeq once = Shard.writerSeqOf(change);
+    if (once == null) {
+      once = named.nameOf(change, row, current, WriteRules::tombstoneTakes);
+    }
+    Fingerprint fingerprint =
+        once == null ? Fingerprint.NONE : Fingerprint.of(change, current, edition);
+    WriterWindows.Standing standing =
+        once == null
+            ? WriterWindows.Standing.NEW
+            : writers.standing(once, change.id(), fingerprint);
+    if (standing == WriterWindows.Standing.APPLIED) {
+      return Ruling.settled(Resends.answer(change, held));
+    }
+    if (standing == WriterWindows.Standing.DELETED) {
+      return Ruling.settled(
+          row.isDeleted()
+              ? Decision.unchanged(Outcome.DELETED, row.deletedAt())
+              : Decision.unchanged(Outcome.SUPERSEDED, null));
+    }
+    if (standing == WriterWindows.Standing.TAKEN) {
+      return Ruling.settled(
+          Decision.invalid(
+              "this writer has already used this seq for a different write; a writer whose seqs start"
+                  + " again needs a new name"));
+    }
+    if (standing == WriterWindows.Standing.FORGOTTEN) {
+      return Ruling.settled(
+          Decision.invalid(
+              "this seq is older than the writer's last "
+                  + WriterWindows.REMEMBERED
+                  + ", so it is not known whether it was applied"));
+    }
+    // Without that defence a bulk row sees an empty group, and so replaces whatever is there.
+    Row seen =
+        bulk && !env.has(Defence.BULK_PRECEDENCE) && !row.isDeleted()
+            ? row.with(Cell.absent(change.group()))
+            : row;
+    WriteRules rules =
+        new WriteRules(current, seen, held, bulk, sequence, edition)
+            .sentWith(SenderFields.of(batch, change.group()));
+    Decision decision = rules.decide(sent);
+    if (mayBeCut && !rewrites.hasRoomFor(held, decision)) {
+      return Ruling.settled(Rewrites.CUT);
+    }
+    if (once != null && edition.keepsMarks() && change instanceof Change.Expect expect) {
+      Fingerprint attempt = fingerprint.ofTry(expect);
+      if (decision.outcome() == Outcome.APPLIED
+          && writers.hasConflicted(once, change.id(), attempt)) {
+        return Ruling.settled(rules.conflictAgain(expect));
+      }
+      if (decision.outcome() == Outcome.CONFLICT && rules.mayComeTrue(expect)) {
+        writers.markConflicted(once, attempt);
+      }
+    }
+    return new Ruling(decision, once, fingerprint);
+  }
+
+  private Configuration configuration() {
+    return requireNonNull(
+        shard.configuration(), "a leader logs the configuration before any change");
+  }
+}
