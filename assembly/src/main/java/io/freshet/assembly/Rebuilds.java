@@ -144,7 +144,7 @@ public final class Rebuilds {
         .findFirst()
         .map(node ->
             node
-                + " has too little heap for the new index beside the present one. Give the search nodes more heap, or add machines")
+                + " has too little heap or disk for the new index beside the present one. Give the search nodes more, or add machines")
         .orElse(null);
   }
 

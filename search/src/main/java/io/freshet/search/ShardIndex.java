@@ -37,6 +37,16 @@ public interface ShardIndex extends AutoCloseable {
       return null;
     }
 
+    /**
+     * Starts the next configuration's index from the present one's files on this node, with which
+     * it shares all that stays the same. Its progress is then that of a scan that has just begun.
+     * Both ends must come from this factory.
+     */
+    default void inherit(
+        IndexFiles.Source from, IndexFiles.Target to, Configuration present, Configuration next) {
+      throw new UnsupportedOperationException("these indexes have no files");
+    }
+
     /** The numbers of the indexes that the disk holds of a shard. */
     List<Long> stored(int shard);
 

@@ -18,9 +18,9 @@ public final class ItemRoom {
     return bytes(heapBytes, MACHINE_BYTES);
   }
 
-  /** Five quarters of the heap's size, unless the heap and its stores leave less of the machine. */
+  /** Half as much again as the heap, unless the heap and its stores leave less of the machine. */
   static long bytes(long heapBytes, long machineBytes) {
     long left = machineBytes - heapBytes - HeapShare.STORES.of(heapBytes) - FIXED_BYTES;
-    return Math.clamp(left, heapBytes / 4, heapBytes / 4 * 5);
+    return Math.clamp(left, heapBytes / 4, heapBytes / 2 * 3);
   }
 }

@@ -75,6 +75,9 @@ final class ColumnarIndex implements ShardIndex {
   /** While its files are being read for another node, none is removed. */
   private final AtomicInteger offers = new AtomicInteger();
 
+  /** Until the scan that builds a second index has ended. */
+  private @Nullable InheritedItems inherited;
+
   private volatile boolean closed;
   private Progress progress = Progress.EMPTY;
   private long configurationVersion;
@@ -123,6 +126,10 @@ final class ColumnarIndex implements ShardIndex {
       fields.open(description, configuration, records::latest);
       if (description != null) {
         progress = new Progress(progress.oldest(), progress.newest(), description.fixed64());
+        inherited =
+            description.hasMore()
+                ? InheritedItems.open(columns, records, fields, description)
+                : null;
       }
       fields.extendTo(configuration);
     } catch (IOException | RuntimeException | InternalError e) {
@@ -149,6 +156,12 @@ final class ColumnarIndex implements ShardIndex {
       }
       write(changed);
       progress = reached;
+      if (inherited != null && reached.oldest() > 0) {
+        inherited.removeTheRest();
+        inherited = null;
+        // So that no files that it offers hold items which are still to be revised.
+        checkpointNow();
+      }
       if (node.nanoTime.getAsLong() - upkeepNanos >= BETWEEN_UPKEEP.toNanos()) {
         upkeepAtRest();
       } else {
@@ -159,12 +172,26 @@ final class ColumnarIndex implements ShardIndex {
 
   private void write(List<ItemRecord> changed) throws IOException {
     for (List<ItemRecord> batch : Lists.partition(changed, RecordIndexer.BATCH)) {
-      bytesSinceUpkeep += writer.write(new ArrayList<>(batch));
+      List<ItemRecord> decoded = new ArrayList<>(batch);
+      bytesSinceUpkeep += writer.write(inherited == null ? decoded : inherited.revise(decoded));
       if (bytesSinceUpkeep > BYTES_BETWEEN_UPKEEP) {
         upkeep();
       }
     }
     changesSinceCheckpoint += changed.size();
+  }
+
+  /**
+   * Makes these files the start of another configuration's index, which a scan of staging then
+   * completes. It may only be closed afterwards.
+   */
+  void bequeathTo(Configuration next) {
+    change(() -> {
+      verify(inherited == null, "the index is still being built");
+ inherited = InheritedItems.markAll(columns, records, fields, next);
+      progress = new Progress(0, progress.newest(), progress.logHash());
+      upkeep();
+    });
   }
 
   @Override
@@ -254,6 +281,9 @@ final class ColumnarIndex implements ShardIndex {
     IORunnable saveRecords = records.checkpoint(parts);
     fields.checkpoint(parts);
     parts.fixed64(progress.logHash());
+ if (inherited != null) {
+ inherited.checkpoint(parts);
+ }
     return Job.start(
         node.lanes.checkpoints(),
         () -> {

@@ -1,5 +1,9 @@
 package io.freshet.search.index;
 
+import com.google.common.collect.Sets;
+import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -141,14 +145,8 @@ final class FieldIndexes implements Closeable {
       IndexedField field = IndexedField.readFrom(requireNonNull(saved));
       FieldRef ref = field.ref();
       for (int ordinal : add(field, saved).stream().toArray()) {
-        Fields value = records.of(ordinal).value(ref.group());
-        groups
-            .get(ref.group())
-            .others
-            .getLast()
-            .setter()
-            .set(ordinal, slices(value, groups.get(ref.group())));
-      }
+        set(ordinal, ref, records.of(ordinal).value(ref.group()));
+}
     }
     for (int ordinal : lostText.stream().toArray()) {
       indexText(ordinal, records.of(ordinal)::codedValue);
@@ -174,6 +172,44 @@ final class FieldIndexes implements Closeable {
     for (IndexedField field : IndexedField.of(configuration)) {
       if (!fields.containsKey(field.ref())) {
         add(field, null);
+      }
+    }
+  }
+
+  /**
+   * Empties the fields that another configuration lacks or indexes differently, and leaves them out
+   * of every checkpoint from now on. So the index must be opened anew before it is used.
+   *
+   * @return the fields of that configuration that hold no value yet, other than text
+   */
+  List<FieldRef> keepOnly(Configuration next) throws IOException {
+    Set<IndexedField> held = new LinkedHashSet<>(fields.values());
+    Set<IndexedField> wanted = new LinkedHashSet<>(IndexedField.of(next));
+    if (Sets.symmetricDifference(held, wanted).stream().anyMatch(IndexedField::isText)) {
+      IntStream.range(0, space.columns().items()).forEach(text::remove);
+    }
+    for (IndexedField field : Sets.difference(held, wanted)) {
+      for (int ordinal = 0; !field.isText() && ordinal < space.columns().items(); ordinal++) {
+        set(ordinal, field.ref(), null);
+      }
+      fields.remove(field.ref());
+    }
+    return Sets.difference(wanted, held).stream()
+        .filter(field -> !field.isText())
+        .map(IndexedField::ref)
+        .toList();
+  }
+
+  boolean hasDocument(int ordinal) {
+    return text.locations().get(ordinal) != 0;
+  }
+
+  /** Indexes one field of a group's value, unless it is text. */
+  void set(int ordinal, FieldRef ref, @Nullable Fields value) throws IOException {
+    Group group = groups.get(ref.group());
+    for (Other field : group.others) {
+      if (field.id() == ref.field()) {
+        field.setter().set(ordinal, slices(value, group));
       }
     }
   }

@@ -57,7 +57,11 @@ record IndexedField(FieldRef ref, FieldType type, boolean phrases, @Nullable Lan
     }
   }
 
-  @Nullable Stemmer stemmer() {
+  boolean isText() {
+ return type == FieldType.TEXT;
+ }
+
+ @Nullable Stemmer stemmer() {
     return language == null ? null : Stemmer.of(language);
   }
 

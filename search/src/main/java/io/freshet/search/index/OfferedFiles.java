@@ -1,5 +1,7 @@
 package io.freshet.search.index;
 
+import io.freshet.search.query.wire.Piece;
+import static java.util.Objects.requireNonNull;
 import static java.nio.file.FileVisitResult.CONTINUE;
 
 import io.freshet.runtime.disk.PageCache;
@@ -61,10 +63,8 @@ final class OfferedFiles implements IndexFiles.Source {
   public IndexFiles.@Nullable Piece next() {
     try {
       IndexFiles.Piece piece = read();
-      if (!indexIsOpen.getAsBoolean()) {
-        throw new IOException("the index has been closed");
-      }
-      return piece;
+      checkOpen();
+ return piece;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -99,6 +99,30 @@ final class OfferedFiles implements IndexFiles.Source {
       }
     }
     return piece;
+  }
+
+  /** Gives another folder hard links to the files, in place of reading them. */
+  void linkInto(Path other) throws IOException {
+    if (checkpoint != null) {
+      checkpoint.await();
+    }
+    Files.createLink(Files.createDirectories(other).resolve(CheckpointFile.NAME), path);
+    for (Path found : otherFiles()) {
+      Path link = other.resolve(folder.relativize(found));
+      Files.createDirectories(requireNonNull(link.getParent()));
+      try {
+        Files.createLink(link, found);
+      } catch (NoSuchFileException _) {
+        // No checkpoint names it.
+      }
+    }
+    checkOpen();
+  }
+
+  private void checkOpen() throws IOException {
+    if (!indexIsOpen.getAsBoolean()) {
+      throw new IOException("the index has been closed");
+    }
   }
 
   private static @Nullable InputStream openIfThere(Path path) throws IOException {

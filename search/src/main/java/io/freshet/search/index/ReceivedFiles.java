@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.model.config.Configuration;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 
-/** Gathers another node's files in a folder beside the index's own, and then swaps the two. */
+/** Gathers another index's files in a folder beside the index's own, and then swaps the two. */
 final class ReceivedFiles implements IndexFiles.Target {
   /** An index loads these when it opens, if they fit in the page cache. */
   private static final String RECORDS = "records";
@@ -46,6 +47,17 @@ final class ReceivedFiles implements IndexFiles.Target {
       IOUtils.fsync(file, /* isDir= */ false);
       if (file.startsWith(incoming.resolve(RECORDS))) {
         PageCache.release(file, Files.size(file));
+      }
+    });
+  }
+
+  /** Takes the files of the same shard's present index, as the start of the next one. */
+  void inherit(
+      OfferedFiles files, NodeResources node, Configuration present, Configuration next) {
+    unchecked(() -> {
+      files.linkInto(incoming);
+      try (ColumnarIndex index = new ColumnarIndex(node, incoming, present)) {
+        index.bequeathTo(next);
       }
     });
   }

@@ -116,6 +116,12 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   }
 
   @Override
+  public void inherit(
+      IndexFiles.Source from, IndexFiles.Target to, Configuration present, Configuration next) {
+    ((ReceivedFiles) to).inherit((OfferedFiles) from, resources, present, next);
+  }
+
+  @Override
   public List<Long> stored(int shard) {
     String prefix = prefix(shard);
     return Stream.of(requireNonNullElse(root.toFile().list(), new String[0]))

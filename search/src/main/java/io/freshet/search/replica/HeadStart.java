@@ -1,5 +1,8 @@
 package io.freshet.search.replica;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import io.freshet.model.config.Configuration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.runtime.Environment;
@@ -16,15 +19,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts an empty replica from a peer's files, which is far cheaper than indexing every row again.
- * The replica then catches up as after a restart. If no peer gives them, staging fills it. It is
- * tried once, so files that turn out to be damaged are not fetched again. On the loop only.
+ * Starts an empty replica from other files, which is far cheaper than indexing every row again: a
+ * second index from those of the first on this node, and any index from a peer's. The replica then
+ * catches up as after a restart. If nobody gives them, staging fills it. It is tried once, so files
+ * that turn out to be damaged are not fetched again. On the loop only.
  */
 final class HeadStart {
   private static final Logger LOG = LoggerFactory.getLogger(HeadStart.class);
 
   /** A shard with fewer changes than this is indexed in a few seconds. */
   static final long LEAST_CHANGES = 100_000;
+
+  /** Fills a target, and completes with what to say of that in the log. */
+  private interface Origin {
+    CompletableFuture<String> fill(IndexFiles.Target target);
+  }
+
+  /** The replica that serves the shard on this node, while this one is being built. */
+  record Sibling(SearchReplica replica, Configuration present, Configuration next) {}
 
   private final Environment env;
   private final int shard;
@@ -50,8 +62,8 @@ final class HeadStart {
     return underWay;
   }
 
-  boolean wouldHelp(ReplicaState state, long cut) {
-    return !spent && state.getNewest() == 0 && cut >= LEAST_CHANGES;
+  boolean wouldHelp(ReplicaState state, long cut, boolean hasSibling) {
+    return !spent && state.getNewest() == 0 && cut >= (hasSibling ? 1 : LEAST_CHANGES);
   }
 
   /** From now on, only staging fills the replica. */
@@ -63,48 +75,80 @@ final class HeadStart {
    * @param peers in the order in which to ask them
    * @param wanted whether the replica is still this node's
    */
-  void begin(SearchReplica replica, List<NodeId> peers, BooleanSupplier wanted) {
+  void begin(
+      SearchReplica replica,
+      @Nullable Sibling sibling,
+      List<NodeId> peers,
+      BooleanSupplier wanted) {
     spent = true;
     underWay = true;
+    List<Origin> origins = new ArrayList<>();
+    if (sibling != null) {
+      origins.add(target -> inherit(sibling, target));
+    }
+    peers.forEach(peer -> origins.add(target -> fetch(peer, target, wanted)));
     CompletableFuture<Boolean> copied = completedFuture(false);
-    for (NodeId peer : peers) {
+    for (Origin origin : origins) {
       copied =
           copied.thenCompose(done ->
-              done || !wanted.getAsBoolean() ? completedFuture(done) : copy(replica, peer, wanted));
+              done || !wanted.getAsBoolean()
+                  ? completedFuture(done)
+                  : copy(replica, origin, wanted));
     }
     copied.whenComplete((_, _) -> underWay = false);
   }
 
+  private CompletableFuture<String> inherit(Sibling sibling, IndexFiles.Target target) {
+    return sibling
+        .replica()
+        .offerFiles()
+        .thenCompose(offer ->
+            Futures.supply(
+                env.loop(),
+                worker,
+                () -> {
+                  try (IndexFiles.Source files = offer) {
+                    indexes.inherit(files, target, sibling.present(), sibling.next());
+                  }
+                  return "the files of the index that serves";
+                }));
+  }
+
+  private CompletableFuture<String> fetch(
+      NodeId peer, IndexFiles.Target target, BooleanSupplier wanted) {
+    return new FileFetch(env, peer, worker, target, wanted)
+        .run(shard, index)
+        .thenApply(bytes -> "%d MiB of files of %s".formatted(bytes >> 20, peer));
+  }
+
   private CompletableFuture<Boolean> copy(
-      SearchReplica replica, NodeId peer, BooleanSupplier wanted) {
+      SearchReplica replica, Origin origin, BooleanSupplier wanted) {
     return Futures.supply(env.loop(), worker, () -> indexes.receiveFiles(shard, index))
         .thenCompose(
-            target -> target == null ? completedFuture(false) : fill(target, replica, peer, wanted))
+            target ->
+                target == null ? completedFuture(false) : fill(target, replica, origin, wanted))
         .exceptionally(failure -> {
           LOG.info(
-              "The search replica of shard {} got no files from {}: {}",
+              "The search replica of shard {} got no files: {}",
               shard,
-              peer,
               Futures.cause(failure).getMessage());
           return false;
         });
   }
 
   private CompletableFuture<Boolean> fill(
-      IndexFiles.Target target, SearchReplica replica, NodeId peer, BooleanSupplier wanted) {
-    return new FileFetch(env, peer, worker, target, wanted)
-        .run(shard, index)
-        .thenCompose(bytes ->
-            replica
-                .replaceWith(target)
-                .thenApply(_ -> {
-                  LOG.info(
-                      "The search replica of shard {} starts from {} MiB of files of {}",
-                      shard,
-                      bytes >> 20,
-                      peer);
-                  return true;
-                }))
+      IndexFiles.Target target, SearchReplica replica, Origin origin, BooleanSupplier wanted) {
+    return origin
+        .fill(target)
+        .thenCompose(files ->
+            !wanted.getAsBoolean()
+                ? completedFuture(false)
+                : replica
+                    .replaceWith(target)
+                    .thenApply(_ -> {
+                      LOG.info("The search replica of shard {} starts from {}", shard, files);
+                      return true;
+                    }))
         .whenComplete((_, _) -> Futures.run(env.loop(), worker, target::close));
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.search.replica;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -43,6 +44,9 @@ import org.slf4j.LoggerFactory;
 public final class SearchReplicas implements Views {
   /** Of the room for items. A second index is given up before it could stop edits. */
   private static final double LAST_SHARE_FOR_SECOND_INDEX = 0.95;
+
+  /** It is also given up before it could take the disk that the log and the first index need. */
+  private static final long LEAST_DISK_FOR_SECOND_INDEX = 256 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(SearchReplicas.class);
 
@@ -245,27 +249,45 @@ public final class SearchReplicas implements Views {
       return failedFuture(
           new UnavailableException(env.self() + " is copying the index of shard " + shard));
     }
-    if (key.index() > present.index()
-        && indexes.heldBytes() > ItemRoom.bytes(env.heapBytes()) * LAST_SHARE_FOR_SECOND_INDEX) {
+    if (key.index() > present.index() && !hasRoomForSecondIndex()) {
       return completedFuture(ReplicaState.newBuilder().setOutOfHeap(true).build());
     }
     CompletableFuture<ReplicaState> answer = replica.receive(publication, configuration);
-    // Only the index that serves can let another node's replica go.
-    return key.index() != present.index()
-        ? answer
-        : answer.whenComplete((state, failure) -> {
-          if (failure != null) {
-            report(shard, false);
-          } else if (publication.getCut() > 0
-              && state.getViewsCount() > 0
-              && replica.equals(replicas.get(key))) {
-            loading = loading.withBehind(shard, false);
-            report(shard, true);
-          } else if (headStart.wouldHelp(state, publication.getCut())) {
-            headStart.begin(
-                replica, peersOf(shard, map), () -> !closed && replica.equals(replicas.get(key)));
+    BooleanSupplier wanted = () -> !closed && replica.equals(replicas.get(key));
+    if (key.index() != present.index()) {
+      SearchReplica serving = replicas.get(new Key(shard, present.index()));
+      return answer.thenApply(state -> {
+        if (key.index() > present.index()
+            && serving != null
+            && headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ true)) {
+          if (!ready.contains(shard)) {
+            // Built from nothing, it might not fit.
+            throw new UnavailableException("its first index of shard " + shard + " is not current");
           }
-        });
+          HeadStart.Sibling sibling = new HeadStart.Sibling(serving, present, configuration);
+          headStart.begin(replica, sibling, List.of(), wanted);
+        }
+        return state;
+      });
+    }
+    // Only the index that serves can let another node's replica go.
+    return answer.whenComplete((state, failure) -> {
+      if (failure != null) {
+        report(shard, false);
+      } else if (publication.getCut() > 0
+          && state.getViewsCount() > 0
+          && replica.equals(replicas.get(key))) {
+        loading = loading.withBehind(shard, false);
+        report(shard, true);
+      } else if (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)) {
+        headStart.begin(replica, null, peersOf(shard, map), wanted);
+      }
+    });
+  }
+
+  private boolean hasRoomForSecondIndex() {
+    return indexes.heldBytes() <= ItemRoom.bytes(env.heapBytes()) * LAST_SHARE_FOR_SECOND_INDEX
+        && env.disk().freeBytes() >= LEAST_DISK_FOR_SECOND_INDEX;
   }
 
   /** Those that lead the shard or are slow have the least time to spare. */

@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.model.config.Configuration;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.Lanes;
 import java.io.IOException;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 final class SteppedNode {
   private final List<ArrayDeque<Runnable>> lanes =
       Stream.generate(ArrayDeque<Runnable>::new).limit(5).toList();
-  private final NodeResources resources;
+  final NodeResources resources;
   private final Random random;
   private long now;
 
@@ -34,7 +35,11 @@ final class SteppedNode {
   }
 
   ShardIndex open(Path folder) throws IOException {
-    return new ColumnarIndex(resources, folder, ModelShard.CONFIGURATION);
+    return open(folder, ModelShard.CONFIGURATION);
+  }
+
+  ShardIndex open(Path folder, Configuration configuration) throws IOException {
+    return new ColumnarIndex(resources, folder, configuration);
   }
 
   /** Lets a second pass, in which each lane may or may not get its work done. */

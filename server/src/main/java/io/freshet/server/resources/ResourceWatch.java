@@ -1,5 +1,8 @@
 package io.freshet.server.resources;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.Comparators;
 import io.freshet.control.wire.Usage;
 import io.freshet.runtime.Environment;
@@ -203,13 +206,16 @@ public final class ResourceWatch implements AutoCloseable {
   /** Files come and go meanwhile, so it is about right. */
   static long sizeOf(Path folder) {
     AtomicLong bytes = new AtomicLong();
+ Set<Object> counted = new HashSet<>();
     try {
       Files.walkFileTree(
           folder.toRealPath(),
           new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-              bytes.addAndGet(attributes.size());
+              // Two indexes may have links to one file.
+              Object identity = requireNonNullElse(attributes.fileKey(), file);
+              bytes.addAndGet(counted.add(identity) ? attributes.size() : 0);
               return FileVisitResult.CONTINUE;
             }
 

@@ -273,7 +273,7 @@ final class RecordLog implements Closeable {
               }
 
               @Override
-              public void remove() {
+              public void remove() throws IOException {
                 spares.add(file.path());
               }
             });

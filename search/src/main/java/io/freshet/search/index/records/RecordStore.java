@@ -266,7 +266,7 @@ public final class RecordStore implements Closeable {
         });
   }
 
-  private boolean isVacant(int ordinal) {
+  public boolean isVacant(int ordinal) {
     return packed.addressOf(ONLY_SLOT, ordinal) == 0;
   }
 
@@ -298,11 +298,23 @@ public final class RecordStore implements Closeable {
       }
     }
     touched = sum;
+    prefetchWhereBlank(guesses);
     Held[] found = new Held[guesses.length];
     for (int i = 0; i < found.length; i++) {
       found[i] = find(records.get(i).id(), guesses[i]);
     }
     return found;
+  }
+
+  /** After a start, an item's note is made from its record, which is seldom in memory. */
+  private void prefetchWhereBlank(int[] guesses) {
+    for (int ordinal : guesses) {
+      if (ordinal >= 0 && notes.isBlank(ordinal)) {
+        packed.willRead(ONLY_SLOT, ordinal, prefetcher);
+        amendments.willRead(ONLY_SLOT, ordinal, prefetcher);
+      }
+    }
+    prefetcher.run();
   }
 
   private Held find(ItemId id, int guess) {

@@ -1,5 +1,6 @@
 package io.freshet.search.index.records;
 
+import io.freshet.search.index.upkeep.SharedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,8 +24,10 @@ final class SpareFiles {
   private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
   private volatile long nowNanos;
 
-  void add(Path file) {
-    if (Files.exists(file)) {
+  void add(Path file) throws IOException {
+    if (SharedFiles.isShared(file)) {
+      Files.delete(file);
+    } else if (Files.exists(file)) {
       spares.add(new Spare(file, nowNanos));
     }
   }

@@ -32,6 +32,10 @@ public final class Retired implements Closeable {
 
     /** Called in the background, after it was closed. */
     default void remove() throws IOException {
+      if (SharedFiles.isShared(path())) {
+        Files.delete(path());
+        return;
+      }
       try (FileChannel file = FileChannel.open(path(), StandardOpenOption.WRITE)) {
         for (long size = file.size() - FREED_AT_ONCE; size > 0; size -= FREED_AT_ONCE) {
           file.truncate(size).force(/* metaData= */ true);
