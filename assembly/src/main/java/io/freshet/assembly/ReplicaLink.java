@@ -1,5 +1,7 @@
 package io.freshet.assembly;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.protobuf.ByteString;
 import io.freshet.model.ItemId;
 import io.freshet.runtime.Environment;
@@ -58,7 +60,11 @@ final class ReplicaLink {
    * @param fence the least that each page must reflect
    * @param through the oldest sequence that any of its pages so far reflects
    */
-  private record Scan(long incarnation, long after, long fence, long through, ByteString next) {}
+  private record Scan(long incarnation, long after, long fence, long through, ByteString next) {
+    Scan {
+      verify(incarnation != 0, "a replica takes a page without one for an ordinary generation");
+    }
+  }
 
   private final Environment env;
   private final NodeId node;
@@ -173,7 +179,8 @@ final class ReplicaLink {
       return;
     }
     ReplicaState known = state;
-    if (known != null && promised < front) {
+    // One that has no room names neither its progress nor its run, so it is only probed.
+    if (known != null && !known.getOutOfHeap() && promised < front) {
       catchUp(known, front, pace != null);
     } else if (known == null || now - lastSentNanos > probePeriodNanos(now)) {
       send(ReplicaMethods.PUBLISH, publications.get().build());

@@ -188,7 +188,7 @@ final class ColumnarIndex implements ShardIndex {
   void bequeathTo(Configuration next) {
     change(() -> {
       verify(inherited == null, "the index is still being built");
- inherited = InheritedItems.markAll(columns, records, fields, next);
+      inherited = InheritedItems.markAll(columns, records, fields, next);
       progress = new Progress(0, progress.newest(), progress.logHash());
       upkeep();
     });
@@ -281,9 +281,9 @@ final class ColumnarIndex implements ShardIndex {
     IORunnable saveRecords = records.checkpoint(parts);
     fields.checkpoint(parts);
     parts.fixed64(progress.logHash());
- if (inherited != null) {
- inherited.checkpoint(parts);
- }
+    if (inherited != null) {
+      inherited.checkpoint(parts);
+    }
     return Job.start(
         node.lanes.checkpoints(),
         () -> {

@@ -1,14 +1,11 @@
 package io.freshet.search.index;
 
-import com.google.common.collect.Sets;
-import java.util.stream.IntStream;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import io.freshet.model.ByteReader;
@@ -36,9 +33,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +146,7 @@ final class FieldIndexes implements Closeable {
       FieldRef ref = field.ref();
       for (int ordinal : add(field, saved).stream().toArray()) {
         set(ordinal, ref, records.of(ordinal).value(ref.group()));
-}
+      }
     }
     for (int ordinal : lostText.stream().toArray()) {
       indexText(ordinal, records.of(ordinal)::codedValue);

@@ -58,10 +58,10 @@ record IndexedField(FieldRef ref, FieldType type, boolean phrases, @Nullable Lan
   }
 
   boolean isText() {
- return type == FieldType.TEXT;
- }
+    return type == FieldType.TEXT;
+  }
 
- @Nullable Stemmer stemmer() {
+  @Nullable Stemmer stemmer() {
     return language == null ? null : Stemmer.of(language);
   }
 

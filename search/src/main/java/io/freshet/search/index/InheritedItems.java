@@ -1,24 +1,26 @@
 package io.freshet.search.index;
-import io.freshet.model.ItemRecord.Visibility;
-import io.freshet.search.index.records.RecordStore.Held;
 
-import java.io.IOException;
-import io.freshet.model.Row;
-import java.util.Objects;
-import io.freshet.model.ItemRecord;
-import io.freshet.model.config.FieldRef;
-import io.freshet.model.Cell;
-import io.freshet.search.index.column.Column;
-import io.freshet.model.ByteReader;
-import io.freshet.model.Fields;
-import java.util.List;
-import io.freshet.search.index.column.Columns;
-import io.freshet.model.config.Configuration;
-import java.util.ArrayList;
-import io.freshet.model.ByteWriter;
-import java.util.stream.Stream;
-import io.freshet.search.index.records.RecordStore;
 import static com.google.common.base.Verify.verify;
+
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemRecord;
+import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.column.Columns;
+import io.freshet.search.index.records.RecordStore;
+import io.freshet.search.index.records.RecordStore.Held;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
 /**
  * The items that a second index took over with the first one's files, and that staging's scan has
  * not reached yet. Their records were made under the old configuration, and the fields that the new

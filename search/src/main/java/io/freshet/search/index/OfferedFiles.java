@@ -1,8 +1,7 @@
 package io.freshet.search.index;
 
-import io.freshet.search.query.wire.Piece;
-import static java.util.Objects.requireNonNull;
 import static java.nio.file.FileVisitResult.CONTINUE;
+import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
@@ -64,7 +63,7 @@ final class OfferedFiles implements IndexFiles.Source {
     try {
       IndexFiles.Piece piece = read();
       checkOpen();
- return piece;
+      return piece;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

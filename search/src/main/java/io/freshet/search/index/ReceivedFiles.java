@@ -1,11 +1,11 @@
 package io.freshet.search.index;
 
-import io.freshet.model.config.Configuration;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
 import java.io.IOException;
@@ -52,8 +52,7 @@ final class ReceivedFiles implements IndexFiles.Target {
   }
 
   /** Takes the files of the same shard's present index, as the start of the next one. */
-  void inherit(
-      OfferedFiles files, NodeResources node, Configuration present, Configuration next) {
+  void inherit(OfferedFiles files, NodeResources node, Configuration present, Configuration next) {
     unchecked(() -> {
       files.linkInto(incoming);
       try (ColumnarIndex index = new ColumnarIndex(node, incoming, present)) {

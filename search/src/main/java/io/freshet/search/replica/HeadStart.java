@@ -1,20 +1,20 @@
 package io.freshet.search.replica;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import io.freshet.model.config.Configuration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.replica.wire.ReplicaState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,9 +124,8 @@ final class HeadStart {
   private CompletableFuture<Boolean> copy(
       SearchReplica replica, Origin origin, BooleanSupplier wanted) {
     return Futures.supply(env.loop(), worker, () -> indexes.receiveFiles(shard, index))
-        .thenCompose(
-            target ->
-                target == null ? completedFuture(false) : fill(target, replica, origin, wanted))
+        .thenCompose(target ->
+            target == null ? completedFuture(false) : fill(target, replica, origin, wanted))
         .exceptionally(failure -> {
           LOG.info(
               "The search replica of shard {} got no files: {}",

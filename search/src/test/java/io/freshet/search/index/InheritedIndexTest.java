@@ -1,33 +1,34 @@
 package io.freshet.search.index;
-import io.freshet.model.ItemRecord.Visibility;
 
-import java.io.IOException;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.freshet.search.ShardIndex;
-import io.freshet.model.Row;
-import io.freshet.model.Version;
-import io.freshet.search.IndexFiles;
-import io.freshet.search.Progress;
+import static io.freshet.search.index.ShardIndexTest.advance;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Cell;
 import io.freshet.model.Fields;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import java.util.function.UnaryOperator;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
-import java.util.stream.IntStream;
+import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.freshet.model.Cell;
-import java.util.List;
-import java.util.Random;
+import io.freshet.search.IndexFiles;
+import io.freshet.search.Progress;
+import io.freshet.search.ShardIndex;
+import io.freshet.search.index.upkeep.SharedFiles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import org.junit.jupiter.api.io.TempDir;
-import io.freshet.search.index.upkeep.SharedFiles;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.freshet.model.config.Configuration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import static io.freshet.search.index.ShardIndexTest.advance;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A second index that starts from the first one's files. */
 class InheritedIndexTest {
@@ -46,7 +47,7 @@ class InheritedIndexTest {
         tags:
           fields: {tags: keyword, state: long}
         transcript:
-          fields: {words: {type: text, index: %s}}
+          fields: {words: {type: text, index: TEXT_IS_KEPT}}
         embedding:
           fields: {vector: {type: vector, index: false}}
       """;
@@ -60,7 +61,7 @@ class InheritedIndexTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void itEndsAsIfBuiltFromNothingThroughCrashes(boolean keepsText) throws IOException {
-    Configuration old = Configuration.parse(OTHER_FIELDS.formatted(keepsText));
+    Configuration old = Configuration.parse(OTHER_FIELDS.replace("TEXT_IS_KEPT", "" + keepsText));
     Path folder = root.resolve("second");
     try (ShardIndex first = node.open(root.resolve("first"), old)) {
       for (int generation = 0; generation < 30; generation++) {

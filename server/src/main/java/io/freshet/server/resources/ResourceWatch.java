@@ -1,8 +1,7 @@
 package io.freshet.server.resources;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.HashSet;
-import java.util.Set;
+
 import com.google.common.collect.Comparators;
 import io.freshet.control.wire.Usage;
 import io.freshet.runtime.Environment;
@@ -20,8 +19,10 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -206,7 +207,7 @@ public final class ResourceWatch implements AutoCloseable {
   /** Files come and go meanwhile, so it is about right. */
   static long sizeOf(Path folder) {
     AtomicLong bytes = new AtomicLong();
- Set<Object> counted = new HashSet<>();
+    Set<Object> counted = new HashSet<>();
     try {
       Files.walkFileTree(
           folder.toRealPath(),

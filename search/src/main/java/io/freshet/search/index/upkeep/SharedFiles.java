@@ -3,6 +3,7 @@ package io.freshet.search.index.upkeep;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+
 /** A second index starts with hard links to the first one's files. Neither may change those. */
 public final class SharedFiles {
   private SharedFiles() {}

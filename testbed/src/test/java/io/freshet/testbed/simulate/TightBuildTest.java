@@ -1,0 +1,26 @@
+package io.freshet.testbed.simulate;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A second index on a node that has no room for it, but only for a moment. */
+class TightBuildTest {
+  @ParameterizedTest
+  @ValueSource(ints = {60, 120, 180, 240, 300})
+  void itLacksNoRow(int millisWithoutRoom) {
+    Simulation simulation = new Simulation(new Trial(Scenario.SNAPSHOT, 3, 1), _ -> {});
+    simulation.checker.allowStrict();
+    simulation.boot();
+    // Long enough that the build takes a scan of several pages.
+    simulation.world.runFor(Duration.ofSeconds(10));
+
+    simulation.cluster.machines().getFirst().disk().leaveFree(100 << 20);
+    simulation.operator.requestOf(node -> node.rebuilds().apply(Strict.YAML));
+    simulation.world.runFor(Duration.ofMillis(millisWithoutRoom));
+    simulation.cluster.machines().getFirst().disk().leaveFree(1L << 40);
+    simulation.world.runFor(Duration.ofSeconds(3));
+
+    simulation.referee.throwIfViolated();
+  }
+}
