@@ -204,8 +204,9 @@ public final class QueryCoordinator {
       JsonNode body, Sight sight, Reservation memory) {
     return refusing(configuration -> {
       Ticket ticket = admission.admit(body);
+      long now = loop.wallMillis();
       SearchGroup group =
-          SearchGroup.parse(body, one -> sight.read(one, configuration, loop.wallMillis()));
+          SearchGroup.parse(body, one -> sight.read(one, configuration, now));
       List<JsonNode> bodies = SearchGroup.bodies(body);
       OpenQuery<List<Answer>> query =
           new OpenQuery<>(

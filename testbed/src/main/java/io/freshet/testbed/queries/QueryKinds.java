@@ -22,6 +22,7 @@ final class QueryKinds {
       "{'boost_when':[{'filter':{'quality.score':{'gte':0.9}},'factor':1.5}]}";
   private static final String DECAY =
       "{'boost':{'catalog.published_at':{'weight':0.5,'half_life':'52w'}}}";
+  private static final String RERANK = "{'rerank':{'score':'score * log10(10 + engagement.views)'}}";
 
   private final Dice dice;
   private final @Nullable PackageList text;
@@ -90,6 +91,7 @@ final class QueryKinds {
     kinds.put("collapse", () -> boosted(words(1)).setAll(with(COLLAPSE)));
     kinds.put("boost-when", () -> boosted(words(1)).setAll(with(BOOST_WHEN)));
     kinds.put("decay", () -> boosted(words(1)).setAll(with(DECAY)));
+    kinds.put("rerank", () -> boosted(words(1)).setAll(with(RERANK)));
     Supplier<ObjectNode> plainPage =
         () ->
             boosted(words(1 + dice.nextInt(3)))
@@ -97,7 +99,10 @@ final class QueryKinds {
     kinds.put("plain-page", plainPage);
     kinds.put("page-of-any", () -> plainPage.get().put("match", "any"));
     kinds.put("results-page", () -> shaped(plainPage.get(), items));
+    kinds.put("tutorial-page", () -> asInTheTutorial(shaped(plainPage.get(), items)));
     kinds.put("vector", vector);
+    kinds.put("vector-boost", () -> vector.get().setAll(with("{'boost':{'quality.score':{'weight':0.5,'max':1}}}")));
+    kinds.put("vector-boost-when", () -> vector.get().setAll(with(BOOST_WHEN)));
     kinds.put("vector-unfiltered", () -> vector.get().without("filter"));
     kinds.put("hybrid", () -> vector.get().put("q", words(2)));
   }
@@ -106,6 +111,11 @@ final class QueryKinds {
     page.put("match", "best").put("pin", Items.id(dice.nextInt(items)));
     page.set("facets", with("{'catalog.category':{'ignore_own_filter':true},'tags.tags':{}}"));
     return page.setAll(with(COLLAPSE)).setAll(with(BOOST_WHEN)).setAll(with(DECAY));
+  }
+
+  private static ObjectNode asInTheTutorial(ObjectNode page) {
+    page.put("typos", true).put("suggest", true).put("highlight", "catalog.title");
+    return page.setAll(with(RERANK));
   }
 
   Map<String, Supplier<ObjectNode>> byName() {
