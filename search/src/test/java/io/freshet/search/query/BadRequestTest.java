@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import io.freshet.model.config.Configuration;
 import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -116,6 +117,15 @@ class BadRequestTest {
     for (String step : List.of("(", "-", "2^", "ln(")) {
       assertRefused("{'rerank':{'score':'" + step.repeat(600) + "1'}}", "nested 32 deep");
     }
+  }
+
+  @Test
+  void anExpressionNeedsBackticksForAHyphen() {
+    Configuration hyphens = Configuration.parse("{owner: a, groups: {a: {fields: {b-c: long}}}}");
+    JsonNode plain = json("{'rerank':{'score':'a.b-c'}}");
+    assertThatThrownBy(() -> RequestParser.parse(plain, hyphens)).hasMessageContaining("backticks");
+    ((ObjectNode) plain.get("rerank")).put("score", "`a.b-c`-1");
+    assertThat(RequestParser.parse(plain, hyphens).search().getRerank().getFieldsCount()).isOne();
   }
 
   @Test

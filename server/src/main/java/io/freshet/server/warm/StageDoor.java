@@ -83,11 +83,15 @@ final class StageDoor implements Closeable {
                             ErrorCode.UNAUTHENTICATED, "this port is for a node's own use")),
             env.memory(),
             env.meters());
+    // Its threads start here, and the searches that they log are made up.
+    Offstage.enter();
     try {
       listener.listen(address, credentials);
     } catch (RuntimeException failure) {
       listener.close();
       throw failure;
+    } finally {
+      Offstage.leave();
     }
   }
 

@@ -44,6 +44,7 @@ final class ChangingIndexes implements AutoCloseable {
   private final Catalogue catalogue;
   private final ChangeStream changes;
   private final int items;
+  private final Load load;
   private final @Nullable PackageList text;
   private final RecordBuilder builder = new RecordBuilder(CONFIGURATION);
   private final ShardIndexes factory;
@@ -57,8 +58,25 @@ final class ChangingIndexes implements AutoCloseable {
   private final LongSummaryStatistics writerNanos = new LongSummaryStatistics();
   private boolean isLoaded;
 
-  /** Loads the catalogue and changes it twice over, unless an earlier run left it in the folder. */
-  ChangingIndexes(Path folder, long seed, int items, int shardCount, @Nullable PackageList text) {
+  /** How much is loaded and changed before anything is timed. */
+  enum Load {
+    /** Every group, and two changes for each item. */
+    FULL("", 2),
+    /** No vectors, and a change for every tenth item. */
+    QUICK("-quick", 0.1);
+
+    private final String suffix;
+    private final double changesAnItem;
+
+    Load(String suffix, double changesAnItem) {
+      this.suffix = suffix;
+      this.changesAnItem = changesAnItem;
+    }
+  }
+
+  /** Loads the catalogue and changes it, unless an earlier run left it in the folder. */
+  ChangingIndexes(Path folder, long seed, int items, int shardCount, Load load, @Nullable PackageList text) {
+    this.load = load;
     this.text = text;
     this.catalogue = new Catalogue(seed);
     this.changes = new ChangeStream(seed, items, Mix.QUILLMARKET);
@@ -66,7 +84,7 @@ final class ChangingIndexes implements AutoCloseable {
     this.factory =
         new ShardIndexes(
             folder.resolve(
-                seed + "-" + items + "-" + shardCount + (text == null ? "" : "-packages")),
+                seed + "-" + items + "-" + shardCount + load.suffix + (text == null ? "" : "-packages")),
             Runtime.getRuntime().maxMemory());
     for (int shard = 0; shard < shardCount; shard++) {
       shards.add(factory.open(shard, CONFIGURATION));
@@ -78,7 +96,7 @@ final class ChangingIndexes implements AutoCloseable {
       sequence = Math.min(items, sequence + GENERATION);
       apply(IntStream.range(first, (int) sequence).parallel().mapToObj(this::loaded).toList());
     }
-    while (sequence < 3L * items) {
+    while (sequence < (1 + load.changesAnItem) * items) {
       change(GENERATION);
     }
     isLoaded = true;
@@ -135,7 +153,9 @@ final class ChangingIndexes implements AutoCloseable {
   private ItemRecord loaded(int item) {
     Row row = Row.EMPTY;
     for (Group group : Group.ALL) {
-      row = row.with(cell(Write.put(item, group, ChangeStream.FIRST_VERSION), item + 1L));
+      if (load == Load.FULL || group != Group.EMBEDDING) {
+        row = row.with(cell(Write.put(item, group, ChangeStream.FIRST_VERSION), item + 1L));
+      }
     }
     return builder.build(ItemId.of(Items.id(item)), row);
   }
@@ -151,13 +171,17 @@ final class ChangingIndexes implements AutoCloseable {
     Map<Integer, List<ItemRecord>> byShard =
         records.stream().collect(Collectors.groupingBy(record -> shardOf(record.id())));
     long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    for (int shard = 0; shard < shards.size(); shard++) {
+    // Once it is timed, all the writer's work stays on this thread.
+    IntStream numbers = IntStream.range(0, shards.size());
+    (isLoaded ? numbers : numbers.parallel())
+        .forEach(shard ->
       shards
           .get(shard)
           .apply(
               CONFIGURATION,
               byShard.getOrDefault(shard, List.of()),
-              new Progress(sequence, sequence));
+              new Progress(sequence, sequence)));
+    for (int shard = 0; shard < shards.size(); shard++) {
       IndexView older = views.put(shard, shards.get(shard).openView());
       if (older != null) {
         older.release();

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import org.apache.lucene.util.LongHeap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -100,6 +101,15 @@ final class KeywordTally implements Counts.Tally {
       }
     }
 
+    /** What so many of its keywords reach, or all of them. */
+    long countOfTheFirst(int keywords) {
+      LongHeap highest = new LongHeap(keywords);
+      for (int i = 0; i < seen.length(); i++) {
+        highest.insertWithOverflow(counts[seen.intAt(i)]);
+      }
+      return highest.size() == 0 ? 0 : highest.top();
+    }
+
     /** Gives a keyword's count, and leaves 0 in its place. */
     int take(BytesRef keyword) {
       int number = keywords.find(keyword);
@@ -129,22 +139,27 @@ final class KeywordTally implements Counts.Tally {
     for (ShardCounts shard : shards.values()) {
       shard.finish();
     }
+    // One shard's commonest go first, since they lift the least count above most of the others.
+    shards.values().stream()
+        .findFirst()
+        .ifPresent(first -> offer(first, first.countOfTheFirst(facet.getDepth() + 1)));
+    shards.values().forEach(shard -> offer(shard, 0));
+    return frequent.result();
+  }
 
-    for (ShardCounts shard : shards.values()) {
-      for (int i = 0; i < shard.seen.length(); i++) {
-        if (i % MatchCollector.BATCH == 0) {
-          deadline.check();
-        }
-        int number = shard.seen.intAt(i);
-        // A keyword that reaches a total has at least an equal share of it in some shard.
-        if ((long) shard.counts[number] * shards.size() < frequent.least()) {
-          continue;
-        }
+  private void offer(ShardCounts shard, long leastInShard) {
+    for (int i = 0; i < shard.seen.length(); i++) {
+      if (i % MatchCollector.BATCH == 0) {
+        deadline.check();
+      }
+      int number = shard.seen.intAt(i);
+      long count = shard.counts[number];
+      // A keyword that reaches a total has at least an equal share of it in some shard.
+      if (count >= leastInShard && count * shards.size() >= frequent.least()) {
         BytesRef keyword = shard.keywords.value(number);
         frequent.offer(keyword, takeTotal(keyword));
       }
     }
-    return frequent.result();
   }
 
   private long takeTotal(BytesRef keyword) {

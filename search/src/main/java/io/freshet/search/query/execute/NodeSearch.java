@@ -64,13 +64,14 @@ public final class NodeSearch {
       reply.addAllSpellings(spellings.count(search.getProofread()));
     }
     if (search.getProfile()) {
+      int suggestMicros = lap();
       reply
           .addProfilesBuilder()
           .addAllShards(shards.views().keySet())
           .setHitsMicros(hitsMicros)
           .setVectorMicros(vectorMicros)
           .setCountsMicros(countsMicros)
-          .setSuggestMicros(lap());
+          .setSuggestMicros(suggestMicros);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.search.query.request;
 
+import com.google.common.collect.Lists;
 import com.google.common.base.CharMatcher;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
@@ -137,6 +138,9 @@ final class ExpressionParser {
   }
 
   private int field(String name) {
+    if (given.text().startsWith("-", token.start(1))) {
+      refuseIfCutShort(name);
+    }
     NamedField named = NamedField.indexed(configuration, name, TYPES, given);
     NumberField field =
         NumberField.newBuilder()
@@ -149,6 +153,13 @@ final class ExpressionParser {
       throw given.refuse("an expression may name " + Limits.EXPRESSION_FIELDS + " fields");
     }
     return rerank.getFieldsList().indexOf(field);
+  }
+
+  private void refuseIfCutShort(String name) {
+    List<String> known = Lists.transform(NamedField.all(configuration), NamedField::name);
+    if (!known.contains(name) && known.stream().anyMatch(other -> other.startsWith(name + "-"))) {
+      throw given.refuse("a name with a hyphen must stand in backticks, or it is a subtraction");
+    }
   }
 
   private String name(String wanted) {
