@@ -8,6 +8,7 @@ import io.freshet.search.index.column.Column;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
@@ -94,11 +95,13 @@ public final class KeywordReader {
   public int[] countAll(BitSet ordinals, Runnable checkTime) {
     int[] counts = {};
     int[] wanted = new int[DocSet.WINDOW];
+    // The last word is empty, and stands for all that would follow it.
+    long[] words = Arrays.copyOf(ordinals.toLongArray(), ordinals.length() / Long.SIZE + 2);
     for (int leaf = 0; leaf < lists.length; leaf++) {
       for (int base = 0; base < keywords.rare().get(leaf).maxDoc(); base += DocSet.WINDOW) {
         checkTime.run();
         synchronized (table) {
-          counts = countRare(leaf, base, ordinals, wanted, counts);
+          counts = countRare(leaf, base, words, wanted, counts);
         }
       }
     }
@@ -131,7 +134,7 @@ public final class KeywordReader {
   }
 
   /** Adds one window of a segment's docs to the counts, and returns those, which may have grown. */
-  private int[] countRare(int leaf, int base, BitSet ordinals, int[] wanted, int[] before) {
+  private int[] countRare(int leaf, int base, long[] ordinals, int[] wanted, int[] before) {
     SegmentView segment = keywords.rare().get(leaf);
     KeywordTable.Lists own = lists[leaf];
     own.learnAll(segment);
@@ -139,7 +142,8 @@ public final class KeywordReader {
     int count = 0;
     for (int doc = base, end = Math.min(segment.maxDoc(), base + DocSet.WINDOW); doc < end; doc++) {
       wanted[count] = doc;
-      count += ordinals.get(owners[doc]) ? 1 : 0;
+      count +=
+          (int) (ordinals[Math.min(owners[doc] >>> 6, ordinals.length - 1)] >>> owners[doc]) & 1;
     }
     count = segment.docs().retain(wanted, 0, count);
     for (int i = 0; i < count; i++) {

@@ -205,8 +205,7 @@ public final class QueryCoordinator {
     return refusing(configuration -> {
       Ticket ticket = admission.admit(body);
       long now = loop.wallMillis();
-      SearchGroup group =
-          SearchGroup.parse(body, one -> sight.read(one, configuration, now));
+      SearchGroup group = SearchGroup.parse(body, one -> sight.read(one, configuration, now));
       List<JsonNode> bodies = SearchGroup.bodies(body);
       OpenQuery<List<Answer>> query =
           new OpenQuery<>(

@@ -1,11 +1,11 @@
 package io.freshet.search.query;
 
-import io.freshet.model.config.Configuration;
 import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.wire.RankedItem;

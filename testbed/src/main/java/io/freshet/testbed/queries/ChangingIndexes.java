@@ -75,7 +75,8 @@ final class ChangingIndexes implements AutoCloseable {
   }
 
   /** Loads the catalogue and changes it, unless an earlier run left it in the folder. */
-  ChangingIndexes(Path folder, long seed, int items, int shardCount, Load load, @Nullable PackageList text) {
+  ChangingIndexes(
+      Path folder, long seed, int items, int shardCount, Load load, @Nullable PackageList text) {
     this.load = load;
     this.text = text;
     this.catalogue = new Catalogue(seed);
@@ -84,7 +85,13 @@ final class ChangingIndexes implements AutoCloseable {
     this.factory =
         new ShardIndexes(
             folder.resolve(
-                seed + "-" + items + "-" + shardCount + load.suffix + (text == null ? "" : "-packages")),
+                seed
+                    + "-"
+                    + items
+                    + "-"
+                    + shardCount
+                    + load.suffix
+                    + (text == null ? "" : "-packages")),
             Runtime.getRuntime().maxMemory());
     for (int shard = 0; shard < shardCount; shard++) {
       shards.add(factory.open(shard, CONFIGURATION));
@@ -175,12 +182,12 @@ final class ChangingIndexes implements AutoCloseable {
     IntStream numbers = IntStream.range(0, shards.size());
     (isLoaded ? numbers : numbers.parallel())
         .forEach(shard ->
-      shards
-          .get(shard)
-          .apply(
-              CONFIGURATION,
-              byShard.getOrDefault(shard, List.of()),
-              new Progress(sequence, sequence)));
+            shards
+                .get(shard)
+                .apply(
+                    CONFIGURATION,
+                    byShard.getOrDefault(shard, List.of()),
+                    new Progress(sequence, sequence)));
     for (int shard = 0; shard < shards.size(); shard++) {
       IndexView older = views.put(shard, shards.get(shard).openView());
       if (older != null) {

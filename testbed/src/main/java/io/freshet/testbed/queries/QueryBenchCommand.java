@@ -64,7 +64,8 @@ public final class QueryBenchCommand implements Subcommand {
 
   @Option(
       names = "--load",
-      description = "FULL, or QUICK for an index with no vectors and a twentieth of the changes. Default: ${DEFAULT-VALUE}.")
+      description =
+          "FULL, or QUICK for an index with no vectors and a twentieth of the changes. Default: ${DEFAULT-VALUE}.")
   private ChangingIndexes.Load load = ChangingIndexes.Load.FULL;
 
   @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
@@ -144,7 +145,8 @@ public final class QueryBenchCommand implements Subcommand {
   private void timeIndexes(Map<String, Supplier<ObjectNode>> kinds, QueryKinds draws)
       throws IOException {
     LocalSearches node = new LocalSearches(ChangingIndexes.CONFIGURATION);
-    try (ChangingIndexes indexes = new ChangingIndexes(subject.folder, seed, items, shards, load, text)) {
+    try (ChangingIndexes indexes =
+        new ChangingIndexes(subject.folder, seed, items, shards, load, text)) {
       print(
           "CPU microseconds",
           kinds,

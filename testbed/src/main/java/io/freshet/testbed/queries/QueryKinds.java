@@ -22,7 +22,8 @@ final class QueryKinds {
       "{'boost_when':[{'filter':{'quality.score':{'gte':0.9}},'factor':1.5}]}";
   private static final String DECAY =
       "{'boost':{'catalog.published_at':{'weight':0.5,'half_life':'52w'}}}";
-  private static final String RERANK = "{'rerank':{'score':'score * log10(10 + engagement.views)'}}";
+  private static final String RERANK =
+      "{'rerank':{'score':'score * log10(10 + engagement.views)'}}";
 
   private final Dice dice;
   private final @Nullable PackageList text;
@@ -101,7 +102,9 @@ final class QueryKinds {
     kinds.put("results-page", () -> shaped(plainPage.get(), items));
     kinds.put("tutorial-page", () -> asInTheTutorial(shaped(plainPage.get(), items)));
     kinds.put("vector", vector);
-    kinds.put("vector-boost", () -> vector.get().setAll(with("{'boost':{'quality.score':{'weight':0.5,'max':1}}}")));
+    kinds.put(
+        "vector-boost",
+        () -> vector.get().setAll(with("{'boost':{'quality.score':{'weight':0.5,'max':1}}}")));
     kinds.put("vector-boost-when", () -> vector.get().setAll(with(BOOST_WHEN)));
     kinds.put("vector-unfiltered", () -> vector.get().without("filter"));
     kinds.put("hybrid", () -> vector.get().put("q", words(2)));

@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import org.apache.lucene.util.LongHeap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.apache.lucene.util.LongHeap;
 
 /**
  * Counts keywords by their numbers in each shard, and looks at the text of only the frequent ones.

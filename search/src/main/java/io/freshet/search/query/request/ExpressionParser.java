@@ -1,7 +1,7 @@
 package io.freshet.search.query.request;
 
-import com.google.common.collect.Lists;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldType;
