@@ -40,3 +40,19 @@ and looks just like one without a vector.
 
 The four stages of a run are always timed, which takes five reads of the clock, so that the log of slow searches has them. Nodes read the clock only for a profile.
 The log is limited to five lines a second for each of slow, refused and failed searches, and decides that before it formats anything, since an overload refuses thousands a second.
+
+## The page at 7 million items
+
+The target was three times a plain search that counts the same facets. **It was missed**, if the plain search needs every word. These are mean ms of CPU, in eight shards, beside a load of 50 to 70 on 32 cores.
+
+| Code | `plain-page` | `page-of-any` | `results-page` | `tutorial-page` |
+|---|---|---|---|---|
+| Before | 20.3 | 49.9 | 57.9 | 66.5 |
+| One shard's commonest keywords are merged first | 20.7 | 41.5 | 48.7 | 73.7 |
+| That, and the pass over a field tests plain words of bits | 17.4 | 51.5 | 57.6 | 68.0 |
+
+The noise is larger than either change, so neither gain is shown by itself. One further pair of `page-of-any`, before and with both, gave 65.6 and 47.4.
+
+`match: best` counts every item that has any of the words, and that alone is 2 to 3 times the plain search. In the tutorial's page, about 55% of the time is the facet of tags and 27% is ranking.
+The guess that `suggest` would matter was wrong: it does not show in the profile. A faster facet helps the plain search as much, and so leaves the ratio.
+What would change it is a facet whose cost does not follow the matches, such as tags stored in the order of the text's docs, or a count by sample that says it is not exact.
