@@ -29,8 +29,13 @@ public record NodeProcess(long pid, Path data) {
     command.add(mark(data));
     command.add("-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"));
     command.addAll(javaArguments);
+    ProcessBuilder builder = new ProcessBuilder(command);
+    // As in bin/freshet.
+    builder
+        .environment()
+        .putIfAbsent("MALLOC_ARENA_MAX", Integer.toString(Runtime.getRuntime().availableProcessors()));
     Process process =
-        new ProcessBuilder(command)
+        builder
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log(data).toFile()))

@@ -120,8 +120,7 @@ public final class BestOfTerms extends WeightedDocs {
   static WeightedDocs ofEntries(int[] entries, int maxDoc) {
     int ceiling = Arrays.stream(entries).map(entry -> entry & CODE_MASK).max().orElse(0);
     if (entries.length <= maxDoc / DOCS_PER_LISTED_POSTING) {
-      return new ListPostings(
-          PostingList.ofEntries(entries), entries.length, ceiling, NumberLists.NONE);
+      return new HeapPostings(entries, entries.length, ceiling);
     }
     byte[] codes = codesFor(maxDoc);
     for (int entry : entries) {
@@ -145,7 +144,7 @@ public final class BestOfTerms extends WeightedDocs {
         entries[count++] = entries[i];
       }
     }
-    return new ListPostings(PostingList.ofEntries(entries), count, ceiling, NumberLists.NONE);
+    return new HeapPostings(entries, count, ceiling);
   }
 
   /** About how much heap the result of a {@link Builder} takes. */

@@ -18,6 +18,7 @@ final class BitPostings extends Postings {
   private static final int MOST_DOCS_PER_POSTING = 32;
 
   private final MemorySegment file;
+  private final int maxDoc;
   private final int blocks;
   private final long bits;
   private final long ranks;
@@ -28,6 +29,7 @@ final class BitPostings extends Postings {
       MemorySegment file, long offset, int maxDoc, int count, int ceiling, NumberLists gaps) {
     super(count, ceiling, gaps);
     this.file = file;
+    this.maxDoc = maxDoc;
     blocks = Math.ceilDiv(maxDoc, Long.SIZE);
     bits = offset;
     ranks = bits + (long) Long.BYTES * blocks;
@@ -150,7 +152,7 @@ final class BitPostings extends Postings {
 
   @Override
   public List<Tier> tiers() {
-    return tiersAt(file, codes + count);
+    return tiersAt(file, codes + count, maxDoc);
   }
 
   @Override

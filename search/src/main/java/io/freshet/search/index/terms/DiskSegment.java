@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>for each term, its {@link StoredLists} of positions, and then its docs as {@link
- *       ListPostings} or {@link BitPostings}, and if they are many its {@link Tier}s;
+ *       PackedPostings} or {@link BitPostings}, and if they are many its {@link Tier}s;
  *   <li>the docs' {@link Layout}s;
  *   <li>the terms in order. Each is one of {@link Keys}, with its count of docs as the value, and
  *       then a long with the offset of its docs and its highest code;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored {
   static final String FORMAT = "FreshetTerms";
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   static final int TERMS_PER_SAMPLE = 16;
   static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -166,7 +166,7 @@ final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored 
     NumberLists gaps = lists(docs, count, StoredLists.POSITIONS_SKIP_BITS);
     return BitPostings.suits(count, maxDoc)
         ? new BitPostings(file, docs, maxDoc, count, ceiling, gaps)
-        : new ListPostings(file, docs, count, ceiling, gaps);
+        : new PackedPostings(file, docs, maxDoc, count, ceiling, gaps);
   }
 
   @Override

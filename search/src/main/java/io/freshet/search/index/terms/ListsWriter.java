@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import com.google.common.primitives.UnsignedInts;
 import static io.freshet.search.index.terms.StoredLists.DIGIT_BITS;
 import static io.freshet.search.index.terms.StoredLists.END;
 import static io.freshet.search.index.terms.StoredLists.MORE;
@@ -145,8 +146,9 @@ final class ListsWriter {
 
   void finish() throws IOException {
     flush();
+    long table = out.getFilePointer();
     for (int i = 0; i < Math.ceilDiv(lists, skipMask + 1); i++) {
-      out.writeLong(skips[i]);
+      out.writeInt(UnsignedInts.checkedCast(table - skips[i]));
     }
   }
 }

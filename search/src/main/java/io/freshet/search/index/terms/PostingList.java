@@ -5,7 +5,7 @@ import org.apache.lucene.util.IntsRefBuilder;
 
 /** One term's postings in a {@link PostingPool}, and the gaps between its positions. */
 final class PostingList extends NumberLists {
-  static final PostingList EMPTY = ofEntries(new int[0]);
+  
 
   private final int[] pool;
 

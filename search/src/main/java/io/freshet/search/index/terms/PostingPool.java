@@ -274,12 +274,12 @@ final class PostingPool {
     VarHandle.loadLoadFence();
     PostingList list =
         PostingList.of(pool, firstSlices[id], stride, countOf(state), extent.repeats);
-    ListPostings all = new ListPostings(list, countOf(state), extent.ceiling, list);
+    ListPostings all = new HeapPostings(list, countOf(state), extent.ceiling, list);
     if (lastDocOf(state) < extent.maxDoc) {
       return all;
     }
     int count = all.seek(extent.maxDoc);
-    return count == 0 ? null : new ListPostings(list, count, extent.ceiling, list);
+    return count == 0 ? null : new HeapPostings(list, count, extent.ceiling, list);
   }
 
   /**

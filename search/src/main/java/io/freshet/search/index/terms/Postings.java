@@ -37,9 +37,9 @@ public abstract class Postings extends WeightedDocs {
   }
 
   /** Only stored text has tiers, and they follow its docs. */
-  final List<Tier> tiersAt(MemorySegment file, long afterDocs) {
+  final List<Tier> tiersAt(MemorySegment file, long afterDocs, int maxDoc) {
     return count >= Tier.LEAST_POSTINGS && gaps instanceof StoredLists
-        ? Tier.read(file, afterDocs, ceiling)
+        ? Tier.read(file, afterDocs, maxDoc, ceiling)
         : List.of();
   }
 
@@ -96,8 +96,7 @@ public abstract class Postings extends WeightedDocs {
     for (int i = 0; i < entries.length(); i++) {
       highest = Math.max(highest, entries.intAt(i) & CODE_MASK);
     }
-    return new ListPostings(
-        PostingList.ofEntries(entries.ints()), entries.length(), highest, NumberLists.NONE);
+    return new HeapPostings(entries.ints(), entries.length(), highest);
   }
 
   public final void forEachDoc(IntConsumer each) {

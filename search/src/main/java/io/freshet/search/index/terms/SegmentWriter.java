@@ -39,7 +39,7 @@ final class SegmentWriter {
   private final ListsWriter positions;
   private final int[] batch = new int[BATCH];
   private final int[] newDocsOfBatch = new int[BATCH];
-  private final byte[] bytesOfBatch = new byte[Integer.BYTES * BATCH];
+  
   private final LongsRef samples = new LongsRef();
   private final DocOrder order;
   private final int maxDoc;
@@ -179,10 +179,10 @@ final class SegmentWriter {
     if (BitPostings.suits(count, maxDoc)) {
       BitPostings.write(entries, count, maxDoc, out);
     } else {
-      writeEntries();
+      PackedPostings.write(entries, 0, count, maxDoc, ceiling, out);
     }
     if (isText && count >= Tier.LEAST_POSTINGS) {
-      Tier.write(entries, count, maxDoc, out);
+      Tier.write(entries, count, maxDoc, ceiling, out);
     }
     if (termCount++ % DiskSegment.TERMS_PER_SAMPLE == 0) {
       samples.longs = ArrayUtil.grow(samples.longs, samples.length + 1);
@@ -196,16 +196,6 @@ final class SegmentWriter {
     terms.writeLong(docsAt << CODE_BITS | ceiling);
   }
 
-  private void writeEntries() throws IOException {
-    for (int first = 0; first < count; first += BATCH) {
-      int length = Math.min(BATCH, count - first);
-      for (int i = 0; i < length; i++) {
-        BitUtil.VH_LE_INT.set(bytesOfBatch, Integer.BYTES * i, entries[first + i]);
-      }
-      out.writeBytes(bytesOfBatch, Integer.BYTES * length);
-    }
-  }
-
   private void take(Source source, Postings held, boolean isMarker) throws IOException {
     int[] byDoc = order.moves[source.number];
     Postings postings = held;
@@ -214,7 +204,7 @@ final class SegmentWriter {
     if (!isInOrder && sources.size() == 1 && held.gaps instanceof PostingList list) {
       sortingRoom = ArrayUtil.growNoCopy(sortingRoom, 2 * held.count);
       PostingList sorted = list.bySection(held.count, byDoc, sortingRoom);
-      postings = new ListPostings(sorted, held.count, held.ceiling(), sorted);
+      postings = new HeapPostings(sorted, held.count, held.ceiling(), sorted);
       isInOrder = true;
     }
     moves = ArrayUtil.grow(moves, taken + postings.count);

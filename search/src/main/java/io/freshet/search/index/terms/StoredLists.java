@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import static io.freshet.search.index.terms.DiskSegment.INT;
 import static io.freshet.search.index.terms.DiskSegment.LONG;
 
 import java.io.IOException;
@@ -10,7 +11,7 @@ import org.apache.lucene.util.IntsRefBuilder;
 /**
  * Lists in a file, for any thread. A byte holds six bits of a number, a bit that says that more
  * follow, and a bit that ends the list. So lists are skipped by counting bits. After the bytes
- * comes a table with the offset of every so many lists.
+ * comes a table of unsigned ints, which say how far before it every so many lists start.
  */
 final class StoredLists extends NumberLists {
   static final int POSITIONS_SKIP_BITS = 5;
@@ -31,13 +32,13 @@ final class StoredLists extends NumberLists {
    */
   StoredLists(MemorySegment file, long end, int lists, int skipBits) {
     this.file = file;
-    this.table = end - (long) Long.BYTES * Math.ceilDiv(lists, 1 << skipBits);
+    this.table = end - (long) Integer.BYTES * Math.ceilDiv(lists, 1 << skipBits);
     this.skipBits = skipBits;
     this.lists = lists;
   }
 
   private long skipOf(int index) {
-    return file.get(LONG, table + (long) Long.BYTES * (index >>> skipBits));
+    return table - Integer.toUnsignedLong(file.get(INT, table + (long) Integer.BYTES * (index >>> skipBits)));
   }
 
   @Override

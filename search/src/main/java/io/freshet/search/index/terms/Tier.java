@@ -18,8 +18,8 @@ import org.apache.lucene.util.IntsRefBuilder;
  * tier has the highest codes, and each is about as long as all before it. A search that finds its
  * hits in the first few never reads the rest of the term.
  *
- * <p>Tiers are stored as ints: their number, each one's end followed by its {@code ceilingAfter},
- * and then the entries.
+ * <p>Tiers are stored as ints for their number and for each one's end followed by its {@code
+ * ceilingAfter}, and then as {@link PackedPostings}.
  *
  * @param ceilingAfter no posting that is in neither this tier nor an earlier one has a higher code
  */
@@ -34,15 +34,15 @@ public record Tier(ListPostings docs, int ceilingAfter) {
   private static final int DOCS_PER_ENTRY = 24;
 
   /** Only for a term that has {@link #LEAST_POSTINGS}. */
-  static void write(int[] entries, int count, int maxDoc, IndexOutput out) throws IOException {
+  static void write(int[] entries, int count, int maxDoc, int ceiling, IndexOutput out) throws IOException {
     IntsRefBuilder heads = new IntsRefBuilder();
     int[] tiered = select(entries, count, maxDoc, heads);
     out.writeInt(heads.length());
     for (int i = 0; i < heads.length(); i++) {
       out.writeInt(heads.intAt(i));
     }
-    for (int entry : tiered) {
-      out.writeInt(entry);
+    for (Span span : spans(heads.length(), heads::intAt, ceiling)) {
+      PackedPostings.write(tiered, span.start, span.end, maxDoc, span.ceiling, out);
     }
   }
 
@@ -50,16 +50,12 @@ public record Tier(ListPostings docs, int ceilingAfter) {
   static List<Tier> of(int[] entries, int maxDoc, int ceiling) {
     IntsRefBuilder heads = new IntsRefBuilder();
     int[] tiered = select(entries, entries.length, maxDoc, heads);
-    return cut(
-        heads.length(),
-        heads::intAt,
-        ceiling,
-        (start, end, highest) ->
-            new ListPostings(
-                PostingList.ofEntries(Arrays.copyOfRange(tiered, start, end)),
-                end - start,
-                highest,
-                NumberLists.NONE));
+    List<Tier> tiers = new ArrayList<>();
+    for (Span span : spans(heads.length(), heads::intAt, ceiling)) {
+      int[] own = Arrays.copyOfRange(tiered, span.start, span.end);
+      tiers.add(new Tier(new HeapPostings(own, own.length, span.ceiling), span.ceilingAfter));
+    }
+    return tiers;
   }
 
   /** Returns the tiers' entries, and adds each tier's end and ceiling to the heads. */
@@ -93,34 +89,31 @@ public record Tier(ListPostings docs, int ceilingAfter) {
     return tiered;
   }
 
-  static List<Tier> read(MemorySegment file, long offset, int ceiling) {
+  static List<Tier> read(MemorySegment file, long offset, int maxDoc, int ceiling) {
     int count = file.get(INT, offset);
-    long entries = offset + Integer.BYTES * (1L + count);
-    return cut(
-        count,
-        tier -> file.get(INT, offset + Integer.BYTES * (1L + tier)),
-        ceiling,
-        (start, end, highest) ->
-            new ListPostings(
-                file,
-                entries + (long) Integer.BYTES * start,
-                end - start,
-                highest,
-                NumberLists.NONE));
-  }
-
-  private interface Entries {
-    ListPostings between(int start, int end, int ceiling);
-  }
-
-  private static List<Tier> cut(int count, IntUnaryOperator heads, int ceiling, Entries entries) {
+    long at = offset + Integer.BYTES * (1L + count);
     List<Tier> tiers = new ArrayList<>(count);
-    for (int i = 0, start = 0, highest = ceiling; i < count; i++) {
-      int head = heads.applyAsInt(i);
-      tiers.add(new Tier(entries.between(start, head >>> CODE_BITS, highest), head & CODE_MASK));
-      start = head >>> CODE_BITS;
-      highest = head & CODE_MASK;
+    for (Span span :
+        spans(count, tier -> file.get(INT, offset + Integer.BYTES * (1L + tier)), ceiling)) {
+      PackedPostings docs =
+          new PackedPostings(file, at, maxDoc, span.end - span.start, span.ceiling, NumberLists.NONE);
+      tiers.add(new Tier(docs, span.ceilingAfter));
+      at = docs.end();
     }
     return tiers;
+  }
+
+  /** One tier's place among the entries of all. */
+  private record Span(int start, int end, int ceiling, int ceilingAfter) {}
+
+  private static Span[] spans(int count, IntUnaryOperator heads, int ceiling) {
+    Span[] spans = new Span[count];
+    for (int i = 0, start = 0, highest = ceiling; i < count; i++) {
+      int head = heads.applyAsInt(i);
+      spans[i] = new Span(start, head >>> CODE_BITS, highest, head & CODE_MASK);
+      start = spans[i].end;
+      highest = spans[i].ceilingAfter;
+    }
+    return spans;
   }
 }

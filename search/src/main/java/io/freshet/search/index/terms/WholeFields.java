@@ -49,8 +49,7 @@ public final class WholeFields {
     });
     return found.length() == 0
         ? DocSets.NONE
-        : new ListPostings(
-            PostingList.ofEntries(found.ints()), found.length(), 0, NumberLists.NONE);
+        : new HeapPostings(found.ints(), found.length(), 0);
   }
 
   public static boolean isMarker(BytesRef term) {

@@ -1,5 +1,6 @@
 package io.freshet.search.index.upkeep;
 
+import java.lang.foreign.Arena;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -13,24 +14,33 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 
 /**
- * Writes a file that is durable once it is closed. It goes to the disk in steps, or else the kernel
+ * Writes a file, on one thread, that is durable once it is closed. It goes to the disk in steps, or else the kernel
  * would save it all at once, and hold up the fsyncs that writers wait for.
  */
 public final class NewFile extends OutputStream {
-  /** Lucene's folders write 8 KiB at a time, which costs the kernel several times what it need. */
-  private static final int BUFFER_BYTES = 256 << 10;
+  /**
+   * A write of a whole huge page, at a multiple of its size, lets Linux cache the file in such
+   * pages. Searches then seldom miss the TLB, and seldom-read files do not push the file out.
+   */
+  private static final int WRITE_BYTES = 2 << 20;
+
+  private static final int BUFFER_BYTES = 8 << 10;
 
   private static final int STEP_BYTES = 8 << 20;
 
   private final Path path;
   private final FileChannel file;
   private final boolean staysCached;
+  private final Arena arena;
+  private final ByteBuffer unwritten;
   private long unsaved;
 
   private NewFile(Path path, boolean staysCached) throws IOException {
     this.path = path;
     this.staysCached = staysCached;
     file = FileChannel.open(path, CREATE_NEW, WRITE);
+    arena = Arena.ofConfined();
+    unwritten = arena.allocate(WRITE_BYTES).asByteBuffer();
   }
 
   /** For a file that searches will read. */
@@ -55,13 +65,24 @@ public final class NewFile extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int from, int length) throws IOException {
-    ByteBuffer rest = ByteBuffer.wrap(bytes, from, length);
-    while (rest.hasRemaining()) {
-      unsaved += file.write(rest);
+    for (int done = 0; done < length; ) {
+      int part = Math.min(length - done, unwritten.remaining());
+      unwritten.put(bytes, from + done, part);
+      done += part;
+      if (!unwritten.hasRemaining()) {
+        writeOut();
+      }
     }
     if (unsaved >= STEP_BYTES) {
       save();
     }
+  }
+
+  private void writeOut() throws IOException {
+    for (unwritten.flip(); unwritten.hasRemaining(); ) {
+      unsaved += file.write(unwritten);
+    }
+    unwritten.clear();
   }
 
   private void save() throws IOException {
@@ -74,7 +95,8 @@ public final class NewFile extends OutputStream {
 
   @Override
   public void close() throws IOException {
-    try (file) {
+    try (file; arena) {
+      writeOut();
       save();
     }
   }

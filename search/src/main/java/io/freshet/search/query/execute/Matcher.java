@@ -191,7 +191,7 @@ final class Matcher {
       }
       if (end > first) {
         int from = first == 0 ? 0 : list.seek(first * WINDOW);
-        int to = end == most.length ? (int) list.size() : list.seek(end * WINDOW);
+        int to = end == most.length ? (int) list.size() : list.seekOnward(end * WINDOW);
         count = followList(list, from, to, count, sets, delivery);
       }
     }
