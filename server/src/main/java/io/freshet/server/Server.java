@@ -15,6 +15,7 @@ import io.freshet.search.index.ShardIndexes;
 import io.freshet.server.http.Door;
 import io.freshet.server.http.HttpListener;
 import io.freshet.server.http.Route;
+import io.freshet.server.resources.HeapTrimmer;
 import io.freshet.server.resources.NodeSizes;
 import io.freshet.server.resources.ResourceWatch;
 import io.freshet.server.routes.Api;
@@ -168,6 +169,7 @@ public final class Server implements AutoCloseable {
             indexes::heldBytes,
             node::loading,
             node.control()::uses));
+    own(new HeapTrimmer(settings.data()));
     return node;
   }
 

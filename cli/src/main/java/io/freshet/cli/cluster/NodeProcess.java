@@ -33,7 +33,8 @@ public record NodeProcess(long pid, Path data) {
     // As in bin/freshet.
     builder
         .environment()
-        .putIfAbsent("MALLOC_ARENA_MAX", Integer.toString(Runtime.getRuntime().availableProcessors()));
+        .putIfAbsent(
+            "MALLOC_ARENA_MAX", Integer.toString(Runtime.getRuntime().availableProcessors()));
     Process process =
         builder
             .redirectInput(new File("/dev/null"))

@@ -1,10 +1,10 @@
 package io.freshet.search.index.terms;
 
-import com.google.common.primitives.UnsignedInts;
 import static io.freshet.search.index.terms.StoredLists.DIGIT_BITS;
 import static io.freshet.search.index.terms.StoredLists.END;
 import static io.freshet.search.index.terms.StoredLists.MORE;
 
+import com.google.common.primitives.UnsignedInts;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

@@ -5,7 +5,6 @@ import org.apache.lucene.util.IntsRefBuilder;
 
 /** One term's postings in a {@link PostingPool}, and the gaps between its positions. */
 final class PostingList extends NumberLists {
-  
 
   private final int[] pool;
 

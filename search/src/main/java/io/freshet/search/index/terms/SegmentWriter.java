@@ -20,7 +20,6 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.LongsRef;
@@ -39,7 +38,7 @@ final class SegmentWriter {
   private final ListsWriter positions;
   private final int[] batch = new int[BATCH];
   private final int[] newDocsOfBatch = new int[BATCH];
-  
+
   private final LongsRef samples = new LongsRef();
   private final DocOrder order;
   private final int maxDoc;

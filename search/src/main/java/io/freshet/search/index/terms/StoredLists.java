@@ -38,7 +38,9 @@ final class StoredLists extends NumberLists {
   }
 
   private long skipOf(int index) {
-    return table - Integer.toUnsignedLong(file.get(INT, table + (long) Integer.BYTES * (index >>> skipBits)));
+    return table
+        - Integer.toUnsignedLong(
+            file.get(INT, table + (long) Integer.BYTES * (index >>> skipBits)));
   }
 
   @Override

@@ -34,7 +34,8 @@ public record Tier(ListPostings docs, int ceilingAfter) {
   private static final int DOCS_PER_ENTRY = 24;
 
   /** Only for a term that has {@link #LEAST_POSTINGS}. */
-  static void write(int[] entries, int count, int maxDoc, int ceiling, IndexOutput out) throws IOException {
+  static void write(int[] entries, int count, int maxDoc, int ceiling, IndexOutput out)
+      throws IOException {
     IntsRefBuilder heads = new IntsRefBuilder();
     int[] tiered = select(entries, count, maxDoc, heads);
     out.writeInt(heads.length());
@@ -96,7 +97,8 @@ public record Tier(ListPostings docs, int ceilingAfter) {
     for (Span span :
         spans(count, tier -> file.get(INT, offset + Integer.BYTES * (1L + tier)), ceiling)) {
       PackedPostings docs =
-          new PackedPostings(file, at, maxDoc, span.end - span.start, span.ceiling, NumberLists.NONE);
+          new PackedPostings(
+              file, at, maxDoc, span.end - span.start, span.ceiling, NumberLists.NONE);
       tiers.add(new Tier(docs, span.ceilingAfter));
       at = docs.end();
     }

@@ -47,9 +47,7 @@ public final class WholeFields {
         }
       }
     });
-    return found.length() == 0
-        ? DocSets.NONE
-        : new HeapPostings(found.ints(), found.length(), 0);
+    return found.length() == 0 ? DocSets.NONE : new HeapPostings(found.ints(), found.length(), 0);
   }
 
   public static boolean isMarker(BytesRef term) {

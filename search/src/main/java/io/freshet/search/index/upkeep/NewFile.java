@@ -1,12 +1,12 @@
 package io.freshet.search.index.upkeep;
 
-import java.lang.foreign.Arena;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.freshet.runtime.disk.PageCache;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -14,8 +14,8 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 
 /**
- * Writes a file, on one thread, that is durable once it is closed. It goes to the disk in steps, or else the kernel
- * would save it all at once, and hold up the fsyncs that writers wait for.
+ * Writes a file, on one thread, that is durable once it is closed. It goes to the disk in steps, or
+ * else the kernel would save it all at once, and hold up the fsyncs that writers wait for.
  */
 public final class NewFile extends OutputStream {
   /**
@@ -95,7 +95,8 @@ public final class NewFile extends OutputStream {
 
   @Override
   public void close() throws IOException {
-    try (file; arena) {
+    try (file;
+        arena) {
       writeOut();
       save();
     }

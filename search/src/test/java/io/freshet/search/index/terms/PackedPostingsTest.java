@@ -21,7 +21,11 @@ class PackedPostingsTest {
       int from = random.nextBoolean() ? 0 : random.nextInt(maxDoc);
       int to = random.nextBoolean() ? maxDoc : Math.min(maxDoc, from + 1 + random.nextInt(3000));
       int[] docs =
-          random.ints(random.nextInt(1 << random.nextInt(13)), from, to).sorted().distinct().toArray();
+          random
+              .ints(random.nextInt(1 << random.nextInt(13)), from, to)
+              .sorted()
+              .distinct()
+              .toArray();
       int ceiling = random.nextInt(1 << random.nextInt(CODE_BITS + 1));
       int[] entries =
           Arrays.stream(docs).map(doc -> doc << CODE_BITS | random.nextInt(ceiling + 1)).toArray();
@@ -37,7 +41,9 @@ class PackedPostingsTest {
       }
 
       int[] asked =
-          IntStream.concat(random.ints(200, 0, maxDoc + 100), Arrays.stream(docs)).sorted().toArray();
+          IntStream.concat(random.ints(200, 0, maxDoc + 100), Arrays.stream(docs))
+              .sorted()
+              .toArray();
       int[] found = Arrays.stream(asked).map(doc -> Arrays.binarySearch(docs, doc)).toArray();
       assertThat(Arrays.stream(asked).map(packed::seek).toArray())
           .as("seed %d", seed)
@@ -45,7 +51,8 @@ class PackedPostingsTest {
       int[] codes = new int[asked.length];
       packed.codes(asked, asked.length, codes);
       assertThat(codes)
-          .isEqualTo(Arrays.stream(found).map(at -> at < 0 ? 0 : entries[at] & CODE_MASK).toArray());
+          .isEqualTo(
+              Arrays.stream(found).map(at -> at < 0 ? 0 : entries[at] & CODE_MASK).toArray());
       int[] kept = asked.clone();
       assertThat(Arrays.copyOf(kept, packed.retain(kept, 0, kept.length)))
           .isEqualTo(Arrays.stream(found).filter(at -> at >= 0).map(at -> docs[at]).toArray());
