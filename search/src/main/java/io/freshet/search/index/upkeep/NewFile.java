@@ -35,6 +35,7 @@ public final class NewFile extends OutputStream {
   private final ByteBuffer unwritten;
   private long unsaved;
 
+  @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.
   private NewFile(Path path, boolean staysCached) throws IOException {
     this.path = path;
     this.staysCached = staysCached;
