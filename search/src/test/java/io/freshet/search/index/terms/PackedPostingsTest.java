@@ -61,7 +61,7 @@ class PackedPostingsTest {
 
   @Test
   void aPostingOfOneDocInAHundredTakesUnderTwoAndAHalfBytes() throws IOException {
-    int[] entries = IntStream.range(0, 10_000).map(i -> 100 * i << CODE_BITS | 200).toArray();
+    int[] entries = IntStream.range(0, 10_000).map(i -> ((100 * i) << CODE_BITS) | 200).toArray();
     assertThat(packed(entries, 1_000_000, 200).end()).isLessThan(25_000);
   }
 
