@@ -229,7 +229,7 @@ public final class QueryCoordinator {
               () -> {
                 ClusterMap map = requireNonNull(cluster.map());
                 if (replicas.isWide(map)) {
-                  query.batch(1 / replicas.largestShare(map));
+                  query.batch(replicas.width(map));
                 }
                 return awaitTurn(ticket, query, QueryCoordinator::longestWait);
               });
@@ -312,7 +312,7 @@ public final class QueryCoordinator {
     if (!isWide(shards.apply(request.search(), map), map)) {
       return completedFuture(true);
     }
-    query.batch(1 / replicas.largestShare(map));
+    query.batch(replicas.width(map));
     if (!HandedSearches.suits(request)) {
       return completedFuture(true);
     }
@@ -355,7 +355,7 @@ public final class QueryCoordinator {
                         ShardsInPlay::of,
                         memory)
                     : failedFuture(new UnavailableException("the index has changed")));
-    query.batch(1 / replicas.largestShare(map));
+    query.batch(replicas.width(map));
     CompletableFuture<Answer> answer = start(query, Fence.NONE, () -> completedFuture(true));
     CompletableFuture<Page> page =
         answer.handle(

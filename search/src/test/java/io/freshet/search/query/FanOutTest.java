@@ -85,6 +85,15 @@ class FanOutTest {
   }
 
   @Test
+  void oneNodeWithASecondShardDoesNotEndTheRelays(@TempDir Path folder) {
+    try (TestCluster uneven = new TestCluster(7, folder, 32, 33, 1)) {
+      uneven.world.network().observe(sent::add);
+      uneven.search(MOST_VIEWED);
+      assertThat(sent).map(message -> message.header().name()).contains(Scatter.RELAY.name());
+    }
+  }
+
+  @Test
   void aBatchGoesThroughTheRelaysAsOneCall() {
     List<CompletableFuture<SearchResult>> batch =
         Stream.generate(() -> cluster.gateway().queries.search(json(MOST_VIEWED)))

@@ -65,6 +65,7 @@ public final class ReplicaChooser {
   private Set<NodeId> hubs = Set.of();
   private List<Integer> lagging = List.of();
   private double largestShare = 1;
+  private int width = 1;
   private long mapVersion = Long.MIN_VALUE;
   private double savedHedges = MOST_SAVED_HEDGES;
 
@@ -86,6 +87,15 @@ public final class ReplicaChooser {
     return largestShare;
   }
 
+  /**
+   * About how many nodes a search of every shard asks. It goes by the median node, so that one
+   * which stands in for another does not change how all searches travel.
+   */
+  public int width(ClusterMap map) {
+    follow(map);
+    return width;
+  }
+
   /** Names the hubs that are in use, which are spared the ranking. */
   public void spare(Set<NodeId> hubsInUse) {
     hubs = hubsInUse;
@@ -102,7 +112,7 @@ public final class ReplicaChooser {
 
   /** Whether a search of every shard takes so many calls that they are worth batching. */
   public boolean isWide(ClusterMap map) {
-    return largestShare(map) * LEAST_WIDE_CALLS <= 1;
+    return width(map) >= LEAST_WIDE_CALLS;
   }
 
   /**
@@ -233,9 +243,11 @@ public final class ReplicaChooser {
     }
     nodes.keySet().retainAll(placed.keySet());
     detours.retain(placed.keySet());
-    largestShare =
-        placed.values().stream().mapToInt(BitSet::cardinality).max().orElse(0)
-            / (double) map.shards().size();
+    int[] held = placed.values().stream().mapToInt(BitSet::cardinality).sorted().toArray();
+    if (held.length > 0) {
+      largestShare = held[held.length - 1] / (double) map.shards().size();
+      width = map.shards().size() / held[held.length / 2];
+    }
     lagging = map.shards().stream().filter(at -> lags(map, at)).map(Placement::shard).toList();
   }
 

@@ -125,8 +125,7 @@ public final class Scatter {
   }
 
   private boolean usesRelays() {
-    return replicas.largestShare(attempt.map()) * MOST_DIRECT_CALLS < 1
-        && attempt.earlierFailures() == 0;
+    return replicas.width(attempt.map()) > MOST_DIRECT_CALLS && attempt.earlierFailures() == 0;
   }
 
   private int shardsInAGroup() {
