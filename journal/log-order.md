@@ -51,7 +51,9 @@ Either C is older and Connect has stalled, or a change was lost and C is the new
 Two assumptions are left, and `docs/kafka.md` states them beside the clocks:
 
 - The snapshot at a partition's offset 0 is taken to be exact. One whose first attempt sent nothing there looks the same (the model's seed 184). Doubting every first snapshot would leave a new user's quiet table stale after any update during it.
-- A later change in another partition counts after 20 s, and once all partitions are read. It misleads only if Connect crashes between the two partitions' writes, and stays down longer. Without it, each partition would need a change of its own. One that is under 1.5 s later counts likewise, for the clocks' sake.
+- The clocks agree. A change that is under 1.5 s later than the row's reading counts only after 20 s, for their sake.
+
+At first a later change in any partition counted, after 20 s. That misled if Connect crashed between two partitions' writes, and stayed down. Now each partition needs a change of its own, so a quiet table waits more often.
 
 The topic is the store of what waits. A change that a later one replaces whole is not kept. With 16 MB waiting, the reader follows only those rows, and then goes back to where it began to skip.
 Two first versions failed in the model. Leaving out a MariaDB change with a later time let its copy pass for new. Going back to the last commit looped for ever on a change that loses by its life, and so leaves no trace.

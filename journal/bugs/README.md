@@ -3,20 +3,12 @@
 One file for each bug: who found it, how it showed, its cause, its fix or attempt, its test and its cost.
 Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordinary fault. Rank 2 is any other loss, wrong answer, crash or hang. Rank 3 is a late answer, a false alarm or a narrow refusal.
 
-## Open
-
-| Rank | Bug | What happened |
-|---|---|---|
-| 2 | [compressed-transaction-unnoticed](compressed-transaction-unnoticed.md) | With MySQL's `binlog_transaction_compression` on, which is not supported, a row's change can still be lost without a gap, as when the source restarts in the middle of its transaction. |
-| 2 | [reads-go-back-behind-blocking-snapshot](reads-go-back-behind-blocking-snapshot.md) | Around Debezium's blocking snapshot, or PostgreSQL's repeated initial one, a row can show older values until the stream catches up, if it changes as the snapshot begins, Kafka Connect stalls for over 20 seconds, or over 16 MB of changes wait; incremental snapshots avoid this. |
-| 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Without a `life`, a new item that comes in a Debezium snapshot can show the old item's row of another table, until that row's delete is read. |
-| 2 | [stored-padded-id-misses-takedown](stored-padded-id-misses-takedown.md) | An item that is already stored under a padded `char(n)` id from Debezium is hidden only by a takedown that spells the id with its padding. |
-
 ## Limits
 
 | Rank | Bug | What happened |
 |---|---|---|
 | 2 | [joined-csv-header-among-word-ids](joined-csv-header-among-word-ids.md) | In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread. |
+| 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Unless both tables name a `life`, a new item can show the old item's row of another table around a Debezium snapshot or after compaction, until that row's own delete is read. |
 
 ## Fixed
 
@@ -116,6 +108,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [rollback-of-linked-group-crashes-cluster](rollback-of-linked-group-crashes-cluster.md) | `config rollback` of a removed linked group stopped the nodes, and they stopped again at every start. |
 | 1 | [second-citext-table-lifts-takedowns](second-citext-table-lifts-takedowns.md) | Mapping a second table with a `citext` id renamed every item, which lifted takedowns and lost the values of other writers. |
 | 1 | [second-index-exhausts-heap](second-index-exhausts-heap.md) | A change of configuration ran a well-filled node out of heap, and again after a restart. |
+| 1 | [second-index-skips-pages](second-index-skips-pages.md) | If a node was short of memory for a moment while it built a second index, that index could lack most rows and still be taken for whole. |
 | 1 | [short-headers-exhaust-heap](short-headers-exhaust-heap.md) | About 1,300 connections with legal headers, and no key, ran a node out of heap. |
 | 1 | [snapshot-chunk-kills-nodes](snapshot-chunk-kills-nodes.md) | The snapshot of a table whose later rows are larger ran node after node out of heap. |
 | 1 | [sole-store-tables-deleted](sole-store-tables-deleted.md) | A sole store that had lost its `CURRENT` file had all its tables deleted at the second start. |
@@ -148,6 +141,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [backup-of-half-restored-cluster](backup-of-half-restored-cluster.md) | `backup` succeeded on a cluster that a restore was still loading, and that point restored items without their takedowns. |
 | 2 | [base64-decimal-read-as-digits](base64-decimal-read-as-digits.md) | Without schemas, a negative decimal of Debezium's whose base64 was all digits was read as that number. |
 | 2 | [block-in-same-transaction](block-in-same-transaction.md) | Items and their region blocks committed in one transaction, yet the items were served without the blocks for a while. |
+| 2 | [boost-when-misses-caseless-keywords](boost-when-misses-caseless-keywords.md) | A `boost_when` on a PostgreSQL `citext` column boosted nothing unless its value was written in lower case. No release had it. |
 | 2 | [bracketed-keyword-changes-unannounced](bracketed-keyword-changes-unannounced.md) | CSV keywords such as `[2024]`, which 0.3.0 stored as written, became lists or bad rows even with `--list-separator ''`, and no upgrade step said so. |
 | 2 | [bracketed-string-becomes-list](bracketed-string-becomes-list.md) | Under `--list-separator ,`, the string `[1923]` among bare keywords of JSON Lines or Parquet became the list of `1923`. |
 | 2 | [bulk-update-empties-index](bulk-update-empties-index.md) | One UPDATE of a whole table with a generated column took 99% of the items out of search. |
@@ -160,6 +154,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [compaction-hides-reinsert-or-new-id](compaction-hides-reinsert-or-new-id.md) | If compaction took unread events of Debezium's, a takedown in a row that was inserted again was dropped, and an item whose id had changed stayed served under the old one. |
 | 2 | [compaction-keeps-stale-large-value](compaction-keeps-stale-large-value.md) | If Debezium writes with Kafka transactions and compaction takes just one unread update, the placeholder in the row's next update keeps an outdated large value. |
 | 2 | [compressed-transaction-loses-change](compressed-transaction-loses-change.md) | Of two changes of one row in a compressed MySQL transaction, the later could be dropped in silence. |
+| 2 | [compressed-transaction-unnoticed](compressed-transaction-unnoticed.md) | With MySQL's `binlog_transaction_compression` on, a row's change could be lost without a gap, as when the source restarted in the middle of its transaction. |
 | 2 | [conflict-values-exhaust-heap](conflict-values-exhaust-heap.md) | One request of conflicting `expect` lines ran its gateway out of heap. |
 | 2 | [console-healthy-while-hung](console-healthy-while-hung.md) | While its node hung, the console showed "Healthy" for 30 s, and "No hits." under a word that has hits. |
 | 2 | [console-zeros-for-unknown](console-zeros-for-unknown.md) | With no shard answering, the console showed "0 items", "0 ms", "0 owed" and "0 dead letters" for figures that it did not know. |
@@ -187,6 +182,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [decomposed-query-first-letter](decomposed-query-first-letter.md) | A query in half-width katakana, or in decomposed Japanese or Korean, was searched as its first character alone. |
 | 2 | [deep-keyword-sort-kills-all-nodes](deep-keyword-sort-kills-all-nodes.md) | Three legal searches, sorted by a long keyword at a deep offset, killed all three nodes. |
 | 2 | [delete-with-empty-id-leaves-item-served](delete-with-empty-id-leaves-item-served.md) | If the id was a text or nullable column outside the table's key, a delete was never looked for by its key, and the item stayed served. |
+| 2 | [delete-without-life-spares-waiting-row](delete-without-life-spares-waiting-row.md) | If another table's row waited for its item's life, PostgreSQL's delete of that row was lost, and the new item showed the row for good. |
 | 2 | [delta-added-column-cannot-be-imported](delta-added-column-cannot-be-imported.md) | A Delta table or folder that had gained a column was refused, and the flag that the refusal advised erased that column in all files, which lifted takedowns. |
 | 2 | [deriver-gets-input-of-old-type](deriver-gets-input-of-old-type.md) | A derived group that was added after its input changed type was computed from values of the old type. |
 | 2 | [discard-cancels-approved-sweep](discard-cancels-approved-sweep.md) | If a Kafka sweep's letter was discarded within 2 s of `sources resume`, in the order that the letter asks for, the sweep was never made: deleted items stayed served, and the cluster was healthy. |
@@ -260,6 +256,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [list-in-a-string-becomes-one-keyword](list-in-a-string-becomes-one-keyword.md) | In Parquet or JSON Lines, a plain string such as `["blocked"]` was imported as one keyword, so it hid nothing, and lifted a takedown. |
 | 2 | [local-node-start-waits-for-ever](local-node-start-waits-for-ever.md) | Starting a local node waited for ever if its JVM ran below a wrapper that does not `exec`, or under another name than `java`. |
 | 2 | [lock-stops-other-tables](lock-stops-other-tables.md) | A lock on one table stopped the changes of all the source's tables, for as long as it was held. |
+| 2 | [lone-tombstone-spares-snapshots-item](lone-tombstone-spares-snapshots-item.md) | If a snapshot had brought an id's new item, and compaction then took that item's delete, the item stayed served for good. |
 | 2 | [lookup-ahead-loses-new-value](lookup-ahead-loses-new-value.md) | A lookup that ran ahead of a delete made the new item under that id lose its value for good. |
 | 2 | [lookup-lifts-ban-of-imported-link](lookup-lifts-ban-of-imported-link.md) | A lookup's reply at the stored version replaced an imported link, which lifted the ban. |
 | 2 | [lookup-lifts-imported-takedown](lookup-lifts-imported-takedown.md) | A lookup's reply at the stored version lifted a takedown, if that was imported. |
@@ -310,6 +307,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [prefix-lost-after-punctuation](prefix-lost-after-punctuation.md) | Search as one types lost the item at each apostrophe or decimal point, and within Thai words. |
 | 2 | [qualified-list-separator-lifts-takedown](qualified-list-separator-lifts-takedown.md) | An import with `--list-separator 'mod.labels=|'` split no list, so `blocked|spam` was stored as one keyword and lifted a takedown. |
 | 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut was cut failed its queries for that shard. |
+| 2 | [reads-go-back-behind-blocking-snapshot](reads-go-back-behind-blocking-snapshot.md) | Around Debezium's blocking snapshot, or PostgreSQL's repeated initial one, a row could show older values until the stream caught up, if it changed as the snapshot began, Kafka Connect stalled for over 20 seconds, or over 16 MB of changes waited. |
 | 2 | [refused-creation-stays-deleted](refused-creation-stays-deleted.md) | If staging refused an `INSERT` under a deleted id, as for its size, correcting the row did not bring the item back. |
 | 2 | [reinsert-overtakes-nameless-delete](reinsert-overtakes-nameless-delete.md) | If a new row took an id before the old row's delete had been staged, the new item kept the old one's other groups, such as its approval. |
 | 2 | [reinserted-row-of-reused-id-dropped](reinserted-row-of-reused-id-dropped.md) | When an item and its row in another table were both deleted and inserted again, and the row's revision started again, its events were dropped in silence. |
@@ -363,6 +361,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [rollback-serves-former-parent](rollback-serves-former-parent.md) | After `config rollback` of a linked group, items were served with their former parent's value, also items of a banned creator. |
 | 2 | [rollback-serves-items-hidden-by-derived-group](rollback-serves-items-hidden-by-derived-group.md) | When a derived group with `hide_when` is added, or brought back by `config rollback`, the command says that it is in force while the items that it hides are still served. |
 | 2 | [rotated-table-deletes-live-items](rotated-table-deletes-live-items.md) | If two tables took turns under three names while Freshet was stopped, reloading the idle one deleted the live items, with what other writers had given them. |
+| 2 | [rounded-vector-changes-in-a-restore](rounded-vector-changes-in-a-restore.md) | A vector with a `precision` could come out of a restore with other bytes, so that its resend was a `conflict`, or could be refused by the restore. |
 | 2 | [row-security-withdraws-items](row-security-withdraws-items.md) | After row security was switched on, each edited item vanished from search, while the source said `running`. |
 | 2 | [scan-loses-delete-of-reused-id](scan-loses-delete-of-reused-id.md) | If a deleted id was used again during a scan of the feed, its reader heard neither of the delete nor of the values that ended with it. |
 | 2 | [scan-skips-ban-of-announced-item](scan-skips-ban-of-announced-item.md) | A scan of the feed skipped the last change of a linked or derived group, such as a ban, if its input was announced during the scan. |
@@ -381,6 +380,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [stale-link-shows-former-parent](stale-link-shows-former-parent.md) | With `serve_stale`, an item showed its former parent's value, and a banned creator's new items were served. |
 | 2 | [stopped-merge-forgets-own-spelling](stopped-merge-forgets-own-spelling.md) | If a merge of PostgreSQL sources stopped one with the question about spelling, and a change of its tables then respelled its own groups, it ran on unasked, and takedowns were lost. |
 | 2 | [stopped-node-address-captures-new-cluster](stopped-node-address-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if the emptied machine of a node that was stopped without a drain was a seed of the new one. |
+| 2 | [stored-padded-id-misses-takedown](stored-padded-id-misses-takedown.md) | An item that 0.4.0 had stored under a padded `char(n)` id from Debezium was hidden only by a takedown with the padding, and nothing said so. |
 | 2 | [string-lists-cut-at-commas](string-lists-cut-at-commas.md) | Under `--list-separator 'FIELD=,'`, a string of JSON Lines or Parquet such as `[451,7]` was cut at its commas with its brackets on, and `[]` became a keyword. |
 | 2 | [sweep-keeps-value-of-recreated-item](sweep-keeps-value-of-recreated-item.md) | A sweep kept another group's value whose row was gone, if its item was deleted or created during the reload. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
@@ -536,6 +536,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [takedown-at-switch-revealed-without-yes](takedown-at-switch-revealed-without-yes.md) | A takedown that is acknowledged just before the switch of a change that removes its `hide_when` is served after the switch, though nobody said yes. |
 | 3 | [takedown-past-first-slice-throttled](takedown-past-first-slice-throttled.md) | A takedown or delete that lay past the first 2 MiB of a throttled request was throttled too. |
 | 3 | [unanswered-ids-hold-up-lookups](unanswered-ids-hold-up-lookups.md) | Hundreds of ids that a lookup service answers with 503, a closed connection or a timeout delay the lookups of healthy items, which stay hidden meanwhile. |
+| 3 | [unknown-takedowns-grow-full-node](unknown-takedowns-grow-full-node.md) | Takedowns of ids that a full node did not hold always passed, so millions of them could grow it past its room. |
 | 3 | [unserved-age-resets-on-restart](unserved-age-resets-on-restart.md) | After the restart of a shard's leader, `unserved_ms` called an old unserved takedown new. |
 | 3 | [unserved-age-restarts-at-fan-out](unserved-age-restarts-at-fan-out.md) | If a parent's copies reached a shard late, and search was then late too, `status` understated how long the change had not been served. |
 | 3 | [upgrade-forgets-slot-of-stopped-source](upgrade-forgets-slot-of-stopped-source.md) | A source that was stopped at the upgrade from 0.3.0, and then removed, kept its slot for good. |

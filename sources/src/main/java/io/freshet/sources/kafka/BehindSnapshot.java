@@ -28,10 +28,10 @@ import java.util.Set;
  */
 final class BehindSnapshot {
   static final String WORK =
-      "changes that may be older than a snapshot's rows wait until Debezium sends a later one";
+      "changes that may be older than a snapshot's rows wait until Debezium sends a later one to their partition";
 
-  /** Partitions are written in no common order. This outlasts a restart of Kafka Connect. */
-  static final Duration SPREAD = Duration.ofSeconds(20);
+  /** After a change that is only narrowly later, the stream has so long to bring more. */
+  private static final Duration GRACE = Duration.ofSeconds(20);
 
   /** By this much the clocks of Connect and the database may differ. */
   private static final long CLOCKS_MILLIS = 1500;
@@ -49,7 +49,7 @@ final class BehindSnapshot {
   /** The latest time of the changes since the last snapshot. */
   private final Map<TableInStream, Long> reached = new HashMap<>();
 
-  /** When its table was first seen past the row's reading, narrowly or in another partition. */
+  /** When its partition was first seen narrowly past the row's reading. */
   private final Map<Target, Long> seemedPassedAt = new HashMap<>();
 
   private long bytes;
@@ -187,20 +187,19 @@ final class BehindSnapshot {
 
   /**
    * The changes whose row's content can no longer come, since the stream has passed its reading.
+   * Only the row's own partition shows that: Connect may have crashed between two partitions.
    *
    * @param readUpToNanos all that the topics held at this time has been given to {@link #passed}
    */
   List<Reading> overdue(long nowNanos, long readUpToNanos) {
-    Map<Integer, Long> byTable = new HashMap<>();
-    reached.forEach((part, millis) -> byTable.merge(part.table(), millis, Math::max));
     List<Reading> passed = new ArrayList<>();
     for (Target target : List.copyOf(rows.keySet())) {
       WaitingChanges waiting = requireNonNull(rows.get(target));
-      TableInStream own = TableInStream.of(waiting.place());
-      if (reached.getOrDefault(own, 0L) >= waiting.until() + CLOCKS_MILLIS
-          || (byTable.getOrDefault(own.table(), 0L) >= waiting.until()
+      long millis = reached.getOrDefault(TableInStream.of(waiting.place()), 0L);
+      if (millis >= waiting.until() + CLOCKS_MILLIS
+          || (millis >= waiting.until()
               && readUpToNanos - seemedPassedAt.computeIfAbsent(target, _ -> nowNanos)
-                  >= SPREAD.toNanos())) {
+                  >= GRACE.toNanos())) {
         passed.addAll(release(target));
       }
     }

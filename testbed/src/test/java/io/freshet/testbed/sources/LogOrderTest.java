@@ -9,6 +9,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.sources.Sources;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** What the connector adds to the order of a database's log: epochs, and waits behind snapshots. */
@@ -96,7 +97,7 @@ class LogOrderTest extends KafkaFixture {
   }
 
   @Test
-  void changeThatMayBeOlderThanASnapshotWaitsForALaterOneAndSaysSo() {
+  void changeThatMayBeOlderThanASnapshotWaitsForALaterOneAndSaysSo() throws Exception {
     start(BY_LOG);
     event("r", "a", "copied", 100, 5001);
     event("u", "a", "doubtful", 200, 4001);
@@ -104,7 +105,13 @@ class LogOrderTest extends KafkaFixture {
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'copied'}");
 
     send(
-        1, null, "{'op':'c','after':{'id':'b','title':'later'},'source':{'lsn':300,'ts_ms':5002}}");
+        1, null, "{'op':'c','after':{'id':'b','title':'later'},'source':{'lsn':300,'ts_ms':9000}}");
+    rig.expect("b", "catalog", "{'title':'later'}");
+    // Connect may have crashed before it wrote to the row's own partition, and may stay down.
+    Thread.sleep(Duration.ofSeconds(23));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'copied'}");
+
+    event("c", "c", "later", 400, 9001);
     rig.expect("a", "catalog", "{'title':'doubtful'}");
   }
 
