@@ -22,6 +22,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import java.util.regex.Pattern;
 
 /** {@code freshet bench-sources}. */
 @Command(
@@ -40,6 +41,12 @@ public final class SourceBenchCommand implements Subcommand {
       paramLabel = "CHANGES",
       description = "Times each connector alone, on a backlog of this size. No cluster is started.")
   private @Nullable Integer backlog;
+
+  @Option(
+      names = "--only",
+      paramLabel = "REGEX",
+      description = "With --connectors, times only those whose lines have this, such as Debezium.")
+  private Pattern only = Pattern.compile("");
 
   @Option(names = "--items", description = "Items to load (default: ${DEFAULT-VALUE}).")
   private int items = 20_000;
@@ -71,14 +78,24 @@ public final class SourceBenchCommand implements Subcommand {
     PrintWriter out = spec.commandLine().getOut();
     try (Scratch scratch = local.scratch()) {
       if (backlog != null) {
-        ConnectorTimer timer = new ConnectorTimer(backlog, scratch.path());
-        timer.postgres().forEach(timed -> print(timed, out));
-        timer.kafka().forEach(timed -> print(timed, out));
+        timeConnectors(new ConnectorTimer(backlog, scratch.path()), out);
       } else {
         timeFreshness(local.builder(scratch, out::println), out);
       }
     }
     return 0;
+  }
+
+  private void timeConnectors(ConnectorTimer timer, PrintWriter out) throws IOException {
+    boolean withLog = only.matcher("postgres log").find();
+    if (withLog || only.matcher("postgres snapshot").find()) {
+      timer.postgres(withLog).forEach(timed -> print(timed, out));
+    }
+    for (ConnectorTimer.Topic topic : ConnectorTimer.Topic.values()) {
+      if (only.matcher(topic.label()).find()) {
+        print(timer.kafka(topic), out);
+      }
+    }
   }
 
   private void timeFreshness(LocalClusterBuilder builder, PrintWriter out) throws IOException {
@@ -114,7 +131,7 @@ public final class SourceBenchCommand implements Subcommand {
 
   private static void print(ConnectorTimer.Rate timed, PrintWriter out) {
     out.printf(
-        "%-40s %,9d changes/s %6.1f us of CPU each%n",
+        "%-44s %,9d changes/s %6.1f us of CPU each%n",
         timed.connector(), timed.changesPerSecond(), timed.cpuMicros());
   }
 

@@ -37,6 +37,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 public final class ConnectorTimer {
   private static final Duration STAGING_DELAY = Duration.ofMillis(10);
   private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final long FIRST_LSN = 22_900_808;
   private static final int SAMPLE_ROWS = 1000;
 
   /**
@@ -55,8 +56,8 @@ public final class ConnectorTimer {
     this.folder = folder;
   }
 
-  /** Catalog rows: a snapshot of them, then updates in transactions of one row and of 1,000. */
-  public List<Rate> postgres() throws IOException {
+  /** Catalog rows: a snapshot of them, then perhaps updates in transactions of 1 and 1,000 rows. */
+  public List<Rate> postgres(boolean withLog) throws IOException {
     try (PostgresServer server =
             PostgresServer.start("synchronous_commit=off", "max_wal_size=4GB");
         SqlClient sql = new SqlClient(server);
@@ -82,7 +83,7 @@ public final class ConnectorTimer {
           """
               .formatted(changes, SAMPLE_ROWS));
       List<Rate> rates = new ArrayList<>(List.of(time("postgres snapshot", node)));
-      for (int rows : List.of(1, 1000)) {
+      for (int rows : withLog ? List.of(1, 1000) : List.<Integer>of()) {
         execute.accept(
             """
             do $$ begin for n in 1..%d loop
@@ -97,27 +98,57 @@ public final class ConnectorTimer {
     }
   }
 
-  /** The workload's smallest events, and its catalog's, which are large. */
-  public List<Rate> kafka() throws IOException {
-    List<Rate> rates = new ArrayList<>();
+  /** What a Kafka source is timed on. */
+  public enum Topic {
+    SMALL("engagement events", Group.ENGAGEMENT, 3),
+    WIDE("engagement events, 800 partitions", Group.ENGAGEMENT, 800),
+    LARGE("catalog events", Group.CATALOG, 3),
+    DEBEZIUM("Debezium with schemas, 1 partition", Group.CATALOG, 1),
+    DEBEZIUM_WIDE("Debezium with schemas, 12 partitions", Group.CATALOG, 12);
+
+    private final String label;
+    private final Group group;
+    private final int partitions;
+
+    Topic(String label, Group group, int partitions) {
+      this.label = "kafka, " + label;
+      this.group = group;
+      this.partitions = partitions;
+    }
+
+    public String label() {
+      return label;
+    }
+
+    private boolean isDebezium() {
+      return this == DEBEZIUM || this == DEBEZIUM_WIDE;
+    }
+  }
+
+  public Rate kafka(Topic topic) throws IOException {
+    String envelope = RealSources.resource("debezium-update.txt");
+    String name = topic.group.label();
     try (KafkaBroker broker = new KafkaBroker()) {
-      for (Group group : List.of(Group.ENGAGEMENT, Group.CATALOG)) {
-        broker.createTopic(group.label(), 3);
-        try (KafkaProducer<String, String> producer = broker.producer()) {
-          for (int item = 0; item < changes; item++) {
-            String event = RealSources.event(catalogue, Write.put(item, group, 1));
-            producer.send(new ProducerRecord<>(group.label(), Items.id(item), event));
-          }
-        }
-        try (LoneSources node =
-            node(
-                "{type: kafka, brokers: '%s', topic: %2$s, group: %2$s}"
-                    .formatted(broker.address(), group.label()))) {
-          rates.add(time("kafka, " + group.label() + " events", node));
+      broker.createTopic(name, topic.partitions);
+      try (KafkaProducer<String, String> producer = broker.producer()) {
+        for (int item = 0; item < changes; item++) {
+          Write write = Write.put(item, topic.group, 1);
+          String event =
+              topic.isDebezium()
+                  ? envelope
+                      .replace("LSN", Long.toString(FIRST_LSN + 200L * item))
+                      .replace("ROW", SqlClient.row(catalogue, write).toString())
+                  : RealSources.event(catalogue, write);
+          producer.send(new ProducerRecord<>(name, Items.id(item), event));
         }
       }
+      try (LoneSources node =
+          node(
+              "{type: kafka, brokers: '%s', topic: %2$s, group: %2$s, format: %3$s}"
+                  .formatted(broker.address(), name, topic.isDebezium() ? "debezium" : "values"))) {
+        return time(topic.label, node);
+      }
     }
-    return rates;
   }
 
   private LoneSources node(String source) {
@@ -127,11 +158,11 @@ public final class ConnectorTimer {
         EnumSet.allOf(Defence.class));
   }
 
-  /** The clock starts with the first acknowledgement, so connecting is not counted. */
+  /** The clock starts after a third of the backlog, so connecting and compiling count little. */
   private Rate time(String name, LoneSources node) {
     acknowledged.set(0);
     try (Sources sources = node.start(new Acknowledger(node))) {
-      await(() -> acknowledged.get() > 0, sources);
+      await(() -> acknowledged.get() > changes / 3, sources);
       long first = acknowledged.get();
       long began = System.nanoTime();
       long cpuBefore = cpuNanos();
