@@ -36,6 +36,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.freshet.sources.support.Errands;
+import com.google.protobuf.ByteString;
+import io.freshet.runtime.UnavailableException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 
 /**
  * What one node runs under one configuration and number of shards. A change of either gets a new
@@ -53,6 +57,7 @@ final class Deployment implements Running {
   final Map<Integer, Lookup> lookups = new TreeMap<>();
 
   private final MeterRegistry meters;
+  private final Errands errands;
   private final Map<Integer, Deriver> derivers = new TreeMap<>();
   private final Map<String, Connector> connectors;
   private final Map<Integer, List<Running>> workByShard = new ConcurrentHashMap<>();
@@ -67,7 +72,8 @@ final class Deployment implements Running {
    *     would hold their changes up for seconds
    */
   Deployment(
-      Environment environment, Context context, int shards, @Nullable Deployment beforeSplit) {
+      Environment environment, Context context, Errands errands, int shards, @Nullable Deployment beforeSplit) {
+    this.errands = errands;
     this.context = context;
     this.shards = shards;
     connectors = beforeSplit == null ? new ConcurrentHashMap<>() : beforeSplit.handOverConnectors();
@@ -173,7 +179,19 @@ final class Deployment implements Running {
   private Connector startConnector(String name) {
     Source source = blocks.source(name);
     Activity activity = new Activity(name, source.kind(), meters);
-    return new Connector(activity, source.start(context, activity));
+    return new Connector(activity, source.start(context, activity, errands));
+  }
+
+  /** The sender counts the changes, so they are not counted here. */
+  Object runErrand(String name, ByteString order, Errands.Sender sender) {
+    Source source = blocks.source(name);
+    meters.counter("freshet.source.errands", "source", name).increment();
+    Activity activity = new Activity(name, source.kind(), new SimpleMeterRegistry());
+    try {
+      return source.runErrand(context, activity, order, sender);
+    } catch (Exception e) {
+      throw new UnavailableException(activity.secrets().redact(Activity.describe(e)));
+    }
   }
 
   /** It is tried once, and a failure costs only speed. The connector reports the same troubles. */

@@ -48,6 +48,9 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
+import io.freshet.sources.support.Errands;
+import com.google.protobuf.ByteString;
+import io.freshet.runtime.NodeId;
 
 /**
  * A node's connectors, lookups and derivations. Every node has one, and it runs what the cluster
@@ -63,6 +66,7 @@ public final class Sources implements AutoCloseable {
   private final ClusterView view;
   private final Intake intake;
   private final Reports reports;
+  private final Errands errands;
   private final Semaphore mapChanges = new Semaphore(0);
   private volatile @Nullable Deployment deployment;
   private volatile @Nullable FoldedFields foldedFields;
@@ -75,6 +79,7 @@ public final class Sources implements AutoCloseable {
     this.view = view;
     intake = new Intake(environment.rpc(), staging, view, this::lookupsOf);
     reports = new Reports(environment.rpc());
+    errands = new Errands(environment.rpc(), this::readyNodes);
   }
 
   /**
@@ -136,6 +141,7 @@ public final class Sources implements AutoCloseable {
         .execute(() -> {
           intake.listen();
           reports.serve(() -> deployment);
+          errands.serve(this::runErrand);
           view.watch(_ -> mapChanges.release());
         });
     Activity activity = new Activity("sources", "supervisor", environment.meters());
@@ -331,12 +337,26 @@ public final class Sources implements AutoCloseable {
             intake.wakeUps,
             () -> environment.disk().folder("scratch"));
     foldedFields = new FoldedFields(metadata, configuration, foldedFields);
-    Deployment next = new Deployment(environment, context, map.shards().size(), alike);
+    Deployment next = new Deployment(environment, context, errands, map.shards().size(), alike);
     deployment = next;
     if (current != null) {
       current.close();
     }
     return next;
+  }
+
+  private List<NodeId> readyNodes() {
+    ClusterMap map = requireNonNull(view.map());
+    return Assignment.sourceNodes(map).stream().filter(map::isReady).toList();
+  }
+
+  private Object runErrand(
+      String source, long configuration, ByteString order, Errands.Sender sender) {
+    Deployment current = deployed();
+    if (current.context.configuration().version() != configuration) {
+      throw new UnavailableException("this node has another configuration");
+    }
+    return current.runErrand(source, order, sender);
   }
 
   private Map<Integer, Lookup> lookupsOf(Configuration configuration) {

@@ -38,6 +38,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import io.freshet.sources.support.Errands;
+import com.google.protobuf.ByteString;
 
 /** A source of {@code type: kafka}. */
 public final class KafkaSource implements Source {
@@ -239,7 +241,7 @@ public final class KafkaSource implements Source {
   }
 
   @Override
-  public Running start(Context cluster, Activity activity) {
+  public Running start(Context cluster, Activity activity, Errands errands) {
     Context context = Epochs.watch(cluster, this);
     Gaps gaps = new Gaps(context, activity, group.id());
     Sweeper sweeper = new Sweeper(this, context, activity, gaps);
@@ -267,6 +269,12 @@ public final class KafkaSource implements Source {
       gapWatch.close();
       idWatch.close();
     };
+  }
+
+  @Override
+  public Object runErrand(
+      Context context, Activity activity, ByteString order, Errands.Sender sender) {
+    throw new UnsupportedOperationException("its connector sends none");
   }
 
   @Override

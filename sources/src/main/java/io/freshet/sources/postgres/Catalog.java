@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.HashMap;
 
 /**
  * What a server's catalog says of a source's settings and tables, read at one time. It must wait
@@ -103,14 +105,21 @@ final class Catalog {
     text = ServerText.of(value("show server_encoding"));
     checkServer();
     this.publication = new Publication(connection, publication, managed);
+    Map<Integer, List<Object>> shares = new HashMap<>();
     for (TableMapping mapping : mappings) {
+      int from = identities.size();
       readTable(mapping);
+      shares.put(mapping.group().id(), List.copyOf(identities.subList(from, identities.size())));
     }
     if (problems.isEmpty()) {
       List<Table> read = List.copyOf(tables);
       tables.replaceAll(table -> Spelling.settle(table, read));
     }
     tables.forEach(table -> identities.add(Spelling.identity(table)));
+    storage.replaceAll(each -> {
+      Table table = Table.feeding(each.group(), tables);
+      return each.mappedAs(hash(List.of(requireNonNull(shares.get(each.group())), Spelling.identity(table))));
+    });
   }
 
   List<Source.Problem> problems() {
@@ -146,7 +155,11 @@ final class Catalog {
 
   /** Changes whenever rows that staging holds may differ from what a snapshot would now give. */
   String fingerprint() {
-    return Hashing.farmHashFingerprint64().hashString(identities.toString(), UTF_8).toString();
+    return hash(identities);
+  }
+
+  private static String hash(List<Object> parts) {
+    return Hashing.farmHashFingerprint64().hashString(parts.toString(), UTF_8).toString();
   }
 
   /** Whether no table has been replaced or has another file since. It takes one short query. */

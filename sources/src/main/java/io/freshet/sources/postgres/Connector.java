@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
+import io.freshet.sources.support.Errands;
 
 /** Runs one session after another, and owns their connections, so that closing unblocks them. */
 final class Connector implements Running {
@@ -33,12 +34,14 @@ final class Connector implements Running {
   final Context context;
   final Activity activity;
   final Slots slots;
+  final Errands errands;
 
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Task task;
   private volatile boolean closed;
 
-  Connector(PostgresSource source, Context context, Activity activity) {
+  Connector(PostgresSource source, Context context, Activity activity, Errands errands) {
+    this.errands = errands;
     this.source = source;
     this.context = context;
     this.activity = activity;

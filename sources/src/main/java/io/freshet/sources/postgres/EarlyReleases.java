@@ -32,15 +32,26 @@ import org.jspecify.annotations.Nullable;
  * those groups are announced first, and {@link RowFetcher} reads them. A release that follows a
  * table's replacement is left to the next epoch, so that this holds for it too.
  *
+ * @param session null for a snapshot's rows, which may be copied on any node
+ * @param all the source's tables
  * @param tables those of items
  * @param deciding the groups among them that can hide an item, also through a link or a derivation
  */
-record EarlyReleases(Context context, Session session, List<Table> tables, Set<Integer> deciding)
+record EarlyReleases(Context context, Epoch epoch, @Nullable Session session, List<Table> all, List<Table> tables, Set<Integer> deciding)
     implements WriteStep {
   /** The context whose writes do so. */
   static Context watch(Context context, Session session) {
+    return watch(context, session.epoch, session, session.tables);
+  }
+
+  static Context ofSnapshot(Context context, Epoch epoch, List<Table> tables) {
+    return watch(context, epoch, null, tables);
+  }
+
+  private static Context watch(
+      Context context, Epoch epoch, @Nullable Session session, List<Table> all) {
     List<Table> tables =
-        session.tables.stream().filter(table -> table.group().link() == null).toList();
+        all.stream().filter(table -> table.group().link() == null).toList();
     Set<Integer> deciding = new HashSet<>();
     for (GroupSpec hiding : context.configuration().groups()) {
       for (Table table : tables) {
@@ -53,16 +64,16 @@ record EarlyReleases(Context context, Session session, List<Table> tables, Set<I
     }
     return tables.size() < 2 || deciding.isEmpty()
         ? context
-        : new EarlyReleases(context, session, tables, deciding).before(context);
+        : new EarlyReleases(context, epoch, session, all, tables, deciding).before(context);
   }
 
   @Override
   public List<WriteResult> write(Origin origin, List<? extends Change> changes)
       throws InterruptedException {
-    if (!origin.bulk() && changes.stream().anyMatch(this::mayRelease)) {
+    if (session != null && !origin.bulk() && changes.stream().anyMatch(this::mayRelease)) {
       session.requireSameTables();
     }
-    if (session.epoch.number() == 1 || session.hasSwept()) {
+    if (epoch.number() == 1 || (session != null && session.hasSwept())) {
       return Task.await(WriteStep.send(context, origin, changes));
     }
     List<Change.Versioned> releases =
@@ -99,17 +110,17 @@ record EarlyReleases(Context context, Session session, List<Table> tables, Set<I
   private boolean isTakedown(Change change) {
     return deciding.contains(change.group())
         && change instanceof Change.Valued value
-        && session.tableOf(change.group()).group().hides(value.fields());
+        && Table.feeding(change.group(), all).group().hides(value.fields());
   }
 
   private boolean isInherited(Change.Versioned change) {
-    return session.epoch.snapshotVersion().isAfter(change.version());
+    return epoch.snapshotVersion().isAfter(change.version());
   }
 
   /** Above what came before the release, and below the inherited changes that follow it. */
   private Version askingFor(Change.Versioned release) {
     return ReusedIds.askingAfter(
-        isInherited(release) ? release.version() : session.epoch.snapshotVersion());
+        isInherited(release) ? release.version() : epoch.snapshotVersion());
   }
 
   /** Gives the items whose changes must come again, since an announcement must. */
@@ -136,7 +147,7 @@ record EarlyReleases(Context context, Session session, List<Table> tables, Set<I
     for (Change.Versioned release : releases.reversed()) {
       Row row = requireNonNull(rows.get(Target.of(release)));
       boolean wasHidden =
-          takedowns.contains(Target.of(release)) || hides(session.tableOf(release.group()), row);
+          takedowns.contains(Target.of(release)) || hides(Table.feeding(release.group(), all), row);
       if (!row.isDeleted() && wasHidden) {
         for (Table table : tables) {
           Target other = new Target(release.id(), table.group().id());
@@ -169,7 +180,7 @@ record EarlyReleases(Context context, Session session, List<Table> tables, Set<I
     Cell cell = row.cell(table.group().id());
     boolean mayHaveRow = cell.hasRow() || (table.group().canHide() && !table.mapping().owns());
     return (getsOldValue || (mayHaveRow && cell.owed() == null))
-        && session.epoch.snapshotVersion().isAfter(cell.latest())
+        && epoch.snapshotVersion().isAfter(cell.latest())
         && !hides(table, row);
   }
 

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param acknowledged staging has every commit before this position
  * @param note in a paused phase, what happened
  * @param earlier the epochs whose last commits its slot may still hold, oldest first
- * @param truncations the last of each group's table
+ * @param truncations the last of each group's table, or what stands for that in a table that it has
+ *     {@linkplain #keeping kept}
  * @param storage that of each group's table, when it was last looked at
  * @param unreadAfter if the server's log may have forked, a time after which it has read no commit
  */
@@ -78,7 +79,16 @@ record Epoch(
     }
   }
 
-  record Truncation(int group, long commit, long ordinal) {}
+  /**
+   * A group's {@linkplain #floor floor}.
+   *
+   * @param keptFrom the earlier epoch that set it; null if this one did
+   */
+  record Truncation(int group, long commit, long ordinal, @Nullable Long keptFrom) {
+    Truncation(int group, long commit, long ordinal) {
+      this(group, commit, ordinal, null);
+    }
+  }
 
   // These are missing from what 0.2.0 stored.
   Epoch {
@@ -120,6 +130,38 @@ record Epoch(
         truncations,
         storage,
         null);
+  }
+
+  /**
+   * Spares the snapshot the tables that are mapped and stored just as the last epoch left them. That
+   * one must have missed nothing up to where this one's slot begins.
+   */
+  Epoch keeping(Epoch last, List<Storage> now) {
+    List<Truncation> floors = new ArrayList<>();
+    for (Storage table : now) {
+      if (last.storage.contains(table)) {
+        Version floor = last.floor(table.group());
+        floors.add(new Truncation(table.group(), floor.part(1), floor.part(2), floor.part(0)));
+      }
+    }
+    return new Epoch(
+        number,
+        origin,
+        start,
+        acknowledged,
+        phase,
+        new Cursor(floors.stream().map(Truncation::group).toList(), null),
+        note,
+        trail,
+        earlier,
+        floors,
+        now,
+        unreadAfter);
+  }
+
+  /** Whether no snapshot of this epoch makes up for what an inherited commit leaves open. */
+  boolean keeps(int group) {
+    return truncations.stream().anyMatch(each -> each.group() == group && each.keptFrom() != null);
   }
 
   Version snapshotVersion() {
@@ -170,7 +212,7 @@ record Epoch(
   Version floor(int group) {
     return truncations.stream()
         .filter(truncation -> truncation.group() == group)
-        .map(truncation -> Version.of(number, truncation.commit(), truncation.ordinal()))
+        .map(truncation -> Version.of(requireNonNullElse(truncation.keptFrom(), number), truncation.commit(), truncation.ordinal()))
         .findFirst()
         .orElse(snapshotVersion());
   }

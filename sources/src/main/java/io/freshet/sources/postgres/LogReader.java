@@ -165,8 +165,13 @@ final class LogReader implements AutoCloseable {
           }
         }
       }
-      // What follows must not fall below the versions that an earlier mapping gave it.
-      case PgOutput.Truncate _ -> ordinal += MOST_GROUPS;
+      case PgOutput.Truncate truncate -> {
+        if (!isStaged && session.tables.stream().anyMatch(table -> truncate.oids().contains(table.oid()) && epoch.keeps(table.group().id()))) {
+          throw session.outdated();
+        }
+        // What follows must not fall below the versions that an earlier mapping gave it.
+        ordinal += MOST_GROUPS;
+      }
       case PgOutput.RowChange _, PgOutput.Other _ -> {}
     }
   }
@@ -205,7 +210,7 @@ final class LogReader implements AutoCloseable {
     }
     boolean inherited = epoch.inherits(transaction.commit());
     for (Layout layout : relations.layouts(change.oid())) {
-      if (!inherited) {
+      if (!inherited || epoch.keeps(layout.table().group().id())) {
         requireAsMapped(layout);
       }
       TableNames.Standing standing =

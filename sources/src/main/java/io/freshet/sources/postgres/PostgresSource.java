@@ -28,12 +28,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import io.freshet.sources.support.Errands;
+import com.google.protobuf.ByteString;
+import io.freshet.sources.support.Stored;
 
 /** A source of {@code type: postgres}. */
 public final class PostgresSource implements Source {
   final Database database;
   final String publication;
   final int auditPerSecond;
+  final int snapshotReaders;
 
   private final String name;
   private final List<TableMapping> mappings;
@@ -45,9 +49,10 @@ public final class PostgresSource implements Source {
   public PostgresSource(String name, Setting block, Configuration configuration) {
     this.name = name;
     block.allowOnly(
-        "type", "on_gap", "url", "user", "password", "publication", "tables", "audit_per_second");
+        "type", "on_gap", "url", "user", "password", "publication", "tables", "audit_per_second", "snapshot_readers");
     database = new Database(block.get("url"), block);
     auditPerSecond = Settings.auditRate(block);
+    snapshotReaders = Settings.integer(block.get("snapshot_readers"), 1, 256, 8);
     managesPublication = !block.get("publication").isGiven();
     publication = Settings.text(block.get("publication"), Slots.sqlName(name));
     if (!publication.matches("[a-z_][a-z0-9_]{0,62}")) {
@@ -71,8 +76,23 @@ public final class PostgresSource implements Source {
   }
 
   @Override
-  public Running start(Context context, Activity activity) {
-    return new Connector(this, context, activity);
+  public Running start(Context context, Activity activity, Errands errands) {
+    return new Connector(this, context, activity, errands);
+  }
+
+  @Override
+  public Object runErrand(
+      Context context, Activity activity, ByteString encoded, Errands.Sender stream)
+      throws Exception {
+    RangeCopy.Order order = Stored.decode("an errand", encoded, RangeCopy.Order.class);
+    try (Connection connection = database.connect(activity.secrets(), Connector.QUERY_PATIENCE)) {
+      if (!Slots.startOf(connection).equals(order.server())) {
+        throw new UnavailableException("the url leads to another server from here");
+      }
+      List<Table> tables = tables(connection, order.epoch());
+      return new RangeCopy(Session.contextOf(context, tables), activity, tables, connection, stream)
+          .run(order);
+    }
   }
 
   @Override
@@ -167,6 +187,10 @@ public final class PostgresSource implements Source {
 
   /** A group's table. It fails unless a query shows what the epoch's log should have brought. */
   Table table(Connection connection, Epoch epoch, int group) throws SQLException {
+    return Table.feeding(group, tables(connection, epoch));
+  }
+
+  private List<Table> tables(Connection connection, Epoch epoch) throws SQLException {
     Catalog catalog = catalog(connection);
     if (!catalog.problems().isEmpty()) {
       throw new UnavailableException(catalog.problems().getFirst().what());
@@ -174,6 +198,6 @@ public final class PostgresSource implements Source {
     if (!epoch.origin().endsWith("/" + catalog.fingerprint())) {
       throw new UnavailableException("the tables have changed, and a new snapshot is due");
     }
-    return Table.feeding(group, catalog.tables());
+    return catalog.tables();
   }
 }

@@ -40,6 +40,10 @@ final class Rivals implements WriteStep {
     return highest.get();
   }
 
+  void note(Version rival) {
+    highest.accumulateAndGet(rival, Version::max);
+  }
+
   @Override
   public List<WriteResult> write(Origin origin, List<? extends Change> changes)
       throws InterruptedException {
@@ -62,7 +66,7 @@ final class Rivals implements WriteStep {
       if (winner.part(0) < epoch.number()) {
         again.put(i, above(winner, change));
       } else if (winner.part(0) <= Slots.HIGHEST_RIVAL) {
-        highest.accumulateAndGet(winner, Version::max);
+        note(winner);
       } else if (!(change.deletes() && result.outcome() == Outcome.DELETED)) {
         String reason = "no epoch can start above version " + winner + ", from another writer";
         results.set(i, WriteResult.refused(Outcome.INVALID, reason));

@@ -53,7 +53,10 @@ final class Session {
   final RecentCommits recentCommits = new RecentCommits();
   final OwedRows owedRows = new OwedRows();
 
-  private final Connector connector;
+  final Connector connector;
+
+  /** When the server was started. */
+  final String server;
 
   private final Continuity continuity;
   private final Lag<Long> lag;
@@ -72,13 +75,19 @@ final class Session {
     phase = epoch.phase();
     continuity = new Continuity(epoch.trail(), slot.position(), slot.server());
     lag = new Lag<>(connector.activity);
-    context = RowLives.watch(connector.context, catalog.tables());
+    server = slot.server();
+    context = contextOf(connector.context, catalog.tables());
     activity = connector.activity;
     tables = catalog.tables();
     this.catalog = catalog;
     lastSound = catalog;
     rivals = new Rivals(context, epoch);
     scout = new Scout(this, connector);
+  }
+
+  /** The context through which every row of these tables is written. */
+  static Context contextOf(Context cluster, List<Table> tables) {
+    return RowLives.watch(cluster, tables);
   }
 
   Connection connect() throws SQLException {

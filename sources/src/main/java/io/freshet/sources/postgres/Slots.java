@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -94,6 +95,11 @@ final class Slots {
     return LogSequenceNumber.valueOf(text).asLong();
   }
 
+  /** When the server was started, which tells it from any other. */
+  static String startOf(Connection connection) throws SQLException {
+    return Database.column(connection, "select pg_postmaster_start_time()").getFirst();
+  }
+
   String name(Epoch epoch) {
     return prefix + epoch.number();
   }
@@ -127,7 +133,7 @@ final class Slots {
                 row -> List.of(row.getString(1), row.getString(2), row.getString(3)))
             .getFirst();
     String origin = system.get(0) + "/" + system.get(1) + "/" + catalog.fingerprint();
-    String server = Database.column(replication, "select pg_postmaster_start_time()").getFirst();
+    String server = startOf(replication);
     Epoch epoch = current();
     if (epoch != null && epoch.start() > 0) {
       release(replication, name(epoch));
@@ -138,22 +144,13 @@ final class Slots {
     boolean rewound =
         epoch != null
             && position(system.get(2)) < Math.max(epoch.acknowledged(), epoch.trail().commit());
-    String flaw;
-    if (epoch == null || epoch.phase() == Epoch.Phase.VOID) {
-      flaw = "it has no current one";
-    } else if (!epoch.origin().equals(origin)) {
-      flaw = "the server, the tables, their publication or their mapping changed";
-    } else if (rewound) {
-      flaw = "the server was restored to an earlier time";
-    } else if (slotAt == null) {
-      flaw = "its slot was lost";
-    } else if (slotAt > epoch.acknowledged()) {
-      // A reader confirms only what the epoch has recorded.
-      flaw = "another program has moved its slot";
-    } else if (!epoch.trail().exact() && !epoch.trail().server().equals(server)) {
-      flaw = "the server restarted while no connector knew how far it had read";
-    } else {
-      return new Opened(epoch, slotAt, server);
+    String flaw = flawOf(epoch, system, rewound, slotAt, server);
+    boolean hasMissedNothing = flaw == null;
+    if (epoch != null && slotAt != null && hasMissedNothing) {
+      if (epoch.origin().equals(origin)) {
+        return new Opened(epoch, slotAt, server);
+      }
+      flaw = "the tables, their publication or their mapping changed";
     }
     LOG.info("source {} takes a snapshot, since {}", source, flaw);
     activity.enter("starting", "");
@@ -171,8 +168,40 @@ final class Slots {
     if (epoch != null && (rewound || !epoch.trail().server().equals(server))) {
       noteLastCommitTime(replication, epoch, rewound);
     }
-    Epoch next = begin(replication, origin, activity);
+    boolean isWhole =
+        hasMissedNothing
+            && requireNonNull(epoch).phase() == Epoch.Phase.STREAM
+            && !epoch.inherits(requireNonNull(slotAt));
+    Epoch next = begin(replication, origin, isWhole ? epoch : null, catalog, activity);
     return new Opened(next, next.acknowledged(), server);
+  }
+
+  /** Why the epoch's slot may not tell all that has happened since its snapshot; null if it does. */
+  private static @Nullable String flawOf(
+      @Nullable Epoch epoch,
+      List<String> system,
+      boolean rewound,
+      @Nullable Long slotAt,
+      String server) {
+    if (epoch == null || epoch.phase() == Epoch.Phase.VOID) {
+      return "it has no current one";
+    }
+    if (!epoch.origin().startsWith(system.get(0) + "/" + system.get(1) + "/")) {
+      return "the server changed";
+    }
+    if (rewound) {
+      return "the server was restored to an earlier time";
+    }
+    if (slotAt == null) {
+      return "its slot was lost";
+    }
+    if (slotAt > epoch.acknowledged()) {
+      // A reader confirms only what the epoch has recorded.
+      return "another program has moved its slot";
+    }
+    return !epoch.trail().exact() && !epoch.trail().server().equals(server)
+        ? "the server restarted while no connector knew how far it had read"
+        : null;
   }
 
   /** On a server that it has never read, an epoch has read nothing that was committed there. */
@@ -212,7 +241,10 @@ final class Slots {
     stored.delete();
   }
 
-  private Epoch begin(Connection replication, String origin, Activity activity)
+  /**
+   * @param whole the last epoch, if staging and its slot together hold all of its tables
+   */
+  private Epoch begin(Connection replication, String origin, @Nullable Epoch whole, Catalog catalog, Activity activity)
       throws SQLException, InterruptedException {
     long inUse = highestInUse();
     long number = lastEpoch.update(last -> sound(last, inUse) + 1);
@@ -231,7 +263,10 @@ final class Slots {
     }
     // No reader of an earlier epoch is left, so none has staged a commit past this mark.
     long start = copied ? Watermark.mark(replication) : slotAt;
-    return update(unborn, epoch -> epoch.startedAt(start, slotAt));
+    return update(unborn, epoch -> {
+ Epoch started = epoch.startedAt(start, slotAt);
+ return copied && whole != null ? started.keeping(whole, catalog.storage()) : started;
+});
   }
 
   /** 0.3.0 could raise the counter until it overflowed. It then goes on above the epochs in use. */

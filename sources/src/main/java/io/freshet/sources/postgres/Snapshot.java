@@ -24,26 +24,16 @@ import org.jspecify.annotations.Nullable;
  * what earlier epochs left. It sweeps again after each truncation.
  */
 final class Snapshot {
-  private static final int FIRST_CHUNK = 100;
-  private static final int LARGEST_CHUNK = 4000;
-
-  private static final long CHECKPOINT_GAP_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Duration PAUSE_POLL = Duration.ofMillis(500);
   private static final long SHORTEST_SWEEP_GAP_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Session session;
-  private final Sink sink;
   private long nextSweepAt = System.nanoTime();
   private long standingTakedowns;
   private String example = "";
 
   Snapshot(Session session) {
     this.session = session;
-    sink =
-        new Sink(
-            EarlyReleases.watch(session.rivals.before(session.context), session),
-            Origin.bulk(session.activity.name()),
-            session.activity);
   }
 
   void run() throws SQLException, InterruptedException {
@@ -105,7 +95,9 @@ final class Snapshot {
               .toList()) {
         if (!done.contains(table.group().id())) {
           awaitOpenWriters(connection, table);
-          copy(connection, table, new Epoch.Cursor(List.copyOf(done), after));
+          List<Integer> before = List.copyOf(done);
+          new TableCopy(session, connection, table, after)
+              .run(reached -> session.update(epoch -> epoch.at(new Epoch.Cursor(before, reached))));
           done.add(table.group().id());
           after = null;
           session.update(epoch -> epoch.at(new Epoch.Cursor(List.copyOf(done), null)));
@@ -126,39 +118,6 @@ final class Snapshot {
           "snapshot", "waiting for transaction " + Collections.min(open) + " to end");
       backoff.sleep();
       open.retainAll(table.openWriters(connection));
-    }
-  }
-
-  private void copy(Connection connection, Table table, Epoch.Cursor from)
-      throws SQLException, InterruptedException {
-    Version version = session.epoch.snapshotVersion();
-    TableReader reader = new TableReader(connection, table, version);
-    String after = from.after();
-    int limit = FIRST_CHUNK;
-    long savedAt = System.nanoTime();
-    while (true) {
-      session.activity.enter(
-          "snapshot", "copying " + table.name() + (after == null ? "" : ", past id " + after));
-      TableReader.Page page = reader.after(after, limit);
-      List<Table.Tuple> rows = page.rows();
-      // Also after the last query: a row that it missed may have been deleted or moved.
-      session.watermark.catchUp(connection);
-      if (rows.isEmpty()) {
-        return;
-      }
-      for (Table.Tuple row : rows) {
-        row.stage(sink, version, version);
-      }
-      sink.flush();
-      session.outbid();
-      after = page.cursor();
-      long weight = rows.stream().mapToLong(Table.Tuple::weight).sum();
-      limit = Math.clamp(TableReader.RESULT_BYTES * rows.size() / weight, 1, LARGEST_CHUNK);
-      if (System.nanoTime() - savedAt > CHECKPOINT_GAP_NANOS) {
-        Epoch.Cursor reached = new Epoch.Cursor(from.done(), after);
-        session.update(epoch -> epoch.at(reached));
-        savedAt = System.nanoTime();
-      }
     }
   }
 

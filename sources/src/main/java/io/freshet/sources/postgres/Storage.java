@@ -18,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param table its oid; missing from what 0.3.0 stored
  * @param names those under which it has been mapped in the epoch; likewise
  * @param columns the transactions that last wrote the mapped columns' rows in the catalog
+ * @param mapping this group's share of the {@linkplain Catalog#fingerprint fingerprint}; missing from
+ *     what 0.4.0 stored
  */
 record Storage(
-    int group, @Nullable Long table, List<Table.Name> names, long file, List<String> columns) {
+    int group, @Nullable Long table, List<Table.Name> names, long file, List<String> columns, @Nullable String mapping) {
   Storage {
     names = requireNonNullElse(names, List.of());
   }
@@ -45,7 +47,8 @@ record Storage(
         table.oid(),
         List.of(table.plainName()),
         parts.isEmpty() ? 0 : parts.getFirst().file(),
-        parts.stream().filter(part -> mapped.contains(part.column())).map(Part::writer).toList());
+        parts.stream().filter(part -> mapped.contains(part.column())).map(Part::writer).toList(),
+        null);
   }
 
   /** The same, with the names that it had before. */
@@ -55,7 +58,11 @@ record Storage(
             .flatMap(each -> each.names.stream())
             .distinct()
             .toList();
-    return new Storage(group, table, all, file, columns);
+    return new Storage(group, table, all, file, columns, mapping);
+  }
+
+  Storage mappedAs(String fingerprint) {
+    return new Storage(group, table, names, file, columns, fingerprint);
   }
 
   boolean mayHaveOtherValuesThan(Storage earlier) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 
 /**
  * Reads a table's rows, in queries whose results the server bounds in bytes.
@@ -64,18 +65,57 @@ record TableReader(Connection connection, Table table, Version place) {
    * @param cursor an earlier page's; null for the first
    */
   Page after(@Nullable String cursor, int limit) throws SQLException {
+    return between(cursor, null, limit);
+  }
+
+  /**
+   * The cursor of the row that lies so many rows after a cursor. Null if there is none, or if the
+   * server cannot send its id.
+   */
+  @Nullable String cursorAhead(@Nullable String cursor, int rows) throws SQLException {
+    List<String> values = new ArrayList<>();
+    String nth =
+        "%1$s %2$s (select %1$s from %3$s where %4$s order by 1 offset %5$s limit 1)"
+            .formatted(
+                table.columns().getFirst().quoted(),
+                table.columns().getFirst().operator("="),
+                table.name(),
+                compared(">", cursor, values),
+                rows - 1);
+    List<Line> lines = only().selectUnlessRefused(nth, 1, values.toArray(String[]::new));
+    return lines == null || lines.isEmpty() ? null : cursorOf(lines.getFirst().row());
+  }
+
+  /** As the server spelled it: a folded id may have another place in its order. */
+  private static String cursorOf(Table.Tuple row) {
+    return row.values()[0] instanceof ServerText.Unreadable id
+        ? RAW_ID + id.hex()
+        : (String) requireNonNull(row.values()[0]);
+  }
+
+  /** A condition on the id, which holds for all if there is no cursor. It adds its parameter. */
+  private String compared(String symbol, @Nullable String cursor, List<String> parameters) {
     Column key = table.columns().getFirst();
-    String above = key.quoted() + " " + key.operator(">");
-    String condition = above + " ?";
-    String[] parameters = {};
+    String comparison = key.quoted() + " " + key.operator(symbol);
     if (cursor == null) {
-      condition = key.quoted() + " is not null";
-    } else if (cursor.startsWith(RAW_ID)) {
-      byte[] id = HexFormat.of().parseHex(cursor.substring(RAW_ID.length()));
-      condition = above + " E'" + HexFormat.of().withPrefix("\\x").formatHex(id) + "'";
-    } else {
-      parameters = new String[] {cursor};
+      return key.quoted() + " is not null";
     }
+    if (cursor.startsWith(RAW_ID)) {
+      byte[] id = HexFormat.of().parseHex(cursor.substring(RAW_ID.length()));
+      return comparison + " E'" + HexFormat.of().withPrefix("\\x").formatHex(id) + "'";
+    }
+    parameters.add(cursor);
+    return comparison + " ?";
+  }
+
+  /**
+   * @param upTo the cursor of the last row that may come; null for no bound
+   */
+  Page between(@Nullable String cursor, @Nullable String upTo, int limit) throws SQLException {
+    Column key = table.columns().getFirst();
+    List<String> values = new ArrayList<>();
+    String condition = compared(">", cursor, values) + " and " + compared("<=", upTo, values);
+    String[] parameters = values.toArray(String[]::new);
     int asked = limit;
     List<Line> lines = selectUnlessRefused(condition, asked, parameters);
     while (lines == null) {
@@ -92,13 +132,9 @@ record TableReader(Connection connection, Table table, Version place) {
     if (lines.isEmpty()) {
       return new Page(List.of(), null, false);
     }
-    Table.Tuple last = lines.getLast().row();
     return new Page(
         lines.stream().map(Line::row).toList(),
-        // As the server spelled it: a folded id may have another place in its order.
-        last.values()[0] instanceof ServerText.Unreadable id
-            ? RAW_ID + id.hex()
-            : (String) last.values()[0],
+        cursorOf(lines.getLast().row()),
         lines.size() == asked || isCut(lines));
   }
 

@@ -36,14 +36,15 @@ final class Watermark {
 
   /** Returns once staging has every change that the connection's earlier queries could see. */
   void catchUp(Connection connection) throws SQLException, InterruptedException {
-    long position = mark(connection);
-    synchronized (this) {
-      while (acknowledged < position) {
-        if (ended) {
-          throw new SQLException("the stream has ended");
-        }
-        wait();
+    await(mark(connection));
+  }
+
+  synchronized void await(long position) throws SQLException, InterruptedException {
+    while (acknowledged < position) {
+      if (ended) {
+        throw new SQLException("the stream has ended");
       }
+      wait();
     }
   }
 }

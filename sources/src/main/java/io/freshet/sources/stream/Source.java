@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import io.freshet.sources.support.Errands;
+import com.google.protobuf.ByteString;
 
 /** A kind of source with its settings read: one entry under {@code sources}. */
 public interface Source {
@@ -38,7 +40,11 @@ public interface Source {
   default void requireSoundAfter(JsonNode earlier) {}
 
   /** Starts the connector, which keeps trying until it is closed. */
-  Running start(Context context, Activity activity);
+  Running start(Context context, Activity activity, Errands errands);
+
+  /** Does what its connector has sent to this node, and gives the receipt. */
+  Object runErrand(Context context, Activity activity, ByteString order, Errands.Sender sender)
+      throws Exception;
 
   /**
    * Contacts the server, and says what would keep the connector from working.

@@ -50,6 +50,57 @@ class PostgresSnapshotTest extends PostgresFixture {
     rig.expect("0002", "catalog", "deleted");
   }
 
+  @Test
+  void addedColumnReadsOnlyItsTableAgain() {
+    String yaml = yamlWithVerdicts();
+    sql(
+        """
+        insert into videos values ('a', 'Rye', null, 7), ('b', 'Spelt', null, 8);
+        insert into verdicts values ('a', 'fine'), ('b', 'banned'), ('c', 'fine')
+        """);
+    startWithoutAudit(yaml);
+    catchUp();
+    Version kept = rig.cell("b", "verdict").version();
+    rig.stop();
+    sql("update verdicts set state = 'banned' where id = 'a'; delete from verdicts where id = 'c'");
+    startWithViews(yaml);
+
+    rig.expect("a", "catalog", "{'title':'Rye','views':7}");
+    rig.expect("a", "verdict", "{'state':'banned'}");
+    rig.expect("c", "verdict", "{}");
+    assertThat(rig.cell("b", "verdict").version()).isEqualTo(kept);
+
+    // A later sweep must not take the kept rows for ones that are gone.
+    sql("truncate videos");
+    expectWithdrawn("b");
+    rig.expectState("db", "running", "");
+    assertThat(rig.cell("b", "verdict").version()).isEqualTo(kept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "truncate verdicts",
+        "alter table verdicts alter state type text using null",
+        "alter table verdicts rename to away; delete from away; commit; alter table away rename to verdicts"
+      })
+  void tableThatChangedWithNoRowEventIsReadAgainBesideAnAddedColumn(String change) {
+    String yaml = yamlWithVerdicts();
+    sql("insert into videos values ('a', 'Rye', null, 7); insert into verdicts values ('a', 'fine')");
+    startWithoutAudit(yaml);
+    catchUp();
+    rig.stop();
+    sql(change);
+    startWithViews(yaml);
+
+    rig.expect("a", "catalog", "{'title':'Rye','views':7}");
+    rig.expect("a", "verdict", "{}");
+  }
+
+  private void startWithViews(String yaml) {
+    startWithoutAudit(yaml.replace("body: text}", "body: text, views: long}"));
+  }
+
   /** The slot is lost, and the edit with it. The release comes by the snapshot, or by the log. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
