@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Restoring;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.audit.SourceAudits;
@@ -21,9 +23,11 @@ import io.freshet.sources.resolve.Resolver;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,10 +40,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.freshet.sources.support.Errands;
-import com.google.protobuf.ByteString;
-import io.freshet.runtime.UnavailableException;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 
 /**
  * What one node runs under one configuration and number of shards. A change of either gets a new
@@ -72,7 +72,11 @@ final class Deployment implements Running {
    *     would hold their changes up for seconds
    */
   Deployment(
-      Environment environment, Context context, Errands errands, int shards, @Nullable Deployment beforeSplit) {
+      Environment environment,
+      Context context,
+      Errands errands,
+      int shards,
+      @Nullable Deployment beforeSplit) {
     this.errands = errands;
     this.context = context;
     this.shards = shards;

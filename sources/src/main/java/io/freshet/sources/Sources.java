@@ -3,6 +3,7 @@ package io.freshet.sources;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
@@ -12,6 +13,7 @@ import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.AuditStatus;
 import io.freshet.sources.audit.SourceAudits;
@@ -29,6 +31,7 @@ import io.freshet.sources.stream.Source;
 import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.SourceGaps;
 import io.freshet.sources.support.Task;
@@ -48,9 +51,6 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
-import io.freshet.sources.support.Errands;
-import com.google.protobuf.ByteString;
-import io.freshet.runtime.NodeId;
 
 /**
  * A node's connectors, lookups and derivations. Every node has one, and it runs what the cluster

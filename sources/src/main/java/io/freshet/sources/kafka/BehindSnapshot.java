@@ -88,6 +88,11 @@ final class BehindSnapshot {
         .toList();
   }
 
+  /** Whether it is ahead of the stream, or may be behind a row that is. */
+  static boolean concerns(Reading reading) {
+    return aheadUntil(reading) != 0 || mayBeBehind(reading);
+  }
+
   private static long aheadUntil(Reading reading) {
     LogEvent log = reading.event().log();
     return log == null ? 0 : log.aheadUntil();

@@ -117,9 +117,12 @@ final class Columns {
 
   /** An event's or a key's payload, decoded, whether it comes with its schema or without. */
   static JsonNode payload(JsonNode document) {
-    return document.has("schema") && document.has("payload")
-        ? decoded(document.path("payload"), document.path("schema"))
-        : document;
+    if (!document.has("schema") || !document.has("payload")) {
+      return document;
+    }
+    return document.get("schema") instanceof KnownSchemas.Schema known && !known.hasDecimals
+        ? document.path("payload")
+        : decoded(document.path("payload"), document.path("schema"));
   }
 
   /**

@@ -14,14 +14,13 @@ import io.freshet.model.json.Json;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -29,6 +28,7 @@ import tools.jackson.databind.JsonNode;
  * methods throw {@link InvalidInputException}.
  */
 final class Envelope {
+  private static final Set<String> OPS = Set.of("c", "r", "u", "d", "t");
   private static final Set<String> ITEMS_WITH_A_PLACEHOLDER =
       Set.of(
           "string",
@@ -52,29 +52,32 @@ final class Envelope {
 
   final LogPosition inLog;
 
-  private final Map<String, JsonNode> columnSchemas = new HashMap<>();
+  private final JsonNode schema;
+  private final String op;
 
   Envelope(JsonNode event) {
     payload = Columns.payload(event);
     inLog = LogPosition.of(payload.path("source"));
-    String op = text(payload.path("op"));
-    if (!Set.of("c", "r", "u", "d", "t").contains(op)) {
+    schema = event.path("schema");
+    op = text(payload.path("op"));
+    if (!OPS.contains(op)) {
       throw new InvalidInputException(
           "expected Debezium's op to be c, r, u, d or t, but found " + Names.quote(op));
     }
     if (is("d")) {
       payload.asObject().set("after", payload.path("before"));
     }
-    for (JsonNode part : event.path("schema").path("fields")) {
-      if (text(part.path("field")).equals("after")) {
-        part.path("fields")
-            .forEach(column -> columnSchemas.put(text(column.path("field")), column));
-      }
-    }
   }
 
-  boolean is(String op) {
-    return text(payload.path("op")).equals(op);
+  boolean is(String operation) {
+    return op.equals(operation);
+  }
+
+  private @Nullable JsonNode schemaOf(String column) {
+    JsonNode found =
+        RowValues.member(
+            schema, JsonPointer.empty().appendProperty("after").appendProperty(column));
+    return found.isMissingNode() ? null : found;
   }
 
   /**
@@ -184,10 +187,12 @@ final class Envelope {
 
   /** Whether it is an update whose old row shows another value in this column. */
   boolean changes(JsonPath path) {
+    if (!is("u") || !payload.path("before").isObject()) {
+      return false;
+    }
     String column = column(JsonPath.of("."), path);
     JsonNode before = payload.at("/before/" + column);
-    return is("u")
-        && (before.isString() || before.isNumber())
+    return (before.isString() || before.isNumber())
         && !before.equals(path.find(payload))
         && !mayBeMadeUp(before, column);
   }
@@ -210,9 +215,9 @@ final class Envelope {
   }
 
   private boolean mayBeMadeUp(JsonNode value, String column) {
-    JsonNode schema = columnSchemas.get(column);
+    JsonNode ofColumn = schemaOf(column);
     return MADE_UP.contains(value.asString())
-        || (schema != null && value.equals(schema.path("default")));
+        || (ofColumn != null && value.equals(ofColumn.path("default")));
   }
 
   /** The group's nulls that may stand for an array that the event's update left as it was. */
@@ -221,13 +226,17 @@ final class Envelope {
       return UnsureNulls.NONE;
     }
     List<FieldSpec> fields = new ArrayList<>();
+    JsonNode row = payload.at(mapping.container().pointer());
     mapping
         .places()
         .forEach((field, place) -> {
+          if (!row.at(place.pointer()).isNull()) {
+            return;
+          }
           String column = column(mapping.container(), place);
           if (payload.at("/after/" + column).isNull()
               && !payload.path("before").hasNonNull(column)
-              && mayLackAPlaceholder(field, columnSchemas.get(column))) {
+              && mayLackAPlaceholder(field, schemaOf(column))) {
             fields.add(field);
           }
         });
@@ -246,6 +255,7 @@ final class Envelope {
   }
 
   private static String column(JsonPath container, JsonPath place) {
-    return container.pointer().append(place.pointer()).toString().replaceFirst("^/after/", "");
+    String path = container.pointer().toString() + place.pointer();
+    return path.startsWith("/after/") ? path.substring("/after/".length()) : path;
   }
 }

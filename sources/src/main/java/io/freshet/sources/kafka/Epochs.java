@@ -4,6 +4,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
@@ -31,9 +32,11 @@ public final class Epochs implements WriteStep {
   private final Context context;
   private final String source;
   private final boolean hasOneTable;
+  private final boolean mayBegin;
   private volatile long beganAt = NOT_LOADED;
 
-  private Epochs(Context context, KafkaSource source) {
+  private Epochs(Context context, KafkaSource source, boolean mayBegin) {
+    this.mayBegin = mayBegin;
     this.context = context;
     this.source = source.name;
     hasOneTable = source.topics.size() == 1 && source.tables.size() <= 1;
@@ -41,7 +44,12 @@ public final class Epochs implements WriteStep {
 
   /** The context whose writes do so. */
   static Context watch(Context context, KafkaSource source) {
-    return new Epochs(context, source).before(context);
+    return new Epochs(context, source, true).before(context);
+  }
+
+  /** The same for another reader than the connector. A write that needs a new epoch fails. */
+  static Context follow(Context context, KafkaSource source) {
+    return new Epochs(context, source, false).before(context);
   }
 
   /** The database's time at the first event of the source's epoch; absent in the first. */
@@ -137,6 +145,9 @@ public final class Epochs implements WriteStep {
 
   /** Batches that are in flight together may all find one move. */
   private synchronized void begin(int group, long millis, long known) throws InterruptedException {
+    if (!mayBegin) {
+      throw new UnavailableException("the database's log has started again");
+    }
     if (beganAt != known) {
       return;
     }

@@ -92,7 +92,7 @@ final class EventReader {
 
   /** Whether the event is one of Debezium's tombstones, each of which follows a delete. */
   boolean followsADelete(KafkaEvent event) {
-    return format == Format.DEBEZIUM && event.value() == null;
+    return format == Format.DEBEZIUM && event.isTombstone();
   }
 
   /** Whether the event is Debezium's, and the id is no column of its table's key. */
@@ -154,11 +154,10 @@ final class EventReader {
       if (event.flaw() != null) {
         throw new InvalidInputException(event.flaw());
       }
-      byte[] value = event.value();
-      if (value == null) {
+      if (event.isTombstone()) {
         return format == Format.DEBEZIUM ? loneTombstone() : removal(id(), version());
       }
-      JsonNode object = Json.readExactTree(value);
+      JsonNode object = event.parse();
       if (!object.isObject()) {
         throw new InvalidInputException("the event is not a JSON object");
       }
@@ -364,7 +363,7 @@ final class EventReader {
       }
       boolean inKey = format != Format.DEBEZIUM || keys.idInKey() != null;
       return inKey
-              && (event.key() != null || event.value() == null)
+              && (event.key() != null || event.isTombstone())
               && mapping.id().find(document) == null
           ? keys.idOf(event.key())
           : mapping.idOf(document);

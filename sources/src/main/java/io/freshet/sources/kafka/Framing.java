@@ -23,6 +23,7 @@ final class Framing {
   private static final long REGISTRY_LAG_MILLIS = 10_000;
 
   private final @Nullable SchemaRegistry registry;
+  private final KnownSchemas schemas = new KnownSchemas();
 
   /**
    * @param block a source's {@code schema_registry}, which need not be given
@@ -57,7 +58,7 @@ final class Framing {
     boolean hasFramedKey = key != null && SchemaRegistry.isFramed(key);
     boolean hasFramedValue = value != null && SchemaRegistry.isFramed(value);
     if (!hasFramedKey && !hasFramedValue) {
-      return event;
+      return event.sharing(schemas);
     }
     String flaw = null;
     if (value != null && hasFramedValue) {
@@ -75,7 +76,7 @@ final class Framing {
         key = event.key();
       }
     }
-    return event.with(key, value, flaw);
+    return event.with(key, value, flaw).sharing(schemas);
   }
 
   private static String unlessItMayBeLate(InvalidInputException failure, long sentAt) {

@@ -1,6 +1,7 @@
 package io.freshet.sources.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Utf8;
 import io.freshet.model.Change;
@@ -24,7 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param epoch one more than the epoch of the leader that took it; 0 if that is not known
  * @param versionHeader the value of its {@code version} header, which a tombstone may have
- * @param value null in a tombstone
+ * @param body its value, or only the payload if that has a known schema; null in a tombstone
  * @param keyChanged whether Debezium made this insert from an update of a row's key
  * @param fromDebezium whether it has Debezium's headers, which outlast the removal of its envelope
  * @param flaw why its value could not be {@linkplain Framing turned into JSON}; null if it was, or
@@ -38,7 +39,8 @@ record KafkaEvent(
     Past past,
     byte @Nullable [] key,
     byte @Nullable [] versionHeader,
-    byte @Nullable [] value,
+    byte @Nullable [] body,
+    KnownSchemas.@Nullable Schema schema,
     boolean keyChanged,
     boolean fromDebezium,
     boolean canBeReadAgain,
@@ -73,7 +75,7 @@ record KafkaEvent(
   }
 
   KafkaEvent {
-    value = value != null && Columns.spellsNull(value, fromDebezium) ? null : value;
+    body = body != null && schema == null && Columns.spellsNull(body, fromDebezium) ? null : body;
   }
 
   static KafkaEvent of(ConsumerRecord<byte[], byte[]> record, Past past, boolean canBeReadAgain) {
@@ -87,6 +89,7 @@ record KafkaEvent(
         Framing.keyOf(record),
         version == null ? null : version.value(),
         Framing.valueOf(record),
+        null,
         record.headers().lastHeader("__debezium.oldkey") != null,
         record.headers().lastHeader("__debezium.context.connectorName") != null,
         canBeReadAgain,
@@ -119,6 +122,7 @@ record KafkaEvent(
         bytes(content, "key"),
         bytes(content, "version"),
         bytes(content, "value"),
+        null,
         content.has("key_changed"),
         content.has("from_debezium"),
         canBeReadAgain,
@@ -130,6 +134,35 @@ record KafkaEvent(
   }
 
   KafkaEvent with(byte @Nullable [] key, byte @Nullable [] other, @Nullable String flaw) {
+    return with(key, other, null, flaw);
+  }
+
+  /** The same event, which shares its schema with others if it has one. */
+  KafkaEvent sharing(KnownSchemas schemas) {
+    KnownSchemas.Schema known = body == null || schema != null ? null : schemas.of(body);
+    return known == null ? this : with(key, known.payloadOf(requireNonNull(body)), known, flaw);
+  }
+
+  boolean isTombstone() {
+    return body == null;
+  }
+
+  /** As the record has it, once that is JSON. */
+  byte @Nullable [] value() {
+    return body == null || schema == null ? body : schema.eventOf(body);
+  }
+
+  /** A tree of its own, but for the schema. It must be no tombstone. */
+  JsonNode parse() {
+    byte[] json = requireNonNull(body);
+    return schema == null ? Json.readExactTree(json) : schema.parse(json);
+  }
+
+  private KafkaEvent with(
+      byte @Nullable [] key,
+      byte @Nullable [] other,
+      KnownSchemas.@Nullable Schema schema,
+      @Nullable String flaw) {
     return new KafkaEvent(
         topic,
         partition,
@@ -139,6 +172,7 @@ record KafkaEvent(
         key,
         versionHeader,
         other,
+        schema,
         keyChanged,
         fromDebezium,
         canBeReadAgain,
@@ -156,7 +190,8 @@ record KafkaEvent(
         found,
         key,
         versionHeader,
-        value,
+        body,
+        schema,
         keyChanged,
         fromDebezium,
         canBeReadAgain,
@@ -192,7 +227,7 @@ record KafkaEvent(
 
   @Override
   public int bytes() {
-    return OVERHEAD_BYTES + length(key) + length(versionHeader) + length(value);
+    return OVERHEAD_BYTES + length(key) + length(versionHeader) + length(body);
   }
 
   private static int length(byte @Nullable [] bytes) {
@@ -204,7 +239,7 @@ record KafkaEvent(
     ObjectNode content = Json.MAPPER.createObjectNode();
     put(content, "key", key);
     put(content, "version", versionHeader);
-    put(content, "value", value);
+    put(content, "value", value());
     if (keyChanged) {
       content.put("key_changed", true);
     }

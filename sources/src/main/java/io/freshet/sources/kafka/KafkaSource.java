@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import com.google.protobuf.ByteString;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -12,11 +13,13 @@ import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
+import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,8 +41,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import io.freshet.sources.support.Errands;
-import com.google.protobuf.ByteString;
 
 /** A source of {@code type: kafka}. */
 public final class KafkaSource implements Source {
@@ -59,6 +60,8 @@ public final class KafkaSource implements Source {
           // Each may unpack to a megabyte, however small it was on the wire.
           "max.poll.records",
           "16",
+          "max.partition.fetch.bytes",
+          "4194304",
           "fetch.max.bytes",
           "8388608",
           "metadata.max.age.ms",
@@ -88,6 +91,14 @@ public final class KafkaSource implements Source {
   final boolean isOnlyWriter;
   final boolean mayMissLives;
   final String name;
+
+  /** The most that may read its partitions at once. */
+  final int readers;
+
+  /** Set once a poll of many records has unpacked to too much. */
+  volatile boolean hasLargeEvents;
+
+  private final PartitionErrands lent = new PartitionErrands(this);
   private final Map<String, String> properties;
   private final Setting block;
   private final @Nullable ConnectCheck connectCheck;
@@ -111,6 +122,7 @@ public final class KafkaSource implements Source {
         "paths",
         "properties",
         "schema_registry",
+        "readers",
         "connect");
     group = Settings.writtenGroup(block.get("group"), configuration);
     isOnlyWriter =
@@ -121,6 +133,7 @@ public final class KafkaSource implements Source {
     topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
     reader = reader(block, group, configuration);
     framing = new Framing(block.get("schema_registry"));
+    readers = Settings.integer(block.get("readers"), 1, 256, 8);
     tables = tables(block);
     this.block = block;
     mayMissLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
@@ -258,7 +271,7 @@ public final class KafkaSource implements Source {
             activity,
             () -> {
               while (true) {
-                new TopicReader(this, context, activity, checkpoint, sweeper, gaps).run();
+                new TopicReader(this, context, activity, checkpoint, sweeper, gaps, errands).run();
               }
             });
     return () -> {
@@ -273,8 +286,10 @@ public final class KafkaSource implements Source {
 
   @Override
   public Object runErrand(
-      Context context, Activity activity, ByteString order, Errands.Sender sender) {
-    throw new UnsupportedOperationException("its connector sends none");
+      Context context, Activity activity, ByteString order, Errands.Sender sender)
+      throws InterruptedException {
+    return lent.run(
+        context, activity, Stored.decode("an errand", order, PartitionErrands.Order.class));
   }
 
   @Override
@@ -409,15 +424,31 @@ public final class KafkaSource implements Source {
    * @param membership settings that the user's own may replace
    */
   KafkaConsumer<byte[], byte[]> connect(Secrets secrets, Map<String, String> membership) {
-    return new KafkaConsumer<>(consumerSettings(secrets, membership));
+    return connect(secrets, membership, new PollLimit(false));
+  }
+
+  KafkaConsumer<byte[], byte[]> connect(
+      Secrets secrets, Map<String, String> membership, PollLimit limit) {
+    return new KafkaConsumer<>(
+        consumerSettings(secrets, membership), new ByteArrayDeserializer(), limit);
+  }
+
+  /** Whether its readers may poll {@linkplain PollLimit many records} at once. */
+  boolean pollsMany() {
+    return !hasLargeEvents && !properties.containsKey("max.poll.records");
   }
 
   /** Connects outside the consumer group, even one that the user has named. */
   KafkaConsumer<byte[], byte[]> connectAlone(Secrets secrets, Map<String, String> fetching) {
+    return connectAlone(secrets, fetching, new PollLimit(false));
+  }
+
+  KafkaConsumer<byte[], byte[]> connectAlone(
+      Secrets secrets, Map<String, String> fetching, PollLimit limit) {
     Map<String, Object> settings = consumerSettings(secrets, Map.of());
     settings.putAll(fetching);
     settings.keySet().removeIf(key -> key.startsWith("group."));
-    return new KafkaConsumer<>(settings);
+    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), limit);
   }
 
   List<TopicPartition> partitions(KafkaConsumer<byte[], byte[]> consumer) {

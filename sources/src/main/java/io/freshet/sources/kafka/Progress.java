@@ -23,8 +23,6 @@ final class Progress {
 
   private final long stream;
   private final TopicPartition partition;
-  private final Topics topics;
-  private final Sweeper sweeper;
   private final Bookmark start;
   private long next;
   private Optional<Integer> leaderEpoch;
@@ -38,11 +36,11 @@ final class Progress {
   private boolean hasMetAHole;
   private boolean hasMarkers;
   private boolean mayHaveLostAnId;
+  private long lastEnd;
+  private boolean wasRead;
 
-  Progress(TopicPartition partition, OffsetAndMetadata offset, Topics topics, Sweeper sweeper) {
+  Progress(TopicPartition partition, OffsetAndMetadata offset) {
     this.partition = partition;
-    this.topics = topics;
-    this.sweeper = sweeper;
     start = Bookmark.parse(offset.metadata());
     stream = Bookmark.streamOf(start.life(), partition.partition());
     next = offset.offset();
@@ -55,9 +53,53 @@ final class Progress {
     holeAt = start.trail().holeAt();
     holeUntil = start.trail().holeUntil();
     hasMarkers = start.trail().hasMarkers();
-    if (start.sweepOwed()) {
-      sweeper.callFor();
-    }
+  }
+
+  boolean beganOwingASweep() {
+    return start.sweepOwed();
+  }
+
+  long next() {
+    return next;
+  }
+
+  /** How many offsets are known to be unread. */
+  long backlog() {
+    return Math.max(0, lastEnd - next);
+  }
+
+  /** Whether its {@link #offset} says all that another reader must know. */
+  boolean isPastAnyHole() {
+    return next >= holeUntil && !mayHaveLostAnId;
+  }
+
+  /** Whether it has {@linkplain #pass passed} any records since the last call. */
+  boolean takeWasRead() {
+    boolean answer = wasRead;
+    wasRead = false;
+    return answer;
+  }
+
+  /** Passes one record, before which nothing can be missing. */
+  void step(ConsumerRecord<byte[], byte[]> record) {
+    next = record.offset() + 1;
+    leaderEpoch = record.leaderEpoch();
+    hasReadAllUpTo(Math.min(System.currentTimeMillis(), record.timestamp()));
+  }
+
+  void moveTo(OffsetAndMetadata reached) {
+    next = reached.offset();
+    leaderEpoch = reached.leaderEpoch();
+  }
+
+  /** Goes on where another reader has come, which began at this one's offset and met no hole. */
+  void adopt(OffsetAndMetadata reached) {
+    Bookmark.Trail trail = Bookmark.parse(reached.metadata()).trail();
+    moveTo(reached);
+    hasReadAllUpTo(trail.eventAt());
+    deletedKey = trail.deletedKey();
+    snapshot = trail.snapshot();
+    origin = trail.origin();
   }
 
   /**
@@ -66,18 +108,25 @@ final class Progress {
    * @param end where the partition ends now
    * @return whether compaction has taken events that came after this reader had caught up
    */
-  boolean pass(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata reached, long end)
+  boolean pass(
+      List<ConsumerRecord<byte[], byte[]>> records,
+      OffsetAndMetadata reached,
+      long end,
+      Topics topics,
+      Sweeper sweeper)
       throws InterruptedException {
+    lastEnd = end;
+    wasRead = true;
     long now = System.currentTimeMillis();
     boolean hadCaughtUp = beganAt > 0 && eventAt >= beganAt;
     boolean isCompacted = false;
     if (reached.offset() - next > records.size()) {
       long expected = next;
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        isCompacted |= noteHole(expected, record.offset(), end);
+        isCompacted |= noteHole(expected, record.offset(), end, topics);
         expected = record.offset() + 1;
       }
-      isCompacted |= noteHole(expected, reached.offset(), end);
+      isCompacted |= noteHole(expected, reached.offset(), end, topics);
       long retention = topics.tombstoneMillis(partition.topic());
       // Half of it, since the producers' clocks are not this node's.
       if (now - Math.max(beganAt, eventAt) > retention / 2) {
@@ -86,11 +135,10 @@ final class Progress {
             && now - eventAt > Math.max(retention, SHORTEST_OUTAGE_MILLIS)) {
           sweeper.callForAfterGap(partition, next);
         }
-        callForSweep();
+        callForSweep(sweeper);
       }
     }
-    next = reached.offset();
-    leaderEpoch = reached.leaderEpoch();
+    moveTo(reached);
     if (!records.isEmpty()) {
       hasReadAllUpTo(Math.min(now, records.getLast().timestamp()));
     }
@@ -101,7 +149,7 @@ final class Progress {
    * Compaction takes a key's earlier events with any that it takes. So what is read from its first
    * hole on has no hole in its key's events behind it, unless compaction has run again.
    */
-  private boolean noteHole(long from, long to, long end) {
+  private boolean noteHole(long from, long to, long end, Topics topics) {
     if (from == to || topics.tombstoneMillis(partition.topic()) == Long.MAX_VALUE) {
       return false;
     }
@@ -168,10 +216,10 @@ final class Progress {
    * No tombstone marks the end of an id that is outside the key, so any hole may hide one. A single
    * sweep finds them all, once the compacted backlog is read.
    */
-  void sweepForLostIds() {
+  void sweepForLostIds(Sweeper sweeper) {
     if (mayHaveLostAnId && next >= holeUntil) {
       mayHaveLostAnId = false;
-      callForSweep();
+      callForSweep(sweeper);
     }
   }
 
@@ -180,23 +228,19 @@ final class Progress {
     return deletedKey == hash(key);
   }
 
-  private void callForSweep() {
+  private void callForSweep(Sweeper sweeper) {
     beganAt = System.currentTimeMillis();
     sweeper.callFor();
   }
 
   /** The offset to commit once all that was read is durable. */
-  OffsetAndMetadata offset() {
+  OffsetAndMetadata offset(boolean isSweepOwed) {
     Bookmark.Trail trail =
         new Bookmark.Trail(
             beganAt, eventAt, deletedKey, snapshot, origin, holeAt, holeUntil, hasMarkers);
     Bookmark bookmark =
         new Bookmark(
-            start.life(),
-            start.reader(),
-            start.filling(),
-            trail,
-            sweeper.isOwed() || mayHaveLostAnId);
+            start.life(), start.reader(), start.filling(), trail, isSweepOwed || mayHaveLostAnId);
     return new OffsetAndMetadata(next, leaderEpoch, bookmark.metadata());
   }
 

@@ -201,6 +201,15 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
 
   /** The schema of a field's column; a missing node if the event has none. */
   JsonNode schemaAt(JsonNode ofEvent, JsonPath place) {
+    if (ofEvent.isMissingNode()) {
+      return ofEvent;
+    }
+    return ofEvent instanceof KnownSchemas.Schema known
+        ? known.columns.computeIfAbsent(place, _ -> findSchema(ofEvent, place))
+        : findSchema(ofEvent, place);
+  }
+
+  private JsonNode findSchema(JsonNode ofEvent, JsonPath place) {
     return schemaAt(ofEvent, mapping.container().pointer().append(place.pointer()));
   }
 
@@ -214,7 +223,7 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
         : found;
   }
 
-  private static JsonNode member(JsonNode struct, JsonPointer path) {
+  static JsonNode member(JsonNode struct, JsonPointer path) {
     if (path.matches()) {
       return struct;
     }

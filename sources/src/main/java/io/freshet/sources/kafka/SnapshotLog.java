@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.control.Metadata;
 import io.freshet.model.Gap;
 import io.freshet.sources.kafka.ReadEvent.Trait;
@@ -67,7 +69,11 @@ final class SnapshotLog {
    * @param judged its last snapshot that was swept, asked about or found to be of no use
    */
   record Table(
-      String topic, @Nullable Rows rows, @Nullable Snapshot judged, @Nullable Snapshot swept) {}
+      String topic, @Nullable Rows rows, @Nullable Snapshot judged, @Nullable Snapshot swept) {
+    boolean hasJudged(Snapshot.Marker row) {
+      return judged != null && !judged.last().isBefore(row);
+    }
+  }
 
   private final KafkaSource source;
   private final Context context;
@@ -110,12 +116,10 @@ final class SnapshotLog {
       throws InterruptedException {
     String topic = row.event().topic();
     String key = keyOf(topic, row.inStream().table());
-    Snapshot.Marker marker =
-        new Snapshot.Marker(
-            row.inStream(), sentAt, System.currentTimeMillis(), row.is(Trait.ON_DEMAND));
+    Snapshot.Marker marker = markerOf(row, sentAt);
     UnaryOperator<Table> noting =
         table -> {
-          if (table.judged() != null && !table.judged().last().isBefore(marker)) {
+          if (table.hasJudged(marker)) {
             return table;
           }
           Rows rows =
@@ -129,6 +133,26 @@ final class SnapshotLog {
         onEnd.run();
       }
     }
+  }
+
+  /** Whether the row needs no {@link #note}, by what was stored when this was first asked. */
+  synchronized boolean knowsAllOf(ReadEvent row, long sentAt) throws InterruptedException {
+    if (row.is(Trait.FIRST_OF_SNAPSHOT) || row.is(Trait.LAST_OF_SNAPSHOT)) {
+      return false;
+    }
+    String key = keyOf(row.event().topic(), row.inStream().table());
+    if (!known.containsKey(key)) {
+      Table stored = new Stored<>(context.metadata(), key, Table.class).get();
+      known.put(key, stored != null ? stored : new Table(row.event().topic(), null, null, null));
+    }
+    Table table = requireNonNull(known.get(key));
+    return table.hasJudged(markerOf(row, sentAt))
+        || (table.rows() != null && table.rows().hasOthers());
+  }
+
+  private static Snapshot.Marker markerOf(ReadEvent row, long sentAt) {
+    return new Snapshot.Marker(
+        row.inStream(), sentAt, System.currentTimeMillis(), row.is(Trait.ON_DEMAND));
   }
 
   Set<Snapshot.Marker> unjudgedEnds() throws InterruptedException {

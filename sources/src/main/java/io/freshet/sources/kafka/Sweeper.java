@@ -43,6 +43,7 @@ final class Sweeper {
   private volatile long answered;
   private volatile long choresSettled;
   private volatile long namelessSettled;
+  private volatile long lastNameless = choresRead.get();
   private volatile long readUpToNanos = System.nanoTime();
 
   Sweeper(KafkaSource source, Context context, Activity activity, Gaps gaps) {
@@ -72,7 +73,12 @@ final class Sweeper {
     return answered < calls.get();
   }
 
-  /** Call it once a truncation, a nameless delete or a snapshot's end is durable. */
+  /** Call it once a nameless delete is durable. */
+  void noteNamelessDelete() {
+    lastNameless = choresRead.incrementAndGet();
+  }
+
+  /** Call it once a truncation or a snapshot's end is durable. */
   void noteChores() {
     choresRead.incrementAndGet();
   }
@@ -83,7 +89,7 @@ final class Sweeper {
   }
 
   boolean mayHaveNamelessDeletes() {
-    return namelessSettled < choresRead.get();
+    return namelessSettled < lastNameless;
   }
 
   /** The reader may call too, since this thread may be waiting for it. */

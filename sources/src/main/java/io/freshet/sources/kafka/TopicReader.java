@@ -10,6 +10,7 @@ import io.freshet.sources.stream.Sink;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Hurry;
 import io.freshet.staging.Origin;
 import java.time.Duration;
@@ -37,6 +38,7 @@ import org.apache.kafka.common.errors.InterruptException;
  */
 final class TopicReader {
   private static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration POLL_WHILE_LENDING = Duration.ofMillis(10);
   private static final Duration CURRENT = Duration.ofSeconds(5);
 
   /** The brokers' limits count compressed bytes, so what is unpacked at once is counted here. */
@@ -59,7 +61,10 @@ final class TopicReader {
   private final BehindSnapshot behindSnapshot;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, Progress> progress = new HashMap<>();
+  private final PollLimit limit;
+  private final Lender lender;
   private boolean hasReportedCompaction;
+  private boolean mustPollFewer;
 
   TopicReader(
       KafkaSource source,
@@ -67,7 +72,8 @@ final class TopicReader {
       Activity activity,
       Checkpoint checkpoint,
       Sweeper sweeper,
-      Gaps gaps) {
+      Gaps gaps,
+      Errands errands) {
     this.source = source;
     this.context = context;
     this.activity = activity;
@@ -78,10 +84,12 @@ final class TopicReader {
     sink = new Sink(context, Origin.live(activity.name()), activity);
     bases = new Bases(source, activity.secrets());
     check = new StoredCheck(context, source.group, sweeper::callFor, bases);
-    consumer =
-        source.connect(
-            activity.secrets(),
-            Map.of("group.id", source.groupId(context), "client.id", "freshet-" + activity.name()));
+    limit = new PollLimit(source.pollsMany());
+    Map<String, String> settings = new HashMap<>(limit.settings());
+    settings.put("group.id", source.groupId(context));
+    settings.put("client.id", "freshet-" + activity.name());
+    consumer = source.connect(activity.secrets(), settings, limit);
+    lender = new Lender(source, context, activity, errands, consumer, progress);
   }
 
   /** Reads until something fails, the topics have changed, or events must be read again. */
@@ -89,11 +97,12 @@ final class TopicReader {
     Admin admin = source.admin(activity.secrets());
     try (sink;
         bases;
+        lender;
         Topics topics = new Topics(admin, source.topics, activity);
         TopicEnds ends = new TopicEnds(admin, source.topics, activity, sweeper::hasReadUpTo)) {
       Commits commits = new Commits(consumer, checkpoint, start(topics));
       Map<TopicPartition, OffsetAndMetadata> skippedFrom = Map.of();
-      while (!topics.haveChanged() && !behindSnapshot.mustReadAgain()) {
+      while (!topics.haveChanged() && !behindSnapshot.mustReadAgain() && !mustPollFewer) {
         List<Reading> readings = poll(topics);
         Future<?> staged = stageInTheirTurn(readings, ends);
         if (behindSnapshot.beginsToSkip()) {
@@ -102,6 +111,7 @@ final class TopicReader {
         if (!readings.isEmpty()) {
           hurry.end();
         }
+        lender.tend(topics, sink, behindSnapshot.isEmpty() && !sweeper.mayHaveNamelessDeletes());
         if (behindSnapshot.isEmpty()) {
           commits.passOnNowAndThen(staged, this::offsets);
           var _ = sink.send().thenRun(ends.onceStaged(consumer));
@@ -132,13 +142,16 @@ final class TopicReader {
         new StartingPoints(source, context, topics, checkpoint, gaps, group).find(consumer);
     starts.forEach((partition, start) -> {
       consumer.seek(partition, start);
-      progress.put(partition, new Progress(partition, start, topics, sweeper));
+      progress.put(partition, new Progress(partition, start));
     });
+    if (progress.values().stream().anyMatch(Progress::beganOwingASweep)) {
+      sweeper.callFor();
+    }
     return starts;
   }
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {
-    return Map.copyOf(Maps.transformValues(progress, Progress::offset));
+    return Map.copyOf(Maps.transformValues(progress, at -> at.offset(sweeper.isOwed())));
   }
 
   private void showState() {
@@ -166,28 +179,36 @@ final class TopicReader {
     }
     boolean isCurrent =
         lag != null && lag.compareTo(CURRENT) < 0 && lag.toNanos() < System.nanoTime() - beganAt;
-    boolean mayOvertake = progress.size() > 1 && !isCurrent;
+    boolean mayOvertake = progress.size() > 1 && (!isCurrent || lender.hasLent());
     long bytes = 0;
-    for (Duration patience = POLL; bytes < MAX_READ_BYTES; patience = Duration.ZERO) {
+    for (Duration patience = lender.hasLent() ? POLL_WHILE_LENDING : POLL;
+        bytes < MAX_READ_BYTES;
+        patience = Duration.ZERO) {
       ConsumerRecords<byte[], byte[]> records = fetch(patience, topics);
       for (Map.Entry<TopicPartition, OffsetAndMetadata> next : records.nextOffsets().entrySet()) {
         TopicPartition partition = next.getKey();
         Progress at = requireNonNull(progress.get(partition));
         long end = next.getValue().offset() + consumer.currentLag(partition).orElse(0);
-        if (at.pass(records.records(partition), next.getValue(), end)
+        if (at.pass(records.records(partition), next.getValue(), end, topics, sweeper)
             && source.mayMissLives
             && !hasReportedCompaction) {
           ReuseOfIds.reportCompaction(context, source);
           hasReportedCompaction = true;
         }
-        for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-          KafkaEvent event =
-              at.eventOf(record, isCurrent, mayOvertake, source.group.lookup() != null);
-          event = source.framing.translated(event, record.timestamp(), activity.secrets());
-          bytes += event.bytes();
-          read(event, record.timestamp(), at, readings);
+        List<ConsumerRecord<byte[], byte[]>> read = records.records(partition);
+        Decoder decoder =
+            new Decoder(
+                source,
+                activity.secrets(),
+                read,
+                record ->
+                    at.eventOf(record, isCurrent, mayOvertake, source.group.lookup() != null));
+        for (int i = 0; i < read.size(); i++) {
+          Decoder.Decoded decoded = decoder.get(i);
+          bytes += decoded.event().bytes();
+          read(decoded, read.get(i).timestamp(), at, readings);
         }
-        at.sweepForLostIds();
+        at.sweepForLostIds(sweeper);
       }
       if (records.isEmpty()) {
         break;
@@ -199,7 +220,15 @@ final class TopicReader {
   private ConsumerRecords<byte[], byte[]> fetch(Duration patience, Topics topics)
       throws InterruptedException {
     try {
-      return consumer.poll(patience);
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(patience);
+      if (!limit.wasPassed()) {
+        return records;
+      }
+      source.hasLargeEvents = true;
+      mustPollFewer = true;
+      for (TopicPartition partition : records.nextOffsets().keySet()) {
+        consumer.seek(partition, requireNonNull(progress.get(partition)).offset(false));
+      }
     } catch (OffsetOutOfRangeException e) {
       if (!topics.haveChangedNow()) {
         Map<TopicPartition, Long> oldest = consumer.beginningOffsets(e.partitions());
@@ -226,7 +255,7 @@ final class TopicReader {
     // The client keeps what it has fetched until the position moves, or the partition is taken
     // away.
     Set<TopicPartition> all = consumer.assignment();
-    OffsetAndMetadata position = requireNonNull(progress.get(partition)).offset();
+    OffsetAndMetadata position = requireNonNull(progress.get(partition)).offset(false);
     consumer.assign(Sets.difference(all, Set.of(partition)));
     consumer.assign(all);
     consumer.seek(partition, position);
@@ -243,13 +272,14 @@ final class TopicReader {
     requireNonNull(progress.get(partition)).skipTo(offset);
   }
 
-  private void read(KafkaEvent event, long sentAt, Progress at, List<Reading> readings)
+  private void read(Decoder.Decoded decoded, long sentAt, Progress at, List<Reading> readings)
       throws InterruptedException {
+    KafkaEvent event = decoded.event();
     boolean followsADelete = source.reader.followsADelete(event);
     if (followsADelete && at.hasJustDeleted(event.key())) {
       return;
     }
-    Reading reading = source.reader.read(event);
+    Reading reading = decoded.reading();
     at.after(reading.event(), event.key());
     if (reading.event() instanceof ReadEvent row && row.is(ReadEvent.Trait.OF_SNAPSHOT)) {
       sweeper.snapshots.note(row, sentAt, () -> sumOfOldestOffsets(event.topic()));
@@ -308,6 +338,10 @@ final class TopicReader {
     return ReusedIds.among(context, readings);
   }
 
+  private static boolean isNameless(Reading reading) {
+    return reading.event() instanceof ReadEvent read && read.is(ReadEvent.Trait.NAMELESS);
+  }
+
   private static boolean isChore(Reading reading) {
     return reading.event() instanceof ReadEvent read && read.isChore();
   }
@@ -327,7 +361,11 @@ final class TopicReader {
     }
     if (readings.stream().anyMatch(TopicReader::isChore)) {
       sink.flush();
-      sweeper.noteChores();
+      if (readings.stream().anyMatch(TopicReader::isNameless)) {
+        sweeper.noteNamelessDelete();
+      } else {
+        sweeper.noteChores();
+      }
     }
   }
 }

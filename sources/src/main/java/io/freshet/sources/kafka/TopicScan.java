@@ -65,7 +65,7 @@ final class TopicScan implements AutoCloseable {
       }
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
         KafkaEvent event = source.eventOf(record, secrets);
-        if (event.value() != null) {
+        if (!event.isTombstone()) {
           visitor.visit(event);
         }
       }

@@ -1,7 +1,7 @@
 package io.freshet.sources.postgres;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import io.freshet.model.config.FieldSpec;
@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.HashMap;
 
 /**
  * What a server's catalog says of a source's settings and tables, read at one time. It must wait
@@ -118,7 +118,8 @@ final class Catalog {
     tables.forEach(table -> identities.add(Spelling.identity(table)));
     storage.replaceAll(each -> {
       Table table = Table.feeding(each.group(), tables);
-      return each.mappedAs(hash(List.of(requireNonNull(shares.get(each.group())), Spelling.identity(table))));
+      return each.mappedAs(
+          hash(List.of(requireNonNull(shares.get(each.group())), Spelling.identity(table))));
     });
   }
 

@@ -4,6 +4,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Hurry;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Task;
@@ -17,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
-import io.freshet.sources.support.Errands;
 
 /** Runs one session after another, and owns their connections, so that closing unblocks them. */
 final class Connector implements Running {

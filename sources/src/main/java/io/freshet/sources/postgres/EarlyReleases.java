@@ -37,7 +37,13 @@ import org.jspecify.annotations.Nullable;
  * @param tables those of items
  * @param deciding the groups among them that can hide an item, also through a link or a derivation
  */
-record EarlyReleases(Context context, Epoch epoch, @Nullable Session session, List<Table> all, List<Table> tables, Set<Integer> deciding)
+record EarlyReleases(
+    Context context,
+    Epoch epoch,
+    @Nullable Session session,
+    List<Table> all,
+    List<Table> tables,
+    Set<Integer> deciding)
     implements WriteStep {
   /** The context whose writes do so. */
   static Context watch(Context context, Session session) {
@@ -50,8 +56,7 @@ record EarlyReleases(Context context, Epoch epoch, @Nullable Session session, Li
 
   private static Context watch(
       Context context, Epoch epoch, @Nullable Session session, List<Table> all) {
-    List<Table> tables =
-        all.stream().filter(table -> table.group().link() == null).toList();
+    List<Table> tables = all.stream().filter(table -> table.group().link() == null).toList();
     Set<Integer> deciding = new HashSet<>();
     for (GroupSpec hiding : context.configuration().groups()) {
       for (Table table : tables) {

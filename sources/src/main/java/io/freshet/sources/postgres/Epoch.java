@@ -133,8 +133,8 @@ record Epoch(
   }
 
   /**
-   * Spares the snapshot the tables that are mapped and stored just as the last epoch left them. That
-   * one must have missed nothing up to where this one's slot begins.
+   * Spares the snapshot the tables that are mapped and stored just as the last epoch left them.
+   * That one must have missed nothing up to where this one's slot begins.
    */
   Epoch keeping(Epoch last, List<Storage> now) {
     List<Truncation> floors = new ArrayList<>();
@@ -212,7 +212,11 @@ record Epoch(
   Version floor(int group) {
     return truncations.stream()
         .filter(truncation -> truncation.group() == group)
-        .map(truncation -> Version.of(requireNonNullElse(truncation.keptFrom(), number), truncation.commit(), truncation.ordinal()))
+        .map(truncation ->
+            Version.of(
+                requireNonNullElse(truncation.keptFrom(), number),
+                truncation.commit(),
+                truncation.ordinal()))
         .findFirst()
         .orElse(snapshotVersion());
   }

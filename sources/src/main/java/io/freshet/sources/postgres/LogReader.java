@@ -166,7 +166,10 @@ final class LogReader implements AutoCloseable {
         }
       }
       case PgOutput.Truncate truncate -> {
-        if (!isStaged && session.tables.stream().anyMatch(table -> truncate.oids().contains(table.oid()) && epoch.keeps(table.group().id()))) {
+        if (!isStaged
+            && session.tables.stream()
+                .anyMatch(table ->
+                    truncate.oids().contains(table.oid()) && epoch.keeps(table.group().id()))) {
           throw session.outdated();
         }
         // What follows must not fall below the versions that an earlier mapping gave it.

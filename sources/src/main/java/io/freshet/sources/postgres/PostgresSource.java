@@ -2,6 +2,7 @@ package io.freshet.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -16,9 +17,11 @@ import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
+import io.freshet.sources.support.Stored;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,9 +31,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import io.freshet.sources.support.Errands;
-import com.google.protobuf.ByteString;
-import io.freshet.sources.support.Stored;
 
 /** A source of {@code type: postgres}. */
 public final class PostgresSource implements Source {
@@ -49,7 +49,15 @@ public final class PostgresSource implements Source {
   public PostgresSource(String name, Setting block, Configuration configuration) {
     this.name = name;
     block.allowOnly(
-        "type", "on_gap", "url", "user", "password", "publication", "tables", "audit_per_second", "snapshot_readers");
+        "type",
+        "on_gap",
+        "url",
+        "user",
+        "password",
+        "publication",
+        "tables",
+        "audit_per_second",
+        "snapshot_readers");
     database = new Database(block.get("url"), block);
     auditPerSecond = Settings.auditRate(block);
     snapshotReaders = Settings.integer(block.get("snapshot_readers"), 1, 256, 8);

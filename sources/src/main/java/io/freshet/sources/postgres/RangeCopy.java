@@ -34,7 +34,12 @@ record RangeCopy(
    * @param page how many rows to ask for first
    */
   record Order(
-      Epoch epoch, String server, int group, @Nullable String after, @Nullable String upTo, int page) {}
+      Epoch epoch,
+      String server,
+      int group,
+      @Nullable String after,
+      @Nullable String upTo,
+      int page) {}
 
   /**
    * @param reached every row up to this cursor is durable; null if the whole range is

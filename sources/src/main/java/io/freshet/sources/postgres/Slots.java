@@ -1,7 +1,7 @@
 package io.freshet.sources.postgres;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
@@ -176,7 +176,9 @@ final class Slots {
     return new Opened(next, next.acknowledged(), server);
   }
 
-  /** Why the epoch's slot may not tell all that has happened since its snapshot; null if it does. */
+  /**
+   * Why the epoch's slot may not tell all that has happened since its snapshot; null if it does.
+   */
   private static @Nullable String flawOf(
       @Nullable Epoch epoch,
       List<String> system,
@@ -244,7 +246,12 @@ final class Slots {
   /**
    * @param whole the last epoch, if staging and its slot together hold all of its tables
    */
-  private Epoch begin(Connection replication, String origin, @Nullable Epoch whole, Catalog catalog, Activity activity)
+  private Epoch begin(
+      Connection replication,
+      String origin,
+      @Nullable Epoch whole,
+      Catalog catalog,
+      Activity activity)
       throws SQLException, InterruptedException {
     long inUse = highestInUse();
     long number = lastEpoch.update(last -> sound(last, inUse) + 1);
@@ -263,10 +270,12 @@ final class Slots {
     }
     // No reader of an earlier epoch is left, so none has staged a commit past this mark.
     long start = copied ? Watermark.mark(replication) : slotAt;
-    return update(unborn, epoch -> {
- Epoch started = epoch.startedAt(start, slotAt);
- return copied && whole != null ? started.keeping(whole, catalog.storage()) : started;
-});
+    return update(
+        unborn,
+        epoch -> {
+          Epoch started = epoch.startedAt(start, slotAt);
+          return copied && whole != null ? started.keeping(whole, catalog.storage()) : started;
+        });
   }
 
   /** 0.3.0 could raise the counter until it overflowed. It then goes on above the epochs in use. */

@@ -2,12 +2,9 @@ package io.freshet.sources.postgres;
 
 import com.google.common.collect.Iterables;
 import io.freshet.model.Gap;
-import io.freshet.model.Version;
 import io.freshet.model.config.Names;
 import io.freshet.sources.reload.Sweep;
-import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Backoff;
-import io.freshet.staging.Origin;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -18,11 +18,16 @@ import org.jspecify.annotations.Nullable;
  * @param table its oid; missing from what 0.3.0 stored
  * @param names those under which it has been mapped in the epoch; likewise
  * @param columns the transactions that last wrote the mapped columns' rows in the catalog
- * @param mapping this group's share of the {@linkplain Catalog#fingerprint fingerprint}; missing from
- *     what 0.4.0 stored
+ * @param mapping this group's share of the {@linkplain Catalog#fingerprint fingerprint}; missing
+ *     from what 0.4.0 stored
  */
 record Storage(
-    int group, @Nullable Long table, List<Table.Name> names, long file, List<String> columns, @Nullable String mapping) {
+    int group,
+    @Nullable Long table,
+    List<Table.Name> names,
+    long file,
+    List<String> columns,
+    @Nullable String mapping) {
   Storage {
     names = requireNonNullElse(names, List.of());
   }

@@ -108,7 +108,8 @@ final class TableCopy {
       while (!isAllCut || !ranges.isEmpty()) {
         String reached = ranges.isEmpty() ? cutUpTo : ranges.getFirst().after;
         session.activity.enter(
-            "snapshot", "copying " + table.name() + (reached == null ? "" : ", past id " + reached));
+            "snapshot",
+            "copying " + table.name() + (reached == null ? "" : ", past id " + reached));
         if (reached != null && System.nanoTime() - savedAt > CHECKPOINT_GAP_NANOS) {
           checkpoint.save(reached);
           savedAt = System.nanoTime();
@@ -136,7 +137,8 @@ final class TableCopy {
       RangeCopy.Order order =
           new RangeCopy.Order(
               session.epoch, session.server, table.group().id(), range.after, range.upTo, page);
-      results.submit(() -> new Result(range, node.equals(errands.self()) ? copy(order) : send(node, order)));
+      results.submit(
+          () -> new Result(range, node.equals(errands.self()) ? copy(order) : send(node, order)));
     }
   }
 
@@ -162,7 +164,8 @@ final class TableCopy {
     if (isAllCut || ranges.size() >= (isUnderWay ? RANGES_AHEAD_A_READER * readers : 1)) {
       return null;
     }
-    Range range = new Range(cutUpTo, cutter.cursorAhead(cutUpTo, isUnderWay ? PAGES_A_RANGE * page : page));
+    Range range =
+        new Range(cutUpTo, cutter.cursorAhead(cutUpTo, isUnderWay ? PAGES_A_RANGE * page : page));
     ranges.add(range);
     cutUpTo = range.upTo;
     isAllCut = range.upTo == null;
@@ -196,7 +199,8 @@ final class TableCopy {
       session.activity.count(Math.toIntExact(receipt.rows()));
       return receipt;
     } catch (UnavailableException e) {
-      LOG.warn("source {} goes on with its snapshot without a node: {}", source, Activity.describe(e));
+      LOG.warn(
+          "source {} goes on with its snapshot without a node: {}", source, Activity.describe(e));
       return null;
     }
   }

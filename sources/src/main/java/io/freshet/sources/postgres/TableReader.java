@@ -14,6 +14,7 @@ import io.freshet.sources.support.Activity;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 
 /**
  * Reads a table's rows, in queries whose results the server bounds in bytes.

@@ -1,5 +1,6 @@
 package io.freshet.sources.stream;
 
+import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldSpec;
@@ -8,6 +9,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import java.util.Collections;
@@ -20,8 +22,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import io.freshet.sources.support.Errands;
-import com.google.protobuf.ByteString;
 
 /** A kind of source with its settings read: one entry under {@code sources}. */
 public interface Source {

@@ -7,15 +7,15 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.wire.Errand;
 import io.freshet.sources.wire.ErrandNote;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Set;
 
 /**
  * Lets a connector have parts of its reading done on other nodes. It alone keeps the checkpoint, so
@@ -80,7 +80,8 @@ public final class Errands {
     round.removeAll(leftOut);
     Runtime node = Runtime.getRuntime();
     int rounds =
-        Math.clamp(node.maxMemory() / HEAP_AN_ERRAND, 1, Math.ceilDiv(node.availableProcessors(), 2));
+        Math.clamp(
+            node.maxMemory() / HEAP_AN_ERRAND, 1, Math.ceilDiv(node.availableProcessors(), 2));
     return Collections.nCopies(rounds, round).stream().flatMap(List::stream).limit(most).toList();
   }
 

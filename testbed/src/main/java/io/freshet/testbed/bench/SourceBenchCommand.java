@@ -4,17 +4,24 @@ import io.freshet.cli.Subcommand;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.model.InvalidInputException;
+import io.freshet.testbed.load.FreshetTarget;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
 import io.freshet.testbed.sources.ConnectorTimer;
 import io.freshet.testbed.sources.RealSources;
+import io.freshet.testbed.sources.ScoreFiles;
 import io.freshet.testbed.sources.SourceProbes;
 import io.freshet.testbed.sources.SourceTraffic;
 import io.freshet.testbed.workload.Catalogue;
+import io.freshet.testbed.workload.QueryStream;
+import io.freshet.testbed.workload.Search;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,7 +29,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import java.util.regex.Pattern;
 
 /** {@code freshet bench-sources}. */
 @Command(
@@ -32,6 +38,7 @@ import java.util.regex.Pattern;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class SourceBenchCommand implements Subcommand {
   private static final int PROBES_A_SECOND = 10;
+  private static final int OPEN_SEARCHES = 1000;
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   @Spec private CommandSpec spec;
@@ -54,6 +61,9 @@ public final class SourceBenchCommand implements Subcommand {
   @Option(names = "--rate", description = "Live changes a second (default: ${DEFAULT-VALUE}).")
   private int rate = 4444;
 
+  @Option(names = "--queries", description = "Searches a second (default: ${DEFAULT-VALUE}).")
+  private int searches = 0;
+
   @Option(names = "--warm-up", description = "Seconds before timing (default: ${DEFAULT-VALUE}).")
   private int warmUp = 30;
 
@@ -71,6 +81,7 @@ public final class SourceBenchCommand implements Subcommand {
         || rate < 1
         || seconds < 1
         || warmUp < 0
+        || searches < 0
         || (backlog != null && backlog < 10_000)) {
       throw new InvalidInputException(
           "--items, --rate and --seconds must be above 0, and --connectors at least 10000");
@@ -80,7 +91,7 @@ public final class SourceBenchCommand implements Subcommand {
       if (backlog != null) {
         timeConnectors(new ConnectorTimer(backlog, scratch.path()), out);
       } else {
-        timeFreshness(local.builder(scratch, out::println), out);
+        timeFreshness(local.builder(scratch, out::println), scratch.path(), out);
       }
     }
     return 0;
@@ -98,12 +109,15 @@ public final class SourceBenchCommand implements Subcommand {
     }
   }
 
-  private void timeFreshness(LocalClusterBuilder builder, PrintWriter out) throws IOException {
+  private void timeFreshness(LocalClusterBuilder builder, Path folder, PrintWriter out)
+      throws IOException {
     try (RealSources sources = new RealSources(new Catalogue(seed));
         LocalCluster cluster = builder.yaml(sources.yaml()).start();
         Http http = new Http(cluster.urls(), Duration.ofSeconds(10))) {
       SourceTraffic traffic = new SourceTraffic(sources, http, items);
       SourceProbes probes = new SourceProbes(sources, http, PROBES_A_SECOND);
+      ScoreFiles files = new ScoreFiles(sources.catalogue(), folder, cluster.url(0));
+      traffic.loadScoresWith(files);
       traffic.load();
       traffic.awaitEqual(PATIENCE);
       out.printf("%,d items are searchable%n", items);
@@ -115,11 +129,14 @@ public final class SourceBenchCommand implements Subcommand {
           out.printf(
               "%,.0f changes a second were written%n", written * 1e9 / (System.nanoTime() - began));
         });
+        tasks.start(() -> search(new FreshetTarget(http, sources.catalogue(), true), stop, out));
         try {
           probes.run(Duration.ofSeconds(warmUp));
+          files.micros().reset();
           SourceProbes.Times times = probes.run(Duration.ofSeconds(seconds));
           print("UPDATE in PostgreSQL", times.updates(), out);
           print("takedown through Kafka", times.takedowns(), out);
+          print("import of a file", files.micros().copy(), out);
         } finally {
           stop.set(true);
         }
@@ -127,6 +144,27 @@ public final class SourceBenchCommand implements Subcommand {
       traffic.awaitEqual(PATIENCE);
       out.println("the index equals the sources");
     }
+  }
+
+  /** The searches only load the cluster. {@code bench} times them, and checks their answers. */
+  private void search(FreshetTarget cluster, AtomicBoolean stop, PrintWriter out) {
+    if (searches == 0) {
+      return;
+    }
+    QueryStream queries = new QueryStream(seed);
+    LongAdder answered = new LongAdder();
+    long began = System.nanoTime();
+    try (Tasks open = new Tasks(OPEN_SEARCHES)) {
+      for (long number = 0; !stop.get(); number++) {
+        Tasks.sleepUntil(began + number * 1_000_000_000 / searches);
+        Search search = queries.at(number);
+        open.start(
+            () -> answered.add(cluster.search(cluster.http().pick(), search).isOk() ? 1 : 0));
+      }
+    }
+    out.printf(
+        "%,.0f searches a second were answered%n",
+        answered.sum() * 1e9 / (System.nanoTime() - began));
   }
 
   private static void print(ConnectorTimer.Rate timed, PrintWriter out) {

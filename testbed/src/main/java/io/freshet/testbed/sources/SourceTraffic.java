@@ -25,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -38,6 +39,7 @@ import tools.jackson.databind.JsonNode;
 public final class SourceTraffic {
   private static final Duration BATCH_GAP = Duration.ofMillis(10);
   private static final int MAX_BATCH = 2000;
+  private static final int LOADS_AT_ONCE = 4;
   private static final int ITEMS_A_PAGE = 200;
   private static final Set<Group> DERIVED = EnumSet.of(Group.TOKENS, Group.EMBEDDING);
 
@@ -51,6 +53,7 @@ public final class SourceTraffic {
   private final Map<Integer, long[]> versions = new HashMap<>();
 
   private final List<Write> scores = new ArrayList<>();
+  private Consumer<List<Write>> scoreLoader = this::send;
   private long position;
 
   public SourceTraffic(RealSources sources, Http http, int items) {
@@ -59,6 +62,11 @@ public final class SourceTraffic {
     catalogue = sources.catalogue();
     cluster = new FreshetTarget(http, catalogue, true);
     stream = new ChangeStream(catalogue.seed(), items, Mix.QUILLMARKET);
+  }
+
+  /** From now on, scores reach the cluster through files. */
+  public void loadScoresWith(ScoreFiles files) {
+    scoreLoader = files::load;
   }
 
   /** Writes every group of every item. */
@@ -79,7 +87,7 @@ public final class SourceTraffic {
   public long run(double changesPerSecond, BooleanSupplier stop) {
     long first = position;
     long began = System.nanoTime();
-    try (Tasks bulk = new Tasks(1)) {
+    try (Tasks bulk = new Tasks(LOADS_AT_ONCE)) {
       for (long scoresAt = began; !stop.getAsBoolean(); ) {
         long now = System.nanoTime();
         long due = first + (long) ((now - began) * changesPerSecond / 1e9);
@@ -89,7 +97,7 @@ public final class SourceTraffic {
         if (now - scoresAt > Duration.ofSeconds(1).toNanos()) {
           scoresAt = now;
           List<Write> rows = takeScores();
-          bulk.start(() -> send(rows));
+          bulk.start(() -> scoreLoader.accept(rows));
         }
         Tasks.sleepUntil(end < due ? now : now + BATCH_GAP.toNanos());
       }
@@ -139,7 +147,7 @@ public final class SourceTraffic {
   }
 
   private void loadScores() {
-    send(takeScores());
+    scoreLoader.accept(takeScores());
   }
 
   private void send(List<Write> rows) {

@@ -214,6 +214,26 @@ class KafkaTest extends KafkaFixture {
     codecs.forEach(codec -> rig.expect(codec, "catalog", "{}"));
   }
 
+  @Test
+  void eventsThatUnpackToTooMuchForOnePollAreAllRead() {
+    String event =
+        "{\"version\":1,\"fields\":{\"title\":\"big\"},\"pad\":\"" + " ".repeat(500_000) + "\"}";
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address(), "compression.type", "zstd");
+    try (var writer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      for (int id = 0; id < 100; id++) {
+        writer.send(new ProducerRecord<>(topic, 0, "i" + id, event));
+      }
+    }
+    start("group: catalog");
+
+    settle();
+    for (int id = 0; id < 100; id++) {
+      assertThat(rig.shown("i" + id, "catalog")).isEqualTo("{'title':'big'}");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void offsetFromAnEarlierLifeOfTheTopicDoesNotStallTheReaderWithItsLeaderEpoch(boolean isNamed)

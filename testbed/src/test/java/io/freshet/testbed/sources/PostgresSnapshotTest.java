@@ -86,7 +86,8 @@ class PostgresSnapshotTest extends PostgresFixture {
       })
   void tableThatChangedWithNoRowEventIsReadAgainBesideAnAddedColumn(String change) {
     String yaml = yamlWithVerdicts();
-    sql("insert into videos values ('a', 'Rye', null, 7); insert into verdicts values ('a', 'fine')");
+    sql(
+        "insert into videos values ('a', 'Rye', null, 7); insert into verdicts values ('a', 'fine')");
     startWithoutAudit(yaml);
     catchUp();
     rig.stop();

@@ -1,23 +1,25 @@
 package io.freshet.testbed.sources;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.json.Json;
 import io.freshet.testbed.Run;
 import io.freshet.testbed.load.Http;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
-import java.util.Map;
-import io.freshet.model.json.Json;
 
 /** One source read by three nodes, of which one is killed while it reads a part. */
 class SpreadReadingTest {
@@ -26,6 +28,8 @@ class SpreadReadingTest {
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
+
+  private long position = 1000;
 
   @Test
   void snapshotLosesNoRowWithAReaderAndBeatsNoLiveChange() throws IOException {
@@ -53,12 +57,61 @@ class SpreadReadingTest {
     }
   }
 
+  /** A snapshot, a truncation in one partition, inserts, and then edits that leave a value out. */
+  @Test
+  void backlogLosesNoEventWithAReaderAndKeepsItsOrder() throws IOException {
+    try (KafkaBroker broker = new KafkaBroker();
+        KafkaProducer<String, String> producer = broker.producer();
+        LocalCluster cluster = start();
+        Http http = new Http(cluster.urls(), Duration.ofSeconds(30))) {
+      broker.createTopic("items", 6);
+      int truncated = 20_000;
+      for (int id = 0; id < truncated; id++) {
+        String marker = id == 0 ? "first" : id == truncated - 1 ? "last" : "true";
+        send(producer, "r", -1 - id, "1", marker);
+      }
+      send(producer, "t", 0, "0", "false");
+      IntStream.range(0, ROWS).forEach(id -> send(producer, "c", id, "1", "false"));
+      for (int id = 0; id < ROWS; id += 100) {
+        send(producer, "u", id, "2", "false");
+        send(producer, "d", id + 1, "0", "false");
+        producer.send(new ProducerRecord<>("items", keyOf(id + 1), null));
+      }
+      for (int id = 0; id < ROWS; id += 10_000) {
+        send(producer, "u", id, "'__debezium_unavailable_value'", "false");
+      }
+      producer.flush();
+      addSource(
+          cluster,
+          "{type: kafka, brokers: '%s', topic: items, group: catalog, format: debezium}"
+              .formatted(broker.address()));
+      killAndRestart(cluster, awaitOtherReader(cluster, http));
+
+      expectCounts(http, ROWS / 100 * 98, ROWS / 100);
+    }
+  }
+
+  private void send(
+      KafkaProducer<String, String> producer, String op, int id, String value, String snapshot) {
+    position += op.equals("r") ? 0 : 100;
+    String event =
+        ("{'schema':{'type':'struct'},'payload':{'op':'%s','%s':{'id':%d,'n':%s},'source':"
+                + "{'connector':'postgresql','table':'items','lsn':%d,'ts_ms':%5$d,'snapshot':'%s'}}}")
+            .formatted(op, op.equals("d") ? "before" : "after", id, value, position, snapshot);
+    producer.send(new ProducerRecord<>("items", keyOf(id), event.replace('\'', '"')));
+  }
+
+  private static String keyOf(int id) {
+    return "{\"id\":" + id + "}";
+  }
+
   private LocalCluster start() throws IOException {
     return LocalCluster.builder(folder.resolve("nodes")).jvmOptions("-Xmx1g").yaml(GROUPS).start();
   }
 
   private void addSource(LocalCluster cluster, String source) throws IOException {
-    Path file = Files.writeString(folder.resolve("next.yaml"), GROUPS + "sources: {s: " + source + "}");
+    Path file =
+        Files.writeString(folder.resolve("next.yaml"), GROUPS + "sources: {s: " + source + "}");
     Run.of("config apply " + file + " --url " + cluster.url(0)).succeeded();
   }
 
@@ -97,7 +150,11 @@ class SpreadReadingTest {
   }
 
   private static int count(Http http, int value) {
-    Map<String, Object> search = Map.of("filter", Map.of("catalog.n", value), "limit", 1, "count", true);
-    return http.post(0, "/v1/search", Json.MAPPER.valueToTree(search)).json().path("total").asInt(-1);
+    Map<String, Object> search =
+        Map.of("filter", Map.of("catalog.n", value), "limit", 1, "count", true);
+    return http.post(0, "/v1/search", Json.MAPPER.valueToTree(search))
+        .json()
+        .path("total")
+        .asInt(-1);
   }
 }
