@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import static io.freshet.sources.kafka.Columns.text;
 import static io.freshet.sources.kafka.KafkaSource.BROKER_PATIENCE;
+import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
@@ -29,17 +30,18 @@ record SchemaCheck(RowValues values, Function<ConsumerRecord<byte[], byte[]>, Ka
    */
   List<Problem> misfits(KafkaConsumer<byte[], byte[]> consumer, String topic) {
     ConsumerRecord<byte[], byte[]> record = newest(consumer, topic);
-    KafkaEvent event = record == null ? null : events.apply(record);
-    if (event == null || event.value() == null) {
+    if (record == null) {
       return List.of();
     }
+    KafkaEvent event = events.apply(record);
     if (event.flaw() != null) {
       return List.of(
           new Problem(
               "the newest event in " + topic + " cannot be read: " + event.flaw(),
               "name the registry that its producer uses under schema_registry"));
     }
-    JsonNode ofEvent = schemaOf(event.value());
+    // A tombstone that Connect has written out still has its schema.
+    JsonNode ofEvent = schemaOf(requireNonNullElse(event.value(), record.value()));
     List<Problem> problems = new ArrayList<>();
     values
         .mapping()
