@@ -23,6 +23,7 @@ import io.freshet.search.index.terms.FieldLengths;
 import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
+import io.freshet.search.index.terms.TextIndex;
 import io.freshet.search.index.text.WordAnalysis;
 import io.freshet.search.index.text.WordSplitter;
 import io.freshet.search.index.upkeep.Workspace;
@@ -31,6 +32,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -68,7 +70,14 @@ final class FieldIndexes implements Closeable {
     void set(int ordinal, Fields.Slices group) throws IOException;
   }
 
-  private record Text(int id, int key, WordAnalysis analysis) {}
+  /** How much of an item's text must be indexed again. Each includes those before it. */
+  enum TextChange {
+    NONE,
+    SHORT_FIELDS,
+    ALL
+  }
+
+  private record Text(int id, int key, long bit, WordAnalysis analysis) {}
 
   private record Other(int id, Setter setter) {}
 
@@ -82,6 +91,16 @@ final class FieldIndexes implements Closeable {
 
     int slots;
 
+    /** Whether it has text beside these long fields. */
+    boolean hasTextBeside(long longFields) {
+      for (Text field : texts) {
+        if ((field.bit() & longFields) == 0) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     void writes(Column column) {
       columns = ObjectArrays.concat(columns, column);
     }
@@ -92,7 +111,6 @@ final class FieldIndexes implements Closeable {
 
   private static final int STRAGGLERS_BYTES_AT_A_TIME = 1 << 20;
   private static final int DOCS_SAMPLED_FOR_SIZES = 200;
-  private static final int TEXT_BYTES_PER_CODED_BYTE = 3;
 
   /** By their numbers in the column of hidden items. */
   private static final List<Audience> AUDIENCES =
@@ -104,7 +122,7 @@ final class FieldIndexes implements Closeable {
   private final VectorIndex vectors;
   private final Vocabulary vocabulary;
   private final Column hidden;
-  private final TermIndex text;
+  private final TextIndex text;
   private final List<TermIndex> termIndexes = new ArrayList<>();
   private final Overlays overlays;
   private final Map<FieldRef, IndexedField> fields = new LinkedHashMap<>();
@@ -132,8 +150,10 @@ final class FieldIndexes implements Closeable {
     hidden = space.columns().column("hidden");
     filters = new FilterCache(space.columns());
     sections = new Sections(space.columns(), keywords.values(), filters);
-    text = new TermIndex(space, "text", filters::rewritten, sections::choose);
-    termIndexes.add(text);
+    text =
+        new TextIndex(
+            space, vocabulary, overlays, overlayBudget / 2, filters::rewritten, sections::choose);
+    termIndexes.addAll(text.indexes());
   }
 
   /** Opens what {@link #checkpoint} described, if anything, and refills the overlays. */
@@ -149,7 +169,7 @@ final class FieldIndexes implements Closeable {
       }
     }
     for (int ordinal : lostText.stream().toArray()) {
-      indexText(ordinal, records.of(ordinal)::codedValue);
+      indexText(ordinal, TextChange.SHORT_FIELDS, records.of(ordinal)::codedValue);
     }
   }
 
@@ -232,7 +252,8 @@ final class FieldIndexes implements Closeable {
         }
         WordAnalysis analysis =
             analyses.computeIfAbsent(new WordAnalysis(splitter, field.stemmer()), same -> same);
-        group.texts.add(new Text(ref.field(), field.key(), analysis));
+        long bit = textFields.length() < Long.SIZE ? 1L << textFields.length() : 0;
+        group.texts.add(new Text(ref.field(), field.key(), bit, analysis));
         textFields = ImmutableIntArray.builder().addAll(textFields).add(field.key()).build();
       }
       case VECTOR -> {
@@ -278,6 +299,16 @@ final class FieldIndexes implements Closeable {
     return textGroups;
   }
 
+  /** Those that an edit of the item's short text reads. */
+  int[] shortTextGroups(int ordinal) {
+    long longFields = text.longFields(ordinal);
+    return longFields == 0
+        ? textGroups
+        : Arrays.stream(textGroups)
+            .filter(id -> groups.get(id).hasTextBeside(longFields))
+            .toArray();
+  }
+
   /** Reads the columns that a change of a group may write, and returns a sum that means nothing. */
   long touch(int ordinal, int group) {
     long sum = 0;
@@ -305,11 +336,11 @@ final class FieldIndexes implements Closeable {
   }
 
   /**
-   * Indexes the change of a group that has text, except in its text. Returns whether that changed.
+   * Indexes the change of a group that has text, except in its text. Returns how that changed.
    *
    * @param before coded, like {@code codedAfter}
    */
-  boolean change(
+  TextChange change(
       int ordinal,
       int groupId,
       @Nullable Fields before,
@@ -324,12 +355,16 @@ final class FieldIndexes implements Closeable {
         field.setter().set(ordinal, slices(after, group));
       }
     }
+    TextChange change = TextChange.NONE;
     for (Text field : group.texts) {
       if (!isSameText(old.utf8(field.id()), now.utf8(field.id()))) {
-        return true;
+        if ((text.longFields(ordinal) & field.bit()) != 0) {
+          return TextChange.ALL;
+        }
+        change = TextChange.SHORT_FIELDS;
       }
     }
-    return false;
+    return change;
   }
 
   private boolean isSameText(@Nullable ByteBuffer one, @Nullable ByteBuffer other) {
@@ -344,37 +379,39 @@ final class FieldIndexes implements Closeable {
   }
 
   /**
-   * Replaces the item's text document, and returns about how many bytes its text has.
+   * Replaces the item's text document, and returns about how many bytes it indexed.
    *
    * @param values coded, by group
    */
-  long indexText(int ordinal, IntFunction<@Nullable Fields> values) throws IOException {
-    List<Text> held = new ArrayList<>();
-    List<ByteBuffer> words = new ArrayList<>();
-    long bytes = 0;
+  long indexText(int ordinal, TextChange change, IntFunction<@Nullable Fields> values)
+      throws IOException {
+    long kept = change == TextChange.ALL ? 0 : text.longFields(ordinal);
+    if (kept != 0) {
+      List<TextIndex.Text> others = textsBeside(kept, values);
+      if (!text.outgrow(ordinal, others)) {
+        return text.replaceShort(ordinal, audience(ordinal), others);
+      }
+    }
+    return text.replace(ordinal, audience(ordinal), textsBeside(0, values));
+  }
+
+  private List<TextIndex.Text> textsBeside(long longFields, IntFunction<@Nullable Fields> values) {
+    List<TextIndex.Text> texts = new ArrayList<>();
     for (int id : textGroups) {
-      Fields value = values.apply(id);
+      Group group = groups.get(id);
+      Fields value = group.hasTextBeside(longFields) ? values.apply(id) : null;
       if (value == null) {
         continue;
       }
-      Group group = groups.get(id);
       Fields.Slices slices = slices(value, group);
       for (Text field : group.texts) {
         ByteBuffer coded = slices.utf8(field.id());
-        if (coded != null) {
-          held.add(field);
-          words.add(coded);
-          bytes += (long) TEXT_BYTES_PER_CODED_BYTE * coded.remaining();
+        if (coded != null && (field.bit() & longFields) == 0) {
+          texts.add(new TextIndex.Text(field.key(), field.bit(), coded, field.analysis()));
         }
       }
     }
-    overlays.makeRoom(bytes + held.size() + 1);
-    text.startDocument(ordinal, audience(ordinal));
-    for (int i = 0; i < held.size(); i++) {
-      text.addText(
-          held.get(i).key(), new CodedText(words.get(i)), vocabulary, held.get(i).analysis());
-    }
-    return bytes;
+    return texts;
   }
 
   /** Hides or shows an item that has a text document. */
@@ -408,16 +445,18 @@ final class FieldIndexes implements Closeable {
    */
   void upkeep(long nowNanos, long overlayBudget, Records records) throws IOException {
     long bytes = 0;
-    for (int ordinal : text.stragglers(STRAGGLERS_AT_A_TIME)) {
-      bytes +=
-          bytes < STRAGGLERS_BYTES_AT_A_TIME
-              ? indexText(ordinal, records.of(ordinal)::codedValue)
-              : 0;
+    for (TextChange part : List.of(TextChange.SHORT_FIELDS, TextChange.ALL)) {
+      for (int ordinal : text.stragglers(part == TextChange.ALL, STRAGGLERS_AT_A_TIME)) {
+        if (bytes < STRAGGLERS_BYTES_AT_A_TIME) {
+          bytes += indexText(ordinal, part, records.of(ordinal)::codedValue);
+        }
+      }
     }
     vectors.upkeep(nowNanos);
     for (TermIndex index : termIndexes) {
       // Only text is worth it, and only its stragglers are given again.
-      index.upkeep(nowNanos, index.equals(text) ? Overlays.RESTING_BUDGETS * overlayBudget : 0);
+      index.upkeep(
+          nowNanos, text.indexes().contains(index) ? Overlays.RESTING_BUDGETS * overlayBudget : 0);
     }
     overlays.limitTo(overlayBudget);
     filters.upkeep(nowNanos, text);
@@ -431,14 +470,15 @@ final class FieldIndexes implements Closeable {
 
   /** What each field's index takes. The text fields share one, in proportion to their words. */
   Map<FieldRef, Long> bytesByField() {
-    FieldLengths lengths = FieldLengths.sample(text.view(), DOCS_SAMPLED_FOR_SIZES);
+    FieldLengths lengths = text.sampleLengths(DOCS_SAMPLED_FOR_SIZES);
+    long textBytes = text.indexes().stream().mapToLong(TermIndex::storedBytes).sum();
     long words = Math.max(1, lengths.fields().stream().mapToLong(lengths::words).sum());
     return Maps.toMap(
         fields.keySet(),
         ref -> {
           IndexedField field = requireNonNull(fields.get(ref));
           return switch (field.type()) {
-            case TEXT -> (long) ((double) text.storedBytes() * lengths.words(field.key()) / words);
+            case TEXT -> (long) ((double) textBytes * lengths.words(field.key()) / words);
             case VECTOR -> vectors.storedBytes(ref);
             case KEYWORD -> {
               KeywordIndex keyword = requireNonNull(keywords.get(ref));

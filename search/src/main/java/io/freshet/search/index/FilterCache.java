@@ -9,6 +9,7 @@ import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.terms.DocOrder;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
+import io.freshet.search.index.terms.TextIndex;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,7 +125,7 @@ final class FilterCache {
     this.columns = columns;
   }
 
-  View view(TermIndex text) {
+  View view(TextIndex text) {
     catchUp(text);
     View view = new View();
     for (Place place : places.values()) {
@@ -140,7 +141,7 @@ final class FilterCache {
     return added;
   }
 
-  private List<SegmentView> catchUp(TermIndex text) {
+  private List<SegmentView> catchUp(TextIndex text) {
     List<SegmentView> segments = text.view();
     int[] ids = new int[segments.size()];
     Arrays.setAll(ids, leaf -> segments.get(leaf).id());
@@ -211,7 +212,7 @@ final class FilterCache {
     return byColumn.containsKey(column);
   }
 
-  void upkeep(long nowNanos, TermIndex text) {
+  void upkeep(long nowNanos, TextIndex text) {
     if (kept.isEmpty() && wanted.isEmpty()) {
       nextTestNanos = nowNanos - MOST_PAUSE_SAVED.toNanos();
       return;

@@ -117,7 +117,7 @@ final class InheritedItems {
       }
     }
     if (needsText) {
-      fields.indexText(ordinal, records.latest(ordinal)::codedValue);
+      fields.indexText(ordinal, FieldIndexes.TextChange.ALL, records.latest(ordinal)::codedValue);
     }
     fields.setAudienceOf(ordinal, record);
   }

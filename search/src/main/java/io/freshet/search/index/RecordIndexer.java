@@ -2,10 +2,12 @@ package io.freshet.search.index;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Comparators;
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.search.index.FieldIndexes.TextChange;
 import io.freshet.search.index.records.RecordStore;
 import io.freshet.search.index.records.RecordStore.Held;
 import java.io.IOException;
@@ -230,7 +232,7 @@ final class RecordIndexer {
     touched = sum;
     for (int at = 0; at < length; at += 2) {
       if (fields.hasText(pairs[at + 1])) {
-        records.willRead(pairs[at], fields.textGroups());
+        records.willRead(pairs[at], fields.shortTextGroups(pairs[at]));
       }
     }
     records.prefetch();
@@ -245,14 +247,14 @@ final class RecordIndexer {
       return;
     }
     int ordinal = held.isNew() ? records.add(held, record, replacement::coded) : held.ordinal();
-    boolean needsText = held.isNew();
+    TextChange text = held.isNew() ? TextChange.ALL : TextChange.NONE;
     for (Cell cell : replacement.changed) {
       fields.pending.note(ordinal, cell);
-      needsText |= change(ordinal, held, cell, replacement.coded(cell.group()));
+      text = Comparators.max(text, change(ordinal, held, cell, replacement.coded(cell.group())));
     }
-    if (needsText) {
+    if (text != TextChange.NONE) {
       // A new document starts out visible.
-      fields.indexText(ordinal, group -> codedValue(replacement, group));
+      fields.indexText(ordinal, text, group -> codedValue(replacement, group));
     }
     if (!held.isNew()) {
       records.amend(held, record, replacement.changed, replacement::coded);
@@ -268,8 +270,8 @@ final class RecordIndexer {
     return coded == LEFT_OUT ? replacement.held.stored().codedValue(group) : coded;
   }
 
-  /** Returns whether the item's text changed. */
-  private boolean change(int ordinal, Held held, Cell after, @Nullable Fields coded)
+  /** Returns how the item's text changed. */
+  private TextChange change(int ordinal, Held held, Cell after, @Nullable Fields coded)
       throws IOException {
     int group = after.group();
     if (after.isLeftOut()) {
@@ -277,12 +279,12 @@ final class RecordIndexer {
           !held.isNew() && Objects.equals(held.stored().cell(group).version(), after.version()),
           "a record leaves out a value of group %s that the index does not hold",
           group);
-      return false;
+      return TextChange.NONE;
     }
     if (held.isNew() || !fields.hasText(group)) {
       // Indexing such a value costs less than reading the record to see whether it differs.
       fields.set(ordinal, group, after.fields());
-      return false;
+      return TextChange.NONE;
     }
     return fields.change(ordinal, group, held.stored().codedValue(group), after.fields(), coded);
   }

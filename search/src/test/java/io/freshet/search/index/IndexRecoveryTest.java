@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexRecoveryTest {
@@ -31,10 +32,12 @@ class IndexRecoveryTest {
   @TempDir Path root;
 
   @ParameterizedTest
-  @ValueSource(longs = {11, 12})
-  void aCrashLeavesExactlyTheSequenceThatTheIndexReports(long seed) throws IOException {
+  @CsvSource({"11, false", "12, false", "13, true"})
+  void aCrashLeavesExactlyTheSequenceThatTheIndexReports(long seed, boolean hasLongTexts)
+      throws IOException {
     Random random = new Random(seed);
-    ModelShard shard = new ModelShard(random, 300);
+    ModelShard shard =
+        hasLongTexts ? new ModelShard(random, 150).withLongTexts() : new ModelShard(random, 300);
     Map<Long, ModelShard.State> history = new HashMap<>(Map.of(0L, shard.change(0)));
     Path folder = root.resolve("first");
     SteppedNode node = new SteppedNode(random, TINY_HEAP);

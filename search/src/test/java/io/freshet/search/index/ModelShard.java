@@ -67,10 +67,17 @@ final class ModelShard {
   private final Random random;
   private final int items;
   private long sequence;
+  private int mostWords = 30;
 
   ModelShard(Random random, int items) {
     this.random = random;
     this.items = items;
+  }
+
+  /** From now on about half of the transcripts are long enough to be indexed apart. */
+  ModelShard withLongTexts() {
+    mostWords = 3000;
+    return this;
   }
 
   State change(int changes) {
@@ -129,7 +136,7 @@ final class ModelShard {
               new Object[] {
                 Stream.generate(this::word).limit(random.nextInt(12)).toList(), "s" + skewed(3)
               };
-          case 3 -> new Object[] {text(30)};
+          case 3 -> new Object[] {text(mostWords)};
           default -> {
             float[] vector = new float[DIMENSIONS];
             vector[0] = random.nextInt(1000) - 500;

@@ -27,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -43,10 +44,12 @@ class ShardIndexTest {
 
   /** The smaller the heap, the more drains, merges and log files there are. */
   @ParameterizedTest
-  @CsvSource({"1, 300000", "2, 1000000", "3, 100000000"})
-  void everyOpenViewShowsItsOwnSequence(long seed, long heapBytes) throws IOException {
+  @CsvSource({"1, 300000, false", "2, 1000000, false", "3, 100000000, false", "4, 3000000, true"})
+  void everyOpenViewShowsItsOwnSequence(long seed, long heapBytes, boolean hasLongTexts)
+      throws IOException {
     Random random = new Random(seed);
-    ModelShard shard = new ModelShard(random, 600);
+    ModelShard shard =
+        hasLongTexts ? new ModelShard(random, 200).withLongTexts() : new ModelShard(random, 600);
     SteppedNode node = new SteppedNode(random, heapBytes);
     List<ViewCheck> open = new ArrayList<>();
     try (ShardIndex index = node.open(folder)) {
@@ -112,6 +115,30 @@ class ShardIndexTest {
       try (ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
         assertThat(index.progress()).isEqualTo(Progress.EMPTY);
       }
+    }
+  }
+
+  @Test
+  void editsOfATitleDoNotIndexTheTranscriptAgain() throws IOException {
+    SteppedNode node = new SteppedNode(new Random(7), 30_000_000);
+    String transcript =
+        IntStream.range(0, 3000).mapToObj(n -> "w" + n).collect(Collectors.joining(" "));
+    Row row = row(1, 3, Fields.of(transcript));
+    try (ShardIndex index = node.open(folder)) {
+      for (int sequence = 2; sequence <= 300; sequence++) {
+        row = row.with(cell(sequence, 0, Fields.of("title" + sequence)));
+        ItemRecord record = new ItemRecord(ItemId.of("a"), Visibility.VISIBLE, row);
+        index.apply(ModelShard.CONFIGURATION, List.of(record), new Progress(sequence, sequence));
+        node.step();
+      }
+      SearchView view = (SearchView) index.openView();
+
+      assertThat(count(view, "title300")).isOne();
+      assertThat(count(view, "title299")).isZero();
+      assertThat(count(view, "w2998", "w2999")).isOne();
+      // So many transcripts would have filled several overlays.
+      assertThat(folder.resolve("text")).isEmptyDirectory();
+      assertThat(folder.resolve("long-parts")).isEmptyDirectory();
     }
   }
 

@@ -43,6 +43,8 @@ class AgainstBruteForceTest {
     SPREAD(3, 4, 2, 1500, 150),
     /** Each parent still holds old records of the items that it handed over. */
     SPLIT(2, 1, 2, 3000, 60),
+    /** Many items have long texts, which most of their changes leave alone. */
+    LONG_TEXTS(2, 1, 2, 500, 60),
     LARGE(1, 1, 1, 20_000, 20);
 
     final int nodes;
@@ -58,6 +60,10 @@ class AgainstBruteForceTest {
       this.items = items;
       this.searches = searches;
     }
+
+    RandomSearches random() {
+      return new RandomSearches(SEED, items, this == LONG_TEXTS);
+    }
   }
 
   private final RandomSearches random;
@@ -65,7 +71,7 @@ class AgainstBruteForceTest {
   private final double leastRecall;
 
   AgainstBruteForceTest(Layout layout) {
-    random = new RandomSearches(SEED, layout.items);
+    random = layout.random();
     searches = EFFORT * layout.searches;
     // A search of a few thousand vectors compares every code, and so misses no neighbour.
     leastRecall = layout == Layout.SPREAD ? 1 : 0.98;
@@ -76,7 +82,7 @@ class AgainstBruteForceTest {
     cluster =
         new TestCluster(
             SEED, folder.resolve(layout.name()), layout.nodes, layout.shards, layout.copies);
-    RandomSearches changes = new RandomSearches(SEED, layout.items);
+    RandomSearches changes = layout.random();
     for (int size : new int[] {layout.items, layout.items, 300, 300, 300, 300, 300, 40, 10, 3}) {
       change(changes, size);
       if (layout == Layout.SPLIT && size == layout.items) {

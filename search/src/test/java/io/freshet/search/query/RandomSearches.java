@@ -33,9 +33,15 @@ final class RandomSearches {
 
   private final Random random;
   private final int items;
+  private final boolean hasLongTexts;
   private final List<String> vocabulary;
 
   RandomSearches(long seed, int items) {
+    this(seed, items, /* hasLongTexts= */ false);
+  }
+
+  RandomSearches(long seed, int items, boolean hasLongTexts) {
+    this.hasLongTexts = hasLongTexts;
     this.items = items;
     random = new Random(seed);
     Stream<String> invented =
@@ -76,8 +82,24 @@ final class RandomSearches {
     values.put("counts.rank", (long) Objects.hash(values.get("catalog.body"), id) % 100_000);
     values.put("embedding.vector", vector());
     values.keySet().removeIf(_ -> random.nextInt(8) == 0);
+    for (String field :
+        hasLongTexts ? List.of("catalog.body", "story.english") : List.<String>of()) {
+      if (held != null && !oneIn(5)) {
+        values.remove(field);
+        BruteForce.values(held, field).forEach(text -> values.put(field, text));
+      } else if (oneIn(2)) {
+        values.put(field, longText());
+      }
+    }
     ItemRecord record = cluster.record(id, values);
     return random.nextInt(10) == 0 ? TestCluster.hidden(record) : record;
+  }
+
+  /** What lies between its words takes room too, so even a few words may be long. */
+  private String longText() {
+    return oneIn(2)
+        ? words(random.nextInt(1000, 2000))
+        : words(random.nextInt(1, 4)) + " ".repeat(5000);
   }
 
   /** There are more tags than a column's bits hold, and than a node sends for a facet. */

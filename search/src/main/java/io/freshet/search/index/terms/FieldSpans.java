@@ -56,17 +56,21 @@ public final class FieldSpans {
   }
 
   private IntsRefBuilder entries(Postings term, Runnable checkTime) {
-    StoredLists lists = (StoredLists) term.gaps;
+    StoredLists lists = term.gaps instanceof StoredLists stored ? stored : null;
     IntsRefBuilder gaps = new IntsRefBuilder();
     IntsRefBuilder kept = new IntsRefBuilder();
     int[] entries = new int[Math.min(term.count, STEPS_BETWEEN_CHECKS)];
-    long offset = lists.offsetOf(0);
+    long offset = lists == null ? 0 : lists.offsetOf(0);
     for (int first = 0, doc = -1; first < term.count; ) {
       checkTime.run();
       int read = term.read(first, doc, entries);
       for (int i = 0; i < read; i++) {
         doc = entries[i] >>> CODE_BITS;
-        offset = lists.readAt(offset, gaps);
+        if (lists == null) {
+          term.gaps.read(first + i, gaps);
+        } else {
+          offset = lists.readAt(offset, gaps);
+        }
         double weight = weight(doc, gaps);
         if (weight > 0) {
           kept.append(doc << CODE_BITS | yardstick.code(weight));

@@ -32,6 +32,15 @@ public final class Layout {
     numbers.append(length);
   }
 
+  /** How many words a doc has, by its numbers as they are stored. */
+  static int words(IntsRefBuilder numbers) {
+    int words = 0;
+    for (int at = NUMBERS_PER_FIELD; at < numbers.length(); at += NUMBERS_PER_FIELD) {
+      words += numbers.intAt(at);
+    }
+    return words;
+  }
+
   /** As {@link Dictionary#touch}, for the two reads that lead to a doc's layout. */
   public long touch(int wanted, int reads) {
     return layouts.touch(wanted, reads);

@@ -12,7 +12,7 @@ final class Overlay implements Segment.Contents {
   private static final int MAX_INHERITED_BYTES = 12 << 20;
 
   private final Lexicon lexicon;
-  private final Yardstick yardstick;
+  final Yardstick yardstick;
 
   /** How many ints its pool starts with. */
   private final int room;

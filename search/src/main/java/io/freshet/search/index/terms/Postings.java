@@ -8,7 +8,7 @@ import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /** One term's docs in a segment or an overlay, with its positions in each. */
-public abstract class Postings extends WeightedDocs {
+public abstract class Postings extends WeightedDocs implements Places {
   /** An <em>entry</em> is a doc followed by its code. It is never negative. */
   static final int CODE_BITS = 8;
 
@@ -58,7 +58,12 @@ public abstract class Postings extends WeightedDocs {
     return indexOf(doc) >= 0;
   }
 
-  /** Reads the term's positions in a doc, in rising order, and says whether there are any. */
+  /** Its positions alone, in a form that takes little heap to keep. */
+  public final Places places() {
+    return gaps instanceof JoinedPositions joined ? joined.places() : this;
+  }
+
+  @Override
   public final boolean positions(int doc, IntsRefBuilder into) {
     int index = indexOf(doc);
     if (index >= 0) {

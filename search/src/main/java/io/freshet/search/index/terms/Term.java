@@ -9,7 +9,11 @@ public final class Term {
   final long[] key;
 
   public Term(String text) {
-    this.key = Keys.of(new BytesRef(text));
+    this(new BytesRef(text));
+  }
+
+  Term(BytesRef text) {
+    this.key = Keys.of(text);
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
@@ -37,7 +36,6 @@ public final class TermIndex implements Closeable {
   private static final int SEGMENTS_THAT_CANNOT_WAIT = 10;
 
   private static final int INSTALL_BATCH = 64;
-  private static final int DOCS_SAMPLED_FOR_LENGTHS = 4000;
   private static final int DOCS_THAT_SHOW_LENGTHS = 2000;
 
   private final Workspace space;
@@ -45,8 +43,7 @@ public final class TermIndex implements Closeable {
   private final boolean isText;
   private final Listener listener;
   private final Supplier<IntUnaryOperator> sections;
-  private Map<Integer, Float> weights = Map.of();
-  private Yardstick yardstick = Yardstick.NONE;
+  private final Yardsticks yardsticks;
 
   /** Each item's segment id, which starts from 1, followed by its doc; 0 if it has no document. */
   private final Column locations;
@@ -60,7 +57,10 @@ public final class TermIndex implements Closeable {
 
   private final RestingOverlays resting = new RestingOverlays();
   private long upkeepNanos;
+
+  /** It rises by two, since a {@link #twin} has the even ones. */
   private int nextId = 1;
+
   private long rewrites;
   private final DrainTiming timing = new DrainTiming();
 
@@ -75,7 +75,7 @@ public final class TermIndex implements Closeable {
 
   /** An index of keywords. */
   public TermIndex(Workspace space, String name) {
-    this(space, name, /* isText= */ false, (_, _) -> {}, () -> _ -> 0);
+    this(space, name, name, /* isText= */ false, new Yardsticks(), (_, _) -> {}, () -> _ -> 0);
   }
 
   /**
@@ -83,15 +83,21 @@ public final class TermIndex implements Closeable {
    *
    * @param sections is asked at each rewrite how to find an item's section in a {@link DocOrder}
    */
-  public TermIndex(
-      Workspace space, String name, Listener listener, Supplier<IntUnaryOperator> sections) {
-    this(space, name, /* isText= */ true, listener, sections);
+  TermIndex(
+      Workspace space,
+      String name,
+      Yardsticks yardsticks,
+      Listener listener,
+      Supplier<IntUnaryOperator> sections) {
+    this(space, name, name, /* isText= */ true, yardsticks, listener, sections);
   }
 
   private TermIndex(
       Workspace space,
       String name,
+      String locationsName,
       boolean isText,
+      Yardsticks yardsticks,
       Listener listener,
       Supplier<IntUnaryOperator> sections) {
     this.isText = isText;
@@ -99,7 +105,26 @@ public final class TermIndex implements Closeable {
     this.sections = sections;
     this.space = space;
     this.folder = space.folder().resolve(name);
-    this.locations = space.columns().column(name + " location");
+    this.locations = space.columns().column(locationsName + " location");
+    this.yardsticks = yardsticks;
+    yardsticks.add(this);
+  }
+
+  /** Another index with the same locations. An item must leave one before it enters the other. */
+  TermIndex twin(String name) {
+    String own = folder.getFileName().toString();
+    TermIndex twin = new TermIndex(space, name, own, isText, yardsticks, listener, sections);
+    twin.nextId = 2;
+    return twin;
+  }
+
+  private int takeId() {
+    nextId += 2;
+    return nextId - 2;
+  }
+
+  static long locationOf(int segment, int doc) {
+    return ((long) segment << 32) | doc;
   }
 
   public static int segmentOf(long location) {
@@ -128,7 +153,7 @@ public final class TermIndex implements Closeable {
         int id = saved.varint32();
         DiskSegment stored = DiskSegment.open(path(id), /* check= */ true);
         segments.add(new Segment(id, stored, new int[stored.maxDoc]));
-        yardstick = stored.yardstick();
+        yardsticks.latest = stored.yardstick();
       }
     }
     Retired.sweep(folder, stored());
@@ -138,12 +163,12 @@ public final class TermIndex implements Closeable {
       Segment segment = holder(segments, location);
       if (segment != null) {
         segment.assign(docOf(location), ordinal, audiences.apply(ordinal));
-      } else if (location != 0) {
+      } else if (location != 0 && (segmentOf(location) - nextId) % 2 == 0) {
         lost.set(ordinal);
         locations.set(ordinal, 0);
       }
     }
-    startOverlay(new Overlay(revisedYardstick()));
+    startOverlay(new Overlay(yardsticks.revise()));
     return lost;
   }
 
@@ -162,27 +187,18 @@ public final class TermIndex implements Closeable {
     return isText
         && segments.size() == 1
         && segments.getLast().maxDoc() == DOCS_THAT_SHOW_LENGTHS
-        && !yardstick.equals(revisedYardstick());
+        && !overlay().yardstick.equals(yardsticks.revise());
   }
 
-  /** Says what searches usually give each text field, by its {@link Layout#key}. */
-  public void weigh(Map<Integer, Float> usual) {
-    boolean changed = !weights.equals(usual);
-    weights = usual;
-    if (changed && !segments.isEmpty()) {
-      closeOverlay();
+  /** Closes the overlay if the yardstick has been revised since it began. */
+  void followYardstick() {
+    if (!segments.isEmpty() && !overlay().yardstick.equals(yardsticks.latest)) {
+      closeOverlay(yardsticks.latest);
     }
-  }
-
-  private Yardstick revisedYardstick() {
-    if (isText) {
-      yardstick = yardstick.revised(weights, FieldLengths.sample(view(), DOCS_SAMPLED_FOR_LENGTHS));
-    }
-    return yardstick;
   }
 
   /** Gives the newest document one of its text fields, named by its {@link Layout#key}. */
-  public void addText(int field, CodedText text, Vocabulary vocabulary, Analysis analysis) {
+  void addText(int field, CodedText text, Vocabulary vocabulary, Analysis analysis) {
     overlay().addText(segments.getLast().maxDoc() - 1, field, text, vocabulary, analysis);
   }
 
@@ -214,7 +230,7 @@ public final class TermIndex implements Closeable {
 
   private void place(Segment segment, int doc, int ordinal, Audience audience) {
     segment.assign(doc, ordinal, audience);
-    locations.set(ordinal, ((long) segment.id << 32) | doc);
+    locations.set(ordinal, locationOf(segment.id, doc));
   }
 
   private static @Nullable Segment holder(List<Segment> among, long location) {
@@ -288,9 +304,12 @@ public final class TermIndex implements Closeable {
 
   /** Starts a new overlay. The old one is written to the disk, unless it empties first. */
   void closeOverlay() {
+    closeOverlay(yardsticks.revise());
+  }
+
+  private void closeOverlay(Yardstick next) {
     Segment closed = segments.getLast();
     resting.add(closed, upkeepNanos);
-    Yardstick next = revisedYardstick();
     startOverlay(closed.maxDoc() == 0 ? new Overlay(next) : overlay().successorWhenFull(next));
   }
 
@@ -310,7 +329,7 @@ public final class TermIndex implements Closeable {
 
   private void startOverlay(Overlay overlay) {
     timing.restart();
-    segments.add(new Segment(nextId++, overlay, new int[0]));
+    segments.add(new Segment(takeId(), overlay, new int[0]));
   }
 
   /**
@@ -322,9 +341,10 @@ public final class TermIndex implements Closeable {
     upkeepNanos = nowNanos;
     segments.forEach(segment -> segment.seenAt(nowNanos));
     installEnded(drains);
+    followYardstick();
     if (timing.isDue(nowNanos, segments.getLast().maxDoc())) {
       Segment closed = segments.getLast();
-      Yardstick next = revisedYardstick();
+      Yardstick next = yardsticks.revise();
       startOverlay(
           timing.isIdle() ? new Overlay(next) : overlay().successor(next, !timing.isQuiet()));
       drain(closed);
@@ -392,8 +412,8 @@ public final class TermIndex implements Closeable {
   }
 
   private Rewrite rewrite(Executor lane, List<Segment> sources) {
-    int id = nextId++;
-    return Rewrite.start(lane, sources, id, path(id), isText, yardstick, sections.get());
+    int id = takeId();
+    return Rewrite.start(lane, sources, id, path(id), isText, yardsticks.latest, sections.get());
   }
 
   /** Moves to the written segment each item whose document is still in one of its sources. */

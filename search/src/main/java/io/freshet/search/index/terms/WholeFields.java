@@ -54,6 +54,10 @@ public final class WholeFields {
     return term.length > 0 && term.bytes[term.offset] == MARK;
   }
 
+  static boolean isMarker(Term term) {
+    return Keys.byteAt(term.key, 0, 0) == MARK;
+  }
+
   /** The same in every process. */
   static int hash(long[] keys, int at) {
     return Keys.hash(keys, at, 0);

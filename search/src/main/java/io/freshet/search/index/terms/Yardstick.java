@@ -2,6 +2,7 @@ package io.freshet.search.index.terms;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -80,6 +81,18 @@ public final class Yardstick {
   public float worth(int field, Field searched) {
     Field own = of(field);
     return unit * searched.weight / own.weight * Math.max(1, searched.meanLength / own.meanLength);
+  }
+
+  /** By how much its codes must be multiplied to be bounds by another yardstick. */
+  float scaleTo(Yardstick other) {
+    if (equals(other)) {
+      return 1;
+    }
+    float most = 0;
+    for (int field : Ints.concat(keys, other.keys)) {
+      most = Math.max(most, worth(field, other.of(field)));
+    }
+    return most / other.unit;
   }
 
   /** It is equal to this one while that still fits, so that merges can copy codes. */

@@ -6,6 +6,9 @@
  * <p>A word has one list of docs for all text fields. Each posting has a one-byte code that bounds
  * its weight, and its positions, from which the exact weight follows.
  *
+ * <p>An item's long texts are a document of their own, which searches join to its short ones. See
+ * {@link io.freshet.search.index.terms.TextIndex}.
+ *
  * <p>An overlay works on term ids: each distinct word of a coded text is analyzed once, and its ids
  * are remembered.
  *

@@ -10,6 +10,7 @@ import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.FieldNarrower;
 import io.freshet.search.index.terms.FieldSpans;
 import io.freshet.search.index.terms.Layout;
+import io.freshet.search.index.terms.Places;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WeightedDocs;
@@ -98,7 +99,7 @@ abstract class Occurrences {
           _ -> FieldSpans.bytes(segment.maxDoc(), fields.length()));
     }
 
-    boolean read(Postings term, int doc, IntsRefBuilder into) {
+    boolean read(Places term, int doc, IntsRefBuilder into) {
       boolean isThere = term.positions(doc, into);
       spend(isThere ? 1 + into.length() : 1);
       return isThere;
@@ -118,7 +119,7 @@ abstract class Occurrences {
       return query.fields.weigh(layout, starts.ints(), starts.length(), inAnyField, weightsByField);
     }
 
-    long weigh(Postings term, int doc) {
+    long weigh(Places term, int doc) {
       return read(term, doc, starts) ? weigh(doc, /* inAnyField= */ true) : 0;
     }
   }
@@ -269,8 +270,8 @@ abstract class Occurrences {
     private final LooseWord word;
     private final Spellings found;
     private long best;
-    private int bestStart;
-    private @Nullable Postings bestTerm;
+    private long bestStart;
+    private @Nullable Places bestTerm;
 
     Loose(Reader reader, Spellings found, WeightedDocs docs, WordQuery.Form form) {
       super(reader, docs, form);
@@ -304,14 +305,25 @@ abstract class Occurrences {
       return bestTerm == null ? 0 : reader.weigh(bestTerm, doc);
     }
 
-    private void consider(Postings term, int doc) {
+    private void consider(Places term, int doc) {
       long weight = reader.weigh(term, doc);
       // Segments list their terms in different orders, so a tie goes to the first in the text.
-      if (weight > best || (weight == best && weight > 0 && reader.starts.intAt(0) < bestStart)) {
+      if (weight > best || (weight == best && weight > 0 && start(doc) < bestStart)) {
         best = weight;
         bestTerm = term;
-        bestStart = reader.starts.intAt(0);
+        bestStart = start(doc);
       }
+    }
+
+    /** The field and then the position, since replicas may lay out a doc's fields differently. */
+    private long start(int doc) {
+      int position = reader.starts.intAt(0);
+      Layout layout = reader.layout.at(doc);
+      int place = 0;
+      while (layout.end(place) <= position) {
+        place++;
+      }
+      return (long) layout.field(place) << Integer.SIZE | position;
     }
 
     private boolean mayBeatBest(int ceiling) {

@@ -145,13 +145,19 @@ final class SegmentWords {
     for (int place = 0; place < layout.fields(); place++) {
       int start = layout.start(place);
       if (layout.length(place) == whole.terms().length
-          && query.fields.wholeWeight(layout.field(place)) > query.fields.wholeWeight(weightiest)
+          && outweighs(layout.field(place), weightiest)
           && Arrays.binarySearch(reader.starts.ints(), 0, reader.starts.length(), start) >= 0
           && followEachOther(whole.terms(), doc, start)) {
         weightiest = layout.field(place);
       }
     }
     return weightiest;
+  }
+
+  /** A tie goes to the lower key, since replicas may lay out a doc's fields differently. */
+  private boolean outweighs(int field, int other) {
+    int order = Float.compare(query.fields.wholeWeight(field), query.fields.wholeWeight(other));
+    return order > 0 || (order == 0 && field < other);
   }
 
   float highestWholeFieldScore() {

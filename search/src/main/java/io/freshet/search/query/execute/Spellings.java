@@ -1,6 +1,7 @@
 package io.freshet.search.query.execute;
 
 import io.freshet.search.index.terms.BestOfTerms;
+import io.freshet.search.index.terms.Places;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.WeightedDocs;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class Spellings {
   /**
    * @param ceiling of its codes in the searched fields
    */
-  record Common(Postings term, int ceiling) {}
+  record Common(Places term, int ceiling) {}
 
   /** The highest ceiling first. */
   final List<Common> common;
@@ -34,7 +35,7 @@ final class Spellings {
   /** Null if there are none. */
   final @Nullable WeightedDocs docs;
 
-  private final List<Postings> rare;
+  private final List<Places> rare;
 
   /** Each is a doc and then the place of a rare term that it has. They rise. */
   private final long[] rareByDoc;
@@ -49,7 +50,7 @@ final class Spellings {
     Arrays.sort(rareByDoc);
   }
 
-  void forEachRareIn(int doc, Consumer<Postings> each) {
+  void forEachRareIn(int doc, Consumer<Places> each) {
     int found = Arrays.binarySearch(rareByDoc, (long) doc << Integer.SIZE);
     for (int at = found < 0 ? ~found : found;
         at < rareByDoc.length && rareByDoc[at] >>> Integer.SIZE == doc;
@@ -67,7 +68,7 @@ final class Spellings {
   /** Lists terms for as long as the search has room for them. */
   static final class Builder {
     private final List<Common> common = new ArrayList<>();
-    private final List<Postings> rare = new ArrayList<>();
+    private final List<Places> rare = new ArrayList<>();
     private final LongStream.Builder rareByDoc = LongStream.builder();
     private final BestOfTerms.Builder docs;
     private final SearchMemory.Claim memory;
@@ -93,9 +94,9 @@ final class Spellings {
         unlistedCeiling = Math.max(unlistedCeiling, Math.max(1, searched.ceiling()));
       } else if (isRare) {
         searched.forEachDoc(doc -> rareByDoc.add((long) doc << Integer.SIZE | rare.size()));
-        rare.add(term);
+        rare.add(term.places());
       } else {
-        common.add(new Common(term, searched.ceiling()));
+        common.add(new Common(term.places(), searched.ceiling()));
       }
     }
 

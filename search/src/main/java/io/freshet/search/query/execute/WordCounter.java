@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.FieldLengths;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermCursor;
@@ -8,7 +9,11 @@ import io.freshet.search.query.statistics.Census;
 import io.freshet.search.query.wire.WordCounts;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
@@ -63,14 +68,32 @@ final class WordCounter {
     long docs = all.stream().mapToLong(segment -> segment.docs().size()).sum();
     WordCounter counter = new WordCounter(shards.deadline());
     long counted = 0;
+    // Segments share the dictionaries of long texts, and each is walked once.
+    Map<Dictionary, Double> shares = new LinkedHashMap<>();
+    Map<Dictionary, Integer> leastDocs = new HashMap<>();
     for (int i = 0; i < all.size() && counted < Math.max(ENOUGH_DOCS, ENOUGH_SHARE * docs); i++) {
       SegmentView segment = all.get(i);
       long usual = FIRST_VOCABULARY + (long) MOST_WORDS_PER_DOC * segment.maxDoc();
-      if (segment.dictionary().termCount() <= usual) {
-        counter.count(segment);
-        counted += segment.docs().size();
+      if (segment.dictionary().termCount() > usual) {
+        continue;
+      }
+      counted += segment.docs().size();
+      if (segment.maxDoc() <= MOST_DOCS_COUNTED_EXACTLY
+          && segment.dictionary().termCount() <= MOST_WORDS_COUNTED_EXACTLY) {
+        counter.count(segment.dictionary(), term -> holders(segment, term));
+      } else {
+        segment
+            .shares()
+            .forEach((part, share) -> {
+              shares.merge(part, share, Double::sum);
+              leastDocs.putIfAbsent(part, segment.maxDoc() / MOST_DOCS_PER_POSTING);
+            });
       }
     }
+    shares.forEach((part, share) -> {
+      int fewest = Math.max(leastDocs.getOrDefault(part, 1), part.termCount() > MANY_WORDS ? 2 : 1);
+      counter.count(part, term -> term.docFreq() < fewest ? 0 : term.docFreq() * share);
+    });
     float least = counter.leastCountOffered();
     Census census = new Census(docs, FieldLengths.sample(all, DOCS_SAMPLED_FOR_LENGTHS));
     for (int id = 0; id < counter.words.size(); id++) {
@@ -79,7 +102,7 @@ final class WordCounter {
       }
       census.add(
           counter.words.get(id, new BytesRef()).utf8ToString(),
-          Math.round((double) counter.counts[id] * docs / counted));
+          Math.min(docs, Math.round((double) counter.counts[id] * docs / counted)));
     }
     return census.commonest();
   }
@@ -91,22 +114,19 @@ final class WordCounter {
     return rising.length > MOST_WORDS_OFFERED ? rising[rising.length - MOST_WORDS_OFFERED - 1] : 0;
   }
 
-  private void count(SegmentView segment) {
-    int least =
-        Math.max(
-            segment.maxDoc() / MOST_DOCS_PER_POSTING,
-            segment.dictionary().termCount() > MANY_WORDS ? 2 : 1);
-    TermCursor cursor = segment.dictionary().termsInAnyOrder();
+  private void count(Dictionary dictionary, ToDoubleFunction<TermCursor> holders) {
+    TermCursor cursor = dictionary.termsInAnyOrder();
     int walked = 0;
     for (BytesRef term = cursor.next(); term != null; term = cursor.next()) {
       if (walked++ % WORDS_BETWEEN_CHECKS == 0) {
         deadline.check();
       }
-      if (cursor.docFreq() >= least && !WholeFields.isMarker(term)) {
+      float docs = WholeFields.isMarker(term) ? 0 : (float) holders.applyAsDouble(cursor);
+      if (docs > 0) {
         int id = idOf(term);
         if (id >= 0) {
           counts = ArrayUtil.grow(counts, id + 1);
-          counts[id] += holders(segment, cursor);
+          counts[id] += docs;
         }
       }
     }
@@ -121,11 +141,7 @@ final class WordCounter {
     return id < 0 ? -id - 1 : id;
   }
 
-  private static float holders(SegmentView segment, TermCursor cursor) {
-    if (segment.maxDoc() > MOST_DOCS_COUNTED_EXACTLY
-        || segment.dictionary().termCount() > MOST_WORDS_COUNTED_EXACTLY) {
-      return (float) cursor.docFreq() * segment.docs().size() / segment.maxDoc();
-    }
+  private static int holders(SegmentView segment, TermCursor cursor) {
     int[] visible = {0};
     cursor.postings().forEachDoc(doc -> visible[0] += segment.docs().contains(doc) ? 1 : 0);
     return visible[0];

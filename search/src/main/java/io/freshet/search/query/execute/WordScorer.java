@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.joining;
 
 import io.freshet.search.index.terms.Layout;
@@ -9,6 +10,7 @@ import io.freshet.search.query.wire.Explanation;
 import io.freshet.search.query.wire.WordScore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +105,8 @@ final class WordScorer {
   void explain(int doc, Explanation.Builder into) {
     score(doc, 0);
     Layout layout = reader.layout.at(doc);
+    List<Integer> places =
+        IntStream.range(0, layout.fields()).boxed().sorted(comparingInt(layout::field)).toList();
     for (int clause = 0; clause < best.length; clause++) {
       WordScore.Builder word = into.addWordsBuilder();
       word.setWord(textOf(reader.query.wanted.get(clause).getFirst().own()));
@@ -111,7 +115,7 @@ final class WordScorer {
         word.setMatched(textOf(found.form.own())).setBy(found.form.by());
         word.setRarity(found.form.rarity());
       }
-      for (int place = 0; place < layout.fields(); place++) {
+      for (int place : places) {
         if (earned(clause, place) > 0) {
           word.addFieldsBuilder()
               .setField(reader.query.fields.idOf(layout.field(place)))
