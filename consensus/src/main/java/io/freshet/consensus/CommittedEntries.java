@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommittedEntries {
   /** Each holds what it has read until its turn. */
-  private static final int MOST_READ_AHEAD = 8;
+  static final int MOST_READ_AHEAD = 8;
 
   interface Applier {
     void apply(long index, ByteString entry);

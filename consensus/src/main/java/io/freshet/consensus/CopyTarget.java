@@ -30,7 +30,7 @@ final class CopyTarget {
   record Copy(Stores.Open store, Checkpoint checkpoint) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(CopyTarget.class);
-  private static final long BYTES_PER_SECOND = 24 << 20;
+  private static final long BYTES_PER_SECOND = 32 << 20;
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(3);
   private static final int ATTEMPTS_FOR_A_PAGE = 4;
   private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(300);

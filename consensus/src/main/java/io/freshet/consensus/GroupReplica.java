@@ -303,17 +303,40 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   }
 
   private CompletableFuture<Void> run(Stores.Open store) {
-    if (closed || store.id() != stored.state().getStore()) {
+    if (!isWanted(store)) {
       return services.stores().close(store);
     }
-    RunningReplica<M, R> started;
+    long index;
+    M machine;
     try {
-      started =
-          new RunningReplica<>(services, stored, store, machines, this::changed, this::haltFor);
+      index = Stores.index(store.data(), StateMachine.appliedIndexKey());
+      machine = machines.apply(store.data());
     } catch (StoreException e) {
       trouble.note(e);
       return services.stores().close(store);
     }
+    return new Replay(services.loop(), stored, machine, index)
+        .run()
+        .handle((reached, failure) -> {
+          if (failure == null && isWanted(store)) {
+            return start(store, machine, reached);
+          }
+          if (failure != null) {
+            openFailed(store.id(), failure);
+          }
+          // It may hold half an entry, which no write-back may store.
+          return machine.close().thenCompose(_ -> services.stores().close(store));
+        })
+        .thenCompose(step -> step);
+  }
+
+  private boolean isWanted(Stores.Open store) {
+    return !closed && store.id() == stored.state().getStore();
+  }
+
+  private CompletableFuture<Void> start(Stores.Open store, M machine, long index) {
+    RunningReplica<M, R> started =
+        new RunningReplica<>(services, stored, store, machine, index, this::changed, this::haltFor);
     trouble.end();
     running = started;
     reconciler = new Reconciler(services, stored, started);

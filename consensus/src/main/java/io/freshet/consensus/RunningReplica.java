@@ -5,8 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.wire.Checkpoint;
-import io.freshet.consensus.wire.Entry;
-import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.StoreException;
 import io.freshet.runtime.UnavailableException;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +24,11 @@ import org.slf4j.LoggerFactory;
 final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.Host {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
   private static final int REQUEST_TICKS = 50;
+
+  /** A large machine's store is synced after so many changes, and no more often than this. */
+  private static final int CHANGES_TO_REPLAY = 40_000;
+
+  private static final int TICKS_BETWEEN_SYNCS = 150;
 
   private record Request(CompletableFuture<?> future, long deadline) {}
 
@@ -47,19 +49,22 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   private int openRequests;
   private long proposedBytes;
   private long ticks;
+  private long syncedAtTick;
+  private long changesWhenSynced;
   private CompletableFuture<Void> checkpointing = completedFuture(null);
   private @Nullable CompletableFuture<Void> machineClosed;
   private boolean halted;
 
   /**
    * @param onFailedApply must halt this replica at once
-   * @throws StoreException if the store fails during the replay; the caller must then close it
+   * @param machineIndex that of the last entry that the machine has applied
    */
   RunningReplica(
       Services services,
       StoredGroup stored,
       Stores.Open store,
-      Function<KeyValueStore, M> machines,
+      M machine,
+ long machineIndex,
       Runnable onChange,
       Consumer<StoreException> onFailedApply) {
     this.onFailedApply = onFailedApply;
@@ -67,20 +72,11 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     this.stored = stored;
     this.store = store;
     this.onChange = onChange;
-    this.machineIndex = Stores.index(store.data(), StateMachine.appliedIndexKey());
-    this.machine = machines.apply(store.data());
-    // Replays before Raft starts: a new leader that stopped to do it would be deposed. What the
-    // machine has no room for waits until Raft says again that it is committed.
-    for (Entry entry : stored.unapplied()) {
-      if (entry.getIndex() > stored.commit() || machine.isFull()) {
-        break;
-      }
-      if (entry.hasData()) {
-        applyToMachine(entry.getIndex(), entry.getData());
-      }
-    }
-    this.committed = new CommittedEntries(services.loop(), machine, this::applyWaiting);
-    this.raft = new RaftDriver(services, stored, this);
+    this.machineIndex = machineIndex;
+ this.machine = machine;
+this.committed = new CommittedEntries(services.loop(), machine, this::applyWaiting);
+    this.changesWhenSynced = machine.costlyChanges();
+ this.raft = new RaftDriver(services, stored, this);
   }
 
   M machine() {
@@ -245,6 +241,11 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     if (!halted) {
       stored.applied(raft.lastApplied());
       failRequests(ticks, "found no majority in time");
+      if (machine.costlyChanges() - changesWhenSynced > CHANGES_TO_REPLAY
+          && ticks - syncedAtTick > TICKS_BETWEEN_SYNCS) {
+        // It frees no log, which a member that is behind may need after a restart of all.
+        var _ = checkpoint(stored.checkpoint());
+      }
     }
   }
 
@@ -278,6 +279,8 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     if (checkpointing.isDone() && raft.lastApplied() > stored.checkpoint().getIndex()) {
       CompletableFuture<Void> done = new CompletableFuture<>();
       checkpointing = done;
+ syncedAtTick = ticks;
+ changesWhenSynced = machine.costlyChanges();
       Outcomes.handle(
           services.loop(),
           writeBack().thenCompose(at -> services.stores().sync(store, at).thenApply(_ -> at)),

@@ -43,6 +43,14 @@ public interface StateMachine<R> {
   }
 
   /**
+   * Counts changes that would each cost a read of the disk if a restart had to replay them. Its
+   * replica syncs the store as the count rises, which bounds that replay.
+   */
+  default long costlyChanges() {
+    return 0;
+  }
+
+  /**
    * Writes every applied entry's effects to the store, without a sync. It completes on the loop.
    */
   CompletableFuture<Void> writeBack();

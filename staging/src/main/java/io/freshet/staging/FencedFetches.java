@@ -38,12 +38,17 @@ final class FencedFetches {
     this.fetcher = fetcher;
   }
 
+  /** For a generation that all replicas share, which must not wait for the disk. */
   CompletableFuture<FetchReply> answer(FetchRequest request) {
-    return fetch(request, FENCE_POLLS);
+    return fetch(request, /* catchesUp= */ false, FENCE_POLLS);
+  }
+
+  CompletableFuture<FetchReply> answerCatchUp(FetchRequest request) {
+    return fetch(request, /* catchesUp= */ true, FENCE_POLLS);
   }
 
   /** A replica behind the fence waits briefly, then says so, and the assembler asks another. */
-  private CompletableFuture<FetchReply> fetch(FetchRequest request, int pollsLeft) {
+  private CompletableFuture<FetchReply> fetch(FetchRequest request, boolean catchesUp, int pollsLeft) {
     Replica<Shard, List<ByteString>> replica = replicas.local().get(request.getShard());
     Shard shard = replica == null ? null : replica.machine();
     if (shard == null) {
@@ -64,14 +69,14 @@ final class FencedFetches {
           ? failedFuture(
               new UnavailableException(
                   env.self() + " is behind the fence of shard " + request.getShard()))
-          : Futures.delay(env.loop(), FENCE_POLL).thenCompose(_ -> fetch(request, pollsLeft - 1));
+          : Futures.delay(env.loop(), FENCE_POLL).thenCompose(_ -> fetch(request, catchesUp, pollsLeft - 1));
     }
-    return read(shard, request)
+    return read(shard, request, catchesUp)
         .thenApply(reply ->
             reply.toBuilder().putAllMarks(shard.logHash().marksFrom(request.getAfter())).build());
   }
 
-  private CompletableFuture<FetchReply> read(Shard shard, FetchRequest request) {
+  private CompletableFuture<FetchReply> read(Shard shard, FetchRequest request, boolean catchesUp) {
     int limit = request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit();
     return request.getScan()
         ? fetcher.scan(
@@ -80,6 +85,6 @@ final class FencedFetches {
             request.getFrom(),
             Math.min(limit, ROWS_PER_CATCH_UP_PAGE),
             RowFetcher.Extent.CHANGED_VALUES)
-        : fetcher.fetch(shard, request.getAfter(), limit);
+        : catchesUp ? fetcher.catchUp(shard, request.getAfter(), limit) : fetcher.fetch(shard, request.getAfter(), limit);
   }
 }

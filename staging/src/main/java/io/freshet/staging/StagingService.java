@@ -95,7 +95,7 @@ public final class StagingService {
     serveWrite(StagingMethods.WRITE_BULK);
     FencedFetches fetches = new FencedFetches(env, replicas, fetcher);
     rpc.serve(StagingMethods.FETCH, (_, request) -> fetches.answer(request));
-    rpc.serve(StagingMethods.CATCH_UP, (_, request) -> fetches.answer(request));
+    rpc.serve(StagingMethods.CATCH_UP, (_, request) -> fetches.answerCatchUp(request));
     bypass.listen(
         StagingMethods.RELEASED,
         (_, released) ->

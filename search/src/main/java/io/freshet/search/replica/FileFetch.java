@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 
 /** One try at copying a peer's files of an index, piece by piece. On the loop only. */
 final class FileFetch {
-  private static final double BYTES_A_SECOND = 48 << 20;
+  private static final double BYTES_A_SECOND = 64 << 20;
 
   /** The first piece waits for a checkpoint. */
   private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(15);

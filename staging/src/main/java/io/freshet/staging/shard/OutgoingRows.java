@@ -34,6 +34,7 @@ final class OutgoingRows {
   private final RowCache cache;
   private final ChangeLog.Range changes;
   private final StoredValues storedValues;
+  private final @Nullable ListedChanges listed;
   private final int[] hashes;
   private boolean sorted;
   private int next;
@@ -45,9 +46,11 @@ final class OutgoingRows {
   private StoredValues.@Nullable Lessons lessons;
 
   /**
+   * @param listed null if the changes are too many to be worth listing
    * @param hashes of the changed rows' ids, in any order
    */
-  OutgoingRows(RowCache cache, ChangeLog log, StoredValues storedValues, long after, int[] hashes) {
+  OutgoingRows(RowCache cache, ChangeLog log, StoredValues storedValues, @Nullable ListedChanges listed, long after, int[] hashes) {
+ this.listed = listed;
     this.cache = cache;
     this.changes = log.after(after);
     this.storedValues = storedValues;
@@ -69,7 +72,7 @@ final class OutgoingRows {
       sorted = true;
       return () -> {
         UnsignedInts.sort(hashes);
-        return Stream.empty();
+ return listed == null ? Stream.empty() : listed.add(changes, after, through);
       };
     }
     if (copiedBelow == PAST_ALL_HASHES) {

@@ -69,6 +69,56 @@ public final class RowFetcher {
         : shard.readAhead(lacking).thenApply(_ -> noticedAfter(shard, after, limit, null));
   }
 
+  /** The same for a replica that may be so far behind that only the store lists the changes. */
+  public CompletableFuture<FetchReply> catchUp(Shard shard, long after, int limit) {
+    if (after == 0
+        || after >= shard.changes.tail()
+        || !ListedChanges.isWorthFollowing(shard.changes.tail() - after, shard.livingRows())) {
+      return fetch(shard, after, limit);
+    }
+    int[] sentWhole = groupsSentWhole(shard);
+    return shard
+        .writeBack()
+        .thenCompose(_ -> {
+          KeyValueStore.Snapshot snapshot = shard.store.snapshot();
+          return Futures.supply(
+              env.loop(), scanner, () -> listedAfter(shard.values, snapshot, after, sentWhole));
+        })
+        .thenApply(read -> read.setConfiguration(shard.configurationVersion()).build());
+  }
+
+  /** Follows one list, on the scanning worker, and closes the snapshot. */
+  private FetchReply.Builder listedAfter(
+      StoredValues values, KeyValueStore.Snapshot opened, long after, int[] sentWhole) {
+    try (KeyValueStore.Snapshot snapshot = opened) {
+      ByteWriter out = new ByteWriter(1 << 12);
+      long through = after;
+      for (ListedChanges.Listed change : ListedChanges.after(snapshot, after)) {
+        ItemId id = change.previous() <= after ? change.id() : null;
+        // A row that a split has taken is gone from the store.
+        byte[] row = id == null || Parents.isParent(id) ? null : snapshot.get(RowKeys.row(id));
+        if (id != null && row != null) {
+          write(
+              out,
+              id,
+              Row.wrap(row),
+              after,
+              sentWhole,
+              group -> values.unpack(requireNonNull(snapshot.get(RowKeys.largeValue(id, group)))));
+        }
+        through = change.sequence();
+        if (out.size() > maxReplyBytes / 8) {
+          break;
+        }
+      }
+      return FetchReply.newBuilder()
+          .setAsOf(ShardFormat.stateOf(snapshot.get(ShardFormat.STATE_KEY)).getSequence())
+          .setTooOld(through == after)
+          .setThrough(through)
+          .setRows(out.toByteString());
+    }
+  }
+
   /**
    * @param lacking if given, it takes what would have to be read, and the reply is then of no use
    */

@@ -259,9 +259,11 @@ public final class Rows {
     return log.appendedBytes() - logBytesWhenTaken + changedRowBytes;
   }
 
-  OutgoingRows takeChanged() {
+  OutgoingRows takeChanged(ListedChanges listed, long rowsInAll) {
+    boolean lists = ListedChanges.isWorthFollowing(log.head() - takenThrough, rowsInAll);
     OutgoingRows taken =
-        new OutgoingRows(cache, log, storedValues, takenThrough, changedHashes.build().toArray());
+        new OutgoingRows(
+            cache, log, storedValues, lists ? listed : null, takenThrough, changedHashes.build().toArray());
     outgoing = taken;
     takenThrough = log.head();
     logBytesWhenTaken = log.appendedBytes();

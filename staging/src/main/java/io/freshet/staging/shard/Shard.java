@@ -44,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Shard implements StateMachine<List<ByteString>> {
 
+  /** The stores of fewer rows stay in the page cache, so a replay onto them is quick. */
+  private static final long LEAST_COLD_ROWS = 1_000_000;
+
   final Rows rows;
   final ChangeLog changes;
   final DebtIndex debts;
@@ -64,6 +67,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private final ReadAhead bulkReader;
 
   private final LogHash logHash;
+  private final ListedChanges listed;
   private final OversizedValues oversized;
   private final PlainValues plainValues;
   private final LongSupplier cacheBytes;
@@ -106,7 +110,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
     this.livingRows = state.hasLivingRows() ? state.getLivingRows() : estimateLivingRows(state);
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes(), env.disk(), this.cacheBytes);
-    this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
+    this.listed = new ListedChanges(store, state.getSequence());
+ this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
     this.values = new StoredValues(store, env.heapBytes(), env.loop().random());
     Counter readsOnLoop = env.meters().counter("freshet.staging.loop.reads");
     this.rows = new Rows(store, values, changes, cache, readsOnLoop);
@@ -248,6 +253,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
   public boolean isFull() {
     return isBehindOnWriteBack()
         && (writeBack.isFailing() || changedBytes() > cacheBytes.getAsLong() * 3 / 2);
+  }
+
+  @Override
+  public long costlyChanges() {
+    return livingRows() < LEAST_COLD_ROWS ? 0 : sequence();
   }
 
   private long changedBytes() {
@@ -581,7 +591,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     first.add(
         new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
     first.add(new KeyValueStore.Write(ShardFormat.STATE_KEY, state.build().toByteArray()));
-    OutgoingRows outgoing = rows.takeChanged();
+    OutgoingRows outgoing = rows.takeChanged(listed, livingRows());
     return new WriteBack.Changes(
         first,
         () -> splits.withoutDropped(outgoing.nextPiece()),
