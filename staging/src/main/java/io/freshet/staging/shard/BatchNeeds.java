@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Works out what applying some batches will read, and has it read ahead. */
 final class BatchNeeds {
@@ -117,8 +118,8 @@ final class BatchNeeds {
             .thenCompose(items ->
                 reader.read(
                     items.stream()
-                        .map(item -> isFirstHop ? Need.wholeRow(item) : Need.value(item, linking))
-                        .toList())));
+                        .flatMap(item -> isFirstHop ? Stream.of(Need.wholeRow(item)) : Stream.of(Need.value(item, linking), Need.value(item, group.id())))
+.toList())));
   }
 
   private static ItemId id(ByteString utf8) {
