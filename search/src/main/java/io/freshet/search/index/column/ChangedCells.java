@@ -15,6 +15,13 @@ import org.apache.lucene.store.DataOutput;
  * column's id, and the differences of its ordinal and its value from the cell before.
  */
 final class ChangedCells {
+  /** A merge moves millions of items at random, so their cache misses must overlap. */
+  private static final int REPLAYED_AT_ONCE = 128;
+
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private static long touched;
+
   private final ByteBuffersDataOutput cells = new ByteBuffersDataOutput();
   private final long mostBytes;
   private int pages;
@@ -68,13 +75,31 @@ final class ChangedCells {
   static void replay(DataInput in, List<Column> byId, BitSet pages) throws IOException {
     int ordinal = 0;
     long value = 0;
-    for (int left = in.readVInt(); left > 0; left--) {
-      int column = in.readVInt();
-      ordinal += in.readZInt();
-      value += in.readZLong();
-      if (pages.get(ordinal >>> PAGE_BITS)) {
-        byId.get(column).set(ordinal, value);
+    int left = in.readVInt();
+    int most = Math.min(left, REPLAYED_AT_ONCE);
+    Column[] columns = new Column[most];
+    int[] ordinals = new int[most];
+    long[] values = new long[most];
+    while (left > 0) {
+      int count = 0;
+      for (; left > 0 && count < most; left--) {
+        int column = in.readVInt();
+        ordinal += in.readZInt();
+        value += in.readZLong();
+        if (pages.get(ordinal >>> PAGE_BITS)) {
+          columns[count] = byId.get(column);
+          ordinals[count] = ordinal;
+          values[count++] = value;
+        }
       }
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += columns[i].touch(ordinals[i]);
+      }
+      touched = sum;
+      for (int i = 0; i < count; i++) {
+        columns[i].set(ordinals[i], values[i]);
+}
     }
   }
 }

@@ -89,6 +89,13 @@ final class OrdinalTable {
     }
   }
 
+  /** Sizes an empty table, so that adding so many items copies nothing. */
+  void expect(int items) {
+    for (int part = 0; part < PARTS && items >= PARTS; part++) {
+      parts.set(part, memory.allocate(items / PARTS * 7 / 4 + LEAST_SLOTS));
+    }
+  }
+
   void add(int hash, int ordinal) {
     int part = partOf(hash);
     sizes[part]++;

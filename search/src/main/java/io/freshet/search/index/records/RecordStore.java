@@ -81,6 +81,8 @@ public final class RecordStore implements Closeable {
   private static final int AMENDMENT_BYTES = LogFile.HEADER_BYTES + 8;
   private static final int CELL_BYTES = 16;
 
+  private static final int LISTED_AT_ONCE = 128;
+
   /** Room for a longer entry is not kept. */
   private static final int MOST_BYTES_KEPT = 16 << 10;
 
@@ -135,7 +137,12 @@ public final class RecordStore implements Closeable {
       compressor.open(saved);
       words.vocabulary().open(saved);
     }
-    for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
+    int items = space.columns().items();
+    ordinals.expect(items);
+    for (int ordinal = 0; ordinal < items; ordinal++) {
+      if (ordinal % LISTED_AT_ONCE == 0) {
+        touchSlots(ordinal, Math.min(items, ordinal + LISTED_AT_ONCE));
+      }
       notes.makeRoomFor(ordinal);
       if (isVacant(ordinal)) {
         vacancies.leave(ordinal);
@@ -144,6 +151,15 @@ public final class RecordStore implements Closeable {
       }
     }
     vacancies.freeBefore(Long.MAX_VALUE, ordinal -> hashes.set(ordinal, 0));
+  }
+
+  /** In a loop of its own, so that the cache misses overlap. */
+  private void touchSlots(int from, int to) {
+    long sum = 0;
+    for (int ordinal = from; ordinal < to; ordinal++) {
+      sum += ordinals.touch((int) hashes.get(ordinal));
+    }
+    touched = sum;
   }
 
   /** Each item's {@link ItemId#hash}, unsigned. */
