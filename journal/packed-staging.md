@@ -88,7 +88,7 @@ The trial works for one shard in one process, and passed the benchmark's checks.
 
 The machine's load differed between the three runs, so the last row may be noise. Borrowing saves a sixth of the disk. It costs a second cold read for each hit and each change of text, on machines
 whose limit is their page faults. It turns every scan into reads at random. And it ties a search replica to one store, which a copy from a peer replaces. Without it, 7.1 million items come to 15 GB
-and 9 million to 19. So both keep their own values. What only borrowing would give is room for a second index at that size, and that is still open.
+and 9 million to 19. So both keep their own values. What only borrowing would give is room for a second index at that size, and [sharing the first one's files](shared-second-index.md) gives that.
 
 ## Migrating and splitting
 
@@ -99,4 +99,7 @@ of the items. I had assumed that removals would set off compactions. Now the mig
 That first run was killed twice during its migration, and all 12 million values were then compared and right.
 
 With the compactions, 400,000 items went from 484 to 278 MiB, with a peak of 735. Their split left 141 and 150 MiB, with a peak of 433. Every value was right after each step.
-No migration, split or copy was run at 5 million items or more.
+
+Later a folder of 0.4.0 with 5 million items, 16.3 GB after its load, was opened on two cores with the options of an 8 GiB machine, and killed after 45 and 150 s. The old index goes first, so the folder
+never took more than it began with: staging peaked at 7,322 MB, 5% above its start, and ended at 3,485. The process's own memory peaked at 2.5 GB. Searches were back after 381 s, since each kill started the scan again.
+Of 300,000 items that were then sampled, all were right. The page cache was not limited.

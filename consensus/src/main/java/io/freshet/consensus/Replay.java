@@ -1,12 +1,13 @@
 package io.freshet.consensus;
 
+import io.freshet.consensus.wire.Entry;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.StoreException;
 import java.util.ArrayDeque;
-import io.freshet.runtime.Loop;
-import java.util.Iterator;
-import io.freshet.consensus.wire.Entry;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
+
 /**
  * Gives a machine the committed entries that its store lacks, before Raft starts: a new leader that
  * stopped to do it would be deposed. What the machine has no room for waits until Raft says again

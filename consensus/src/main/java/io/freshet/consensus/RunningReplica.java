@@ -64,7 +64,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
       StoredGroup stored,
       Stores.Open store,
       M machine,
- long machineIndex,
+      long machineIndex,
       Runnable onChange,
       Consumer<StoreException> onFailedApply) {
     this.onFailedApply = onFailedApply;
@@ -73,10 +73,10 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     this.store = store;
     this.onChange = onChange;
     this.machineIndex = machineIndex;
- this.machine = machine;
-this.committed = new CommittedEntries(services.loop(), machine, this::applyWaiting);
+    this.machine = machine;
+    this.committed = new CommittedEntries(services.loop(), machine, this::applyWaiting);
     this.changesWhenSynced = machine.costlyChanges();
- this.raft = new RaftDriver(services, stored, this);
+    this.raft = new RaftDriver(services, stored, this);
   }
 
   M machine() {
@@ -279,8 +279,8 @@ this.committed = new CommittedEntries(services.loop(), machine, this::applyWaiti
     if (checkpointing.isDone() && raft.lastApplied() > stored.checkpoint().getIndex()) {
       CompletableFuture<Void> done = new CompletableFuture<>();
       checkpointing = done;
- syncedAtTick = ticks;
- changesWhenSynced = machine.costlyChanges();
+      syncedAtTick = ticks;
+      changesWhenSynced = machine.costlyChanges();
       Outcomes.handle(
           services.loop(),
           writeBack().thenCompose(at -> services.stores().sync(store, at).thenApply(_ -> at)),

@@ -48,7 +48,8 @@ final class FencedFetches {
   }
 
   /** A replica behind the fence waits briefly, then says so, and the assembler asks another. */
-  private CompletableFuture<FetchReply> fetch(FetchRequest request, boolean catchesUp, int pollsLeft) {
+  private CompletableFuture<FetchReply> fetch(
+      FetchRequest request, boolean catchesUp, int pollsLeft) {
     Replica<Shard, List<ByteString>> replica = replicas.local().get(request.getShard());
     Shard shard = replica == null ? null : replica.machine();
     if (shard == null) {
@@ -69,7 +70,8 @@ final class FencedFetches {
           ? failedFuture(
               new UnavailableException(
                   env.self() + " is behind the fence of shard " + request.getShard()))
-          : Futures.delay(env.loop(), FENCE_POLL).thenCompose(_ -> fetch(request, catchesUp, pollsLeft - 1));
+          : Futures.delay(env.loop(), FENCE_POLL)
+              .thenCompose(_ -> fetch(request, catchesUp, pollsLeft - 1));
     }
     return read(shard, request, catchesUp)
         .thenApply(reply ->
@@ -85,6 +87,8 @@ final class FencedFetches {
             request.getFrom(),
             Math.min(limit, ROWS_PER_CATCH_UP_PAGE),
             RowFetcher.Extent.CHANGED_VALUES)
-        : catchesUp ? fetcher.catchUp(shard, request.getAfter(), limit) : fetcher.fetch(shard, request.getAfter(), limit);
+        : catchesUp
+            ? fetcher.catchUp(shard, request.getAfter(), limit)
+            : fetcher.fetch(shard, request.getAfter(), limit);
   }
 }

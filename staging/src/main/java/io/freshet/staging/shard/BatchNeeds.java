@@ -118,8 +118,12 @@ final class BatchNeeds {
             .thenCompose(items ->
                 reader.read(
                     items.stream()
-                        .flatMap(item -> isFirstHop ? Stream.of(Need.wholeRow(item)) : Stream.of(Need.value(item, linking), Need.value(item, group.id())))
-.toList())));
+                        .flatMap(item ->
+                            isFirstHop
+                                ? Stream.of(Need.wholeRow(item))
+                                : Stream.of(
+                                    Need.value(item, linking), Need.value(item, group.id())))
+                        .toList())));
   }
 
   private static ItemId id(ByteString utf8) {

@@ -1,16 +1,17 @@
 package io.freshet.staging.shard;
 
-import io.freshet.model.ItemId;
-import io.freshet.model.ByteWriter;
-import io.freshet.runtime.KeyValueStore;
-import java.util.stream.Stream;
-import io.freshet.model.ByteReader;
 import com.google.common.primitives.Bytes;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.ItemId;
+import io.freshet.runtime.KeyValueStore;
 import java.nio.ByteBuffer;
-import java.util.stream.LongStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Names in the store the item of each of a shard's last million changes. A search replica that the
  * {@link ChangeLog} no longer reaches then catches up by what changed, and not by a scan.
@@ -79,7 +80,9 @@ final class ListedChanges {
 
   private void append(Listed change) {
     ItemId id = change.id();
-    changes.varint(change.sequence() - change.previous()).sized(id == null ? new byte[0] : id.utf8());
+    changes
+        .varint(change.sequence() - change.previous())
+        .sized(id == null ? new byte[0] : id.utf8());
   }
 
   /** The changes that follow a sequence, up to the end of their list; none if that is missing. */

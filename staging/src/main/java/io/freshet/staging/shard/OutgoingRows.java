@@ -49,8 +49,14 @@ final class OutgoingRows {
    * @param listed null if the changes are too many to be worth listing
    * @param hashes of the changed rows' ids, in any order
    */
-  OutgoingRows(RowCache cache, ChangeLog log, StoredValues storedValues, @Nullable ListedChanges listed, long after, int[] hashes) {
- this.listed = listed;
+  OutgoingRows(
+      RowCache cache,
+      ChangeLog log,
+      StoredValues storedValues,
+      @Nullable ListedChanges listed,
+      long after,
+      int[] hashes) {
+    this.listed = listed;
     this.cache = cache;
     this.changes = log.after(after);
     this.storedValues = storedValues;
@@ -72,7 +78,7 @@ final class OutgoingRows {
       sorted = true;
       return () -> {
         UnsignedInts.sort(hashes);
- return listed == null ? Stream.empty() : listed.add(changes, after, through);
+        return listed == null ? Stream.empty() : listed.add(changes, after, through);
       };
     }
     if (copiedBelow == PAST_ALL_HASHES) {

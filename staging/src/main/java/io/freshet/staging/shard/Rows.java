@@ -263,7 +263,12 @@ public final class Rows {
     boolean lists = ListedChanges.isWorthFollowing(log.head() - takenThrough, rowsInAll);
     OutgoingRows taken =
         new OutgoingRows(
-            cache, log, storedValues, lists ? listed : null, takenThrough, changedHashes.build().toArray());
+            cache,
+            log,
+            storedValues,
+            lists ? listed : null,
+            takenThrough,
+            changedHashes.build().toArray());
     outgoing = taken;
     takenThrough = log.head();
     logBytesWhenTaken = log.appendedBytes();

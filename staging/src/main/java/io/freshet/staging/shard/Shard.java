@@ -111,7 +111,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.livingRows = state.hasLivingRows() ? state.getLivingRows() : estimateLivingRows(state);
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes(), env.disk(), this.cacheBytes);
     this.listed = new ListedChanges(store, state.getSequence());
- this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
+    this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
     this.values = new StoredValues(store, env.heapBytes(), env.loop().random());
     Counter readsOnLoop = env.meters().counter("freshet.staging.loop.reads");
     this.rows = new Rows(store, values, changes, cache, readsOnLoop);

@@ -1,25 +1,27 @@
 package io.freshet.staging.shard;
 
-import io.freshet.model.Change;
-import io.freshet.model.ItemId;
-import java.util.Map;
-import io.freshet.model.Fields;
-import java.util.HashMap;
-import io.freshet.model.ByteReader;
-import io.freshet.staging.wire.FetchReply;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Random;
-import io.freshet.model.Version;
-import org.junit.jupiter.api.Test;
+
 import com.google.common.collect.Maps;
-import org.junit.jupiter.params.provider.ValueSource;
+import io.freshet.model.ByteReader;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
 import io.freshet.model.Row;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
-import java.util.List;
+import io.freshet.staging.wire.FetchReply;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A catch-up from before the oldest change that a shard has in memory. */
 class ListedChangesTest {
   private static final int ITEMS = 20_000;
@@ -66,7 +68,7 @@ class ListedChangesTest {
       put(random.ints(random.nextInt(300), 0, 2000));
       lone.reopen();
     }
-    long from = ITEMS + 1 + random.nextInt(1000);
+    long from = ITEMS + 1L + random.nextInt(1000);
 
     Map<ItemId, Fields> given = new HashMap<>();
     for (long after = from; after < lone.shard.sequence(); ) {

@@ -99,7 +99,7 @@ final class ChangedCells {
       touched = sum;
       for (int i = 0; i < count; i++) {
         columns[i].set(ordinals[i], values[i]);
-}
+      }
     }
   }
 }
