@@ -89,6 +89,9 @@ public record Marks(
   private static final int HAS_LINEAGE = 524288;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
+    if (Objects.equals(newGiven, given) && Objects.equals(newShown, shown)) {
+      return this;
+    }
     return with(draft -> {
       draft.given = newGiven;
       draft.shown = newShown;
@@ -96,6 +99,9 @@ public record Marks(
   }
 
   public Marks withStreamed(@Nullable Version version, boolean isDelete) {
+    if (Objects.equals(version, streamed) && isDelete == streamedDelete) {
+      return this;
+    }
     return with(draft -> {
       draft.streamed = version;
       draft.streamedDelete = isDelete;
@@ -103,7 +109,7 @@ public record Marks(
   }
 
   public Marks withKnown(KnownFields fields) {
-    return with(draft -> draft.known = fields);
+    return fields.equals(known) ? this : with(draft -> draft.known = fields);
   }
 
   public Marks withdrawn(long sequence, @Nullable Version version) {

@@ -93,6 +93,16 @@ public final class Row {
     return known != null && known.group() == group ? known : decodeCell(group);
   }
 
+  /** Whether the group has a cell, with or without a value. */
+  public boolean has(int group) {
+    for (Cursor at = new Cursor(); at.next() && at.group <= group; ) {
+      if (at.group == group) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Cell decodeCell(int group) {
     for (Cursor at = new Cursor(); at.next() && at.group <= group; ) {
       if (at.group == group) {
@@ -221,6 +231,39 @@ public final class Row {
     return new Row(out.raw(bytes, to, bytes.length).finish());
   }
 
+  /**
+   * As {@link #with} for each, in one pass.
+   *
+   * @param cells by rising group
+   */
+  public Row withAll(List<Cell> cells) {
+    if (cells.size() < 2) {
+      return cells.isEmpty() ? this : with(cells.getFirst());
+    }
+    long sequence = sequence();
+    int size = bytes.length;
+    for (Cell cell : cells) {
+      sequence = Math.max(sequence, cell.changedAt());
+      size += BARE_CELL_BYTES + (cell.fields() == null ? 0 : cell.fields().bytes().length);
+    }
+    ByteWriter out = new ByteWriter(size).varint(sequence);
+    int copied = ByteReader.pastVarint(bytes, 0);
+    Cursor at = new Cursor();
+    boolean hasMore = at.next();
+    for (Cell cell : cells) {
+      while (hasMore && at.group < cell.group()) {
+        hasMore = at.next();
+      }
+      out.raw(bytes, copied, at.start).varint(cell.group()).varint(cell.encodedBytes());
+      cell.writeTo(out);
+      if (hasMore && at.group == cell.group()) {
+        hasMore = at.next();
+      }
+      copied = at.start;
+    }
+    return new Row(out.raw(bytes, copied, bytes.length).finish());
+  }
+
   /** This row as it is stored: every version, and only the small values. */
   public Row withoutLargeValues() {
     return withoutLargeValues(_ -> true);
@@ -246,11 +289,9 @@ public final class Row {
    * @param largeValues gives, by group, a value that this copy left out
    */
   public Row withValuesAfter(long sequence, IntFunction<Fields> largeValues) {
-    Row row = this;
-    for (Cell cell : cellsLeftOutAfter(sequence)) {
-      row = row.with(cell.withFields(largeValues.apply(cell.group())));
-    }
-    return row;
+    List<Cell> cells = cellsLeftOutAfter(sequence);
+    cells.replaceAll(cell -> cell.withFields(largeValues.apply(cell.group())));
+    return withAll(cells);
   }
 
   @Override

@@ -47,23 +47,22 @@ public record Configuration(
   private static final int FORMAT_WITH_NEXT_MODELS = 5;
   private static final List<Restoring> STEPS = List.of(Restoring.values());
 
+  public Configuration {
+    groups = new Groups(groups);
+  }
+
   public @Nullable GroupSpec group(String name) {
-    for (GroupSpec group : groups) {
-      if (group.name().equals(name)) {
-        return group;
-      }
-    }
-    return null;
+    return ((Groups) groups).named(name);
   }
 
   /** The group, or null if it has been removed. */
   public @Nullable GroupSpec group(int id) {
-    for (GroupSpec group : groups) {
-      if (group.id() == id) {
-        return group;
-      }
-    }
-    return null;
+    return ((Groups) groups).withId(id);
+  }
+
+  /** The groups that are derived or linked. */
+  public List<GroupSpec> dependents() {
+    return ((Groups) groups).dependents();
   }
 
   /**
@@ -202,7 +201,7 @@ public record Configuration(
 
   /** The groups that hold other groups' values by their next models. */
   public List<GroupSpec> nextModels() {
-    return groups.stream().filter(GroupSpec::isNextModel).toList();
+    return dependents().stream().filter(GroupSpec::isNextModel).toList();
   }
 
   /** The derived groups that the last change ended. A rollback gives them new ids. */

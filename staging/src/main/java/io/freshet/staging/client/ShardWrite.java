@@ -56,6 +56,7 @@ final class ShardWrite {
 
     final ImmutableIntArray.Builder places = ImmutableIntArray.builder();
     final Batch.Builder batch = Batch.newBuilder();
+    final BitSet groups = new BitSet();
     int count;
     int lastPlace;
     int urgent;
@@ -66,7 +67,10 @@ final class ShardWrite {
     void add(int place, boolean isUrgent) {
       Change change = whole.changes().get(place);
       ChangeCodec.write(encoded, change);
-      SenderFields.note(batch, whole.configuration(), change.group());
+      if (!groups.get(change.group())) {
+        groups.set(change.group());
+        SenderFields.note(batch, whole.configuration(), change.group());
+      }
 
       places.add(place);
       lastPlace = place;

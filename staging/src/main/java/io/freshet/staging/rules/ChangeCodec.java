@@ -18,6 +18,7 @@ import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -129,8 +130,12 @@ public final class ChangeCodec {
 
   public static List<Change> readAll(ByteString encoded) {
     List<Change> changes = new ArrayList<>();
+    ItemId id = null;
     for (ByteReader in = new ByteReader(encoded); in.hasMore(); ) {
-      changes.add(read(in));
+      // An item's changes often follow one another, and an id is hashed when it is made.
+      byte[] utf8 = in.sized();
+      id = id != null && Arrays.equals(id.utf8(), utf8) ? id : ItemId.fromUtf8(utf8);
+      changes.add(readKind(in, id, in.varint32()));
     }
     return changes;
   }

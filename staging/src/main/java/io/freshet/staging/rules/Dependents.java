@@ -26,7 +26,7 @@ final class Dependents {
       return decision;
     }
     for (Configuration index : step.configuration().indexes()) {
-      for (GroupSpec group : index.groups()) {
+      for (GroupSpec group : index.dependents()) {
         if (group.dependsOn(input) && row.cell(group.id()).version() != null) {
           row = row.with(row.cell(group.id()).at(step.sequence()));
         }

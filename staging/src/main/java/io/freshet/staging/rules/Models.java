@@ -25,7 +25,7 @@ record Models(Step step) {
     Configuration present = step.configuration();
     Configuration retiring = present.building() == null ? present.transition().second() : null;
     Row row = decided;
-    for (GroupSpec group : present.groups()) {
+    for (GroupSpec group : present.dependents()) {
       if (group.isNextModel()) {
         row = keptAbove(row, group, requireNonNull(present.group(group.givenName())));
       } else if (retiring != null && group.derive() != null) {

@@ -25,7 +25,7 @@ public final class SecondHops {
   public static List<GroupSpec> in(Configuration configuration) {
     List<GroupSpec> second = List.of();
     for (Configuration index : configuration.indexes()) {
-      for (GroupSpec group : index.groups()) {
+      for (GroupSpec group : index.dependents()) {
         if (index.firstHopOf(group) != null
             && second.stream().noneMatch(known -> known.id() == group.id())) {
           second = Stream.concat(second.stream(), Stream.of(group)).toList();

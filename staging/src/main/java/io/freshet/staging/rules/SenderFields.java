@@ -5,6 +5,8 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.SentFields;
+import java.util.Collections;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +26,13 @@ public final class SenderFields {
     }
   }
 
-  public static @Nullable KnownFields of(Batch batch, int group) {
-    SentFields sent = batch.getSentFieldsMap().get(group);
-    return sent == null ? null : new KnownFields(sent.getWidth(), sent.getGapsList());
+  /** What the batch says, at each group's id. */
+  public static @Nullable KnownFields[] byGroup(Batch batch) {
+    Map<Integer, SentFields> sent = batch.getSentFieldsMap();
+    @Nullable KnownFields[] known =
+        new KnownFields[sent.isEmpty() ? 0 : Collections.max(sent.keySet()) + 1];
+    sent.forEach(
+        (group, fields) -> known[group] = new KnownFields(fields.getWidth(), fields.getGapsList()));
+    return known;
   }
 }

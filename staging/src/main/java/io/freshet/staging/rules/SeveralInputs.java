@@ -27,7 +27,7 @@ record SeveralInputs(Step step) {
             decided,
             step.largeValues(),
             step.bulk());
-    for (GroupSpec group : step.configuration().groups()) {
+    for (GroupSpec group : step.configuration().dependents()) {
       row = owing(row, group);
     }
     return row.equals(decided)

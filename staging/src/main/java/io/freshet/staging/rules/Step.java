@@ -118,7 +118,7 @@ record Step(
   /** Makes every group owed that is derived from, or linked by, what a cell changes in this row. */
   Row withDependentsOwed(Row stored, Cell after) {
     Row changed = stored;
-    for (GroupSpec group : configuration.groups()) {
+    for (GroupSpec group : configuration.dependents()) {
       changed = withDerivedOwed(changed, group, after);
       changed = withLinkFollowed(changed, group, after);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.KnownFields;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
@@ -13,11 +14,14 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.staging.earlier.LinesBeforeCreations;
 import io.freshet.staging.rules.Edition;
+import io.freshet.staging.rules.FirstValues;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;
 import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.Batch;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,6 +48,8 @@ final class BatchApplier {
   private final Rewrites rewrites;
   private final long now;
   private final LinesBeforeCreations named;
+  private final @Nullable KnownFields[] knownToSender;
+  private @Nullable FirstValues firstValues;
   private boolean isCut;
 
   BatchApplier(
@@ -55,6 +61,7 @@ final class BatchApplier {
     this.rewrites = rewrites;
     this.now = now;
     named = LinesBeforeCreations.notedIn(batch);
+    knownToSender = SenderFields.byGroup(batch);
   }
 
   /**
@@ -68,8 +75,7 @@ final class BatchApplier {
       shard.rows.warm(next, Change::id);
       for (warmed += next.size(); applied < warmed; ) {
         if (batch.getAtomicity() == Atomicity.EACH_ALONE) {
-          answers.accept(isCut ? Rewrites.CUT : apply(changes.get(applied), true));
-          applied++;
+          applied += applyNext(changes, applied, answers);
         } else {
           List<Change> ofItem = ofOneItem(changes, applied);
           applyTogether(ofItem, answers);
@@ -78,6 +84,49 @@ final class BatchApplier {
       }
       shard.rows.shrinkTo(budget);
     }
+  }
+
+  /** Applies one change, or several that give its item first values, and says how many. */
+  private int applyNext(List<Change> changes, int first, Consumer<Decision> answers) {
+    if (isCut) {
+      answers.accept(Rewrites.CUT);
+      return 1;
+    }
+    Change change = changes.get(first);
+    Rows.Held held = shard.rows.get(change.id());
+    boolean isAlone = first + 1 == changes.size() || !changes.get(first + 1).id().equals(held.id);
+    List<Cell> cells = isAlone ? List.of() : firstValuesAmong(changes, first, held);
+    if (cells.isEmpty()) {
+      answers.accept(apply(change, held, true));
+      return 1;
+    }
+    shard.keepFirstValues(held, cells, now);
+    cells.forEach(cell -> answers.accept(Decision.unchanged(Outcome.APPLIED, cell.version())));
+    return cells.size();
+  }
+
+  private List<Cell> firstValuesAmong(List<Change> changes, int first, Rows.Held held) {
+    if (firstValues == null) {
+      firstValues = new FirstValues(configuration(), batch.getBulk(), edition, this::knownToSender);
+    }
+    List<Cell> cells = new ArrayList<>();
+    BitSet groups = new BitSet();
+    for (int at = first; at < changes.size() && changes.get(at).id().equals(held.id); at++) {
+      Cell cell =
+          firstValues.addedBy(changes.get(at), held.row, shard.sequence() + 1 + cells.size());
+      if (cell == null
+          || groups.get(cell.group())
+          || requireNonNull(cell.fields()).bytes().length > Rows.ORDINARY_CHANGE_BYTES) {
+        break;
+      }
+      groups.set(cell.group());
+      cells.add(cell);
+    }
+    return cells;
+  }
+
+  private @Nullable KnownFields knownToSender(int group) {
+    return group < knownToSender.length ? knownToSender[group] : null;
   }
 
   private static List<Change> ofOneItem(List<Change> changes, int first) {
@@ -95,14 +144,14 @@ final class BatchApplier {
     } else if (batch.getAtomicity() == Atomicity.OWING_FAILURES) {
       changes.forEach(change -> answers.accept(applyOrOwe(change)));
     } else if (changes.size() == 1 || !refuse(changes, answers)) {
-      changes.forEach(change -> answers.accept(apply(change, false)));
+      changes.forEach(change -> answers.accept(applyUncut(change)));
     }
   }
 
   private Decision applyOrOwe(Change change) {
-    Decision decision = apply(change, false);
+    Decision decision = applyUncut(change);
     if (decision.outcome().isFailure() && change.stated() instanceof Change.Versioned failed) {
-      var _ = apply(change.around(failed.asAnnouncement()), false);
+      var _ = applyUncut(change.around(failed.asAnnouncement()));
     }
     return decision;
   }
@@ -142,8 +191,11 @@ final class BatchApplier {
     return new Decision(failure.outcome(), null, null, List.of(), null, reason);
   }
 
-  private Decision apply(Change sent, boolean mayBeCut) {
-    Rows.Held held = shard.rows.get(sent.id());
+  private Decision applyUncut(Change sent) {
+    return apply(sent, shard.rows.get(sent.id()), false);
+  }
+
+  private Decision apply(Change sent, Rows.Held held, boolean mayBeCut) {
     Ruling ruling = decide(sent, held, held.row, shard.sequence() + 1, mayBeCut);
     Decision decision = ruling.decision();
     isCut = decision.outcome() == Outcome.THROTTLED;
@@ -205,7 +257,7 @@ final class BatchApplier {
             : row;
     WriteRules rules =
         new WriteRules(current, seen, held, bulk, sequence, edition)
-            .sentWith(SenderFields.of(batch, change.group()));
+            .sentWith(knownToSender(change.group()));
     Decision decision = rules.decide(sent);
     if (mayBeCut && !rewrites.hasRoomFor(held, decision)) {
       return Ruling.settled(Rewrites.CUT);

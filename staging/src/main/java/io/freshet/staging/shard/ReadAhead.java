@@ -100,11 +100,15 @@ final class ReadAhead {
 
   private List<Lack> lacksOf(List<Need> needs) {
     Map<ItemId, Lack> lacks = new LinkedHashMap<>();
+    Lack last = null;
     for (List<Need> some : Lists.partition(needs, Rows.WARMED_AT_ONCE)) {
       rows.warm(some, Need::id);
       for (Need need : some) {
-        if (rows.lacks(need)) {
-          lacks.computeIfAbsent(need.id(), id -> new Lack(id, rows.cached(id))).needs.add(need);
+        if (last != null && last.lacksRow && last.id.equals(need.id())) {
+          last.needs.add(need);
+        } else if (rows.lacks(need)) {
+          last = lacks.computeIfAbsent(need.id(), id -> new Lack(id, rows.cached(id)));
+          last.needs.add(need);
         }
       }
     }
@@ -116,7 +120,7 @@ final class ReadAhead {
     for (Lack lack : lacks) {
       byte[] stored = lack.lacksRow ? store.get(RowKeys.row(lack.id)) : null;
       lack.row = stored == null ? lack.row : Row.wrap(stored);
-      for (Need need : lack.needs) {
+      for (Need need : lack.row.sequence() == 0 ? List.<Need>of() : lack.needs) {
         for (Cell cell : need.leftOutOf(lack.row)) {
           byte[] value =
               room > 0 && !lack.values.containsKey(cell)

@@ -12,6 +12,7 @@ import io.freshet.runtime.KeyValueStore;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -191,8 +192,12 @@ public final class Rows {
   /** Readies the processor's cache for rows that are about to be used. */
   <T> void warm(List<T> uses, Function<T, ItemId> id) {
     int[] hashes = new int[uses.size()];
-    Arrays.setAll(hashes, i -> id.apply(uses.get(i)).hash());
-    cache.warm(hashes);
+    int count = 0;
+    for (T use : uses) {
+      hashes[count] = id.apply(use).hash();
+      count += count > 0 && hashes[count] == hashes[count - 1] ? 0 : 1;
+    }
+    cache.warm(count == hashes.length ? hashes : Arrays.copyOf(hashes, count));
   }
 
   /**
@@ -211,8 +216,32 @@ public final class Rows {
     // A sender is answered in its source's versions, but notices must never go back.
     Version noticed = requireNonNull(Version.max(version, row.cell(group).highestShown()));
     log.append(before.id.utf8(), previous, group, noticed, alsoNoticed, large, nowNanos);
+    replace(before, row);
+  }
+
+  /**
+   * As {@link #set} for each of some new cells in turn, none above {@link #ORDINARY_CHANGE_BYTES}.
+   * It returns the row.
+   */
+  Row add(Held before, List<Cell> cells, long nowNanos) {
+    List<Cell> stored = new ArrayList<>(cells.size());
+    long previous = before.row.sequence();
+    for (Cell cell : cells) {
+      List<Cell> large = cell.carriesLargeValue() ? List.of(cell) : List.of();
+      Version version = requireNonNull(cell.version());
+      log.append(before.id.utf8(), previous, cell.group(), version, large, nowNanos);
+      previous = cell.changedAt();
+      stored.add(large.isEmpty() ? cell : cell.withFields(null));
+    }
+    stored.sort(Comparator.comparingInt(Cell::group));
+    Row row = before.row.withAll(stored);
+    replace(before, row);
+    return row;
+  }
+
+  private void replace(Held before, Row row) {
     cache.put(before.place, before.id, row);
-    if (previous <= takenThrough) {
+    if (before.row.sequence() <= takenThrough) {
       if (outgoing != null) {
         outgoing.beforeChange(before.id, before.row);
       }

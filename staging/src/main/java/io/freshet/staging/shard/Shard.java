@@ -20,6 +20,7 @@ import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Edition;
+import io.freshet.staging.rules.FirstValues;
 import io.freshet.staging.rules.ParentChange;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.WriteRules;
@@ -453,6 +454,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
           requireNonNull(decision.version()),
           now);
     }
+  }
+
+  /** Stores what {@link FirstValues} has found. Such cells make no debt, no link and no item. */
+  void keepFirstValues(Rows.Held held, List<Cell> cells, long now) {
+    livingRows += LivingRows.added(held.id, held.row, rows.add(held, cells, now));
   }
 
   /** Gives a row's change the next sequence and its notice. */

@@ -78,10 +78,19 @@ final class RandomLog {
 
   private final Random random;
   private final Shard shard;
+  private final String moreGroups;
   private final List<Change> sent = new ArrayList<>();
   private int step;
 
   RandomLog(long seed, Shard shard) {
+    this(seed, shard, "");
+  }
+
+  /**
+   * @param moreGroups lines that end every configuration
+   */
+  RandomLog(long seed, Shard shard, String moreGroups) {
+    this.moreGroups = moreGroups;
     this.random = new Random(seed);
     this.shard = shard;
   }
@@ -123,7 +132,7 @@ final class RandomLog {
 
   private Configuration after(Configuration current) {
     if (current == null) {
-      return Configuration.parse(CONFIGURATIONS.getFirst());
+      return Configuration.parse(CONFIGURATIONS.getFirst() + moreGroups);
     }
     if (current.indexes().size() > 1) {
       return current.building() != null
@@ -131,7 +140,8 @@ final class RandomLog {
           : Transition.retire(current);
     }
     boolean rollsBack = current.transition().previous() != null && random.nextBoolean();
-    return (rollsBack ? current.rollback() : current.next(pick(CONFIGURATIONS))).next();
+    return (rollsBack ? current.rollback() : current.next(pick(CONFIGURATIONS) + moreGroups))
+        .next();
   }
 
   private LinkBatch links() {

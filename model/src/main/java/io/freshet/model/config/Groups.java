@@ -1,0 +1,49 @@
+package io.freshet.model.config;
+
+import java.util.AbstractList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
+
+/** A configuration's groups, in its order, with what every change asks of them worked out once. */
+final class Groups extends AbstractList<GroupSpec> implements RandomAccess {
+  private final GroupSpec[] all;
+  private final @Nullable GroupSpec[] byId;
+  private final Map<String, GroupSpec> byName = new HashMap<>();
+  private final List<GroupSpec> dependents;
+
+  Groups(List<GroupSpec> groups) {
+    all = groups.toArray(GroupSpec[]::new);
+    byId = new GroupSpec[groups.stream().mapToInt(GroupSpec::id).max().orElse(-1) + 1];
+    for (GroupSpec group : groups.reversed()) {
+      byId[group.id()] = group;
+      byName.put(group.name(), group);
+    }
+    dependents =
+        groups.stream().filter(group -> group.derive() != null || group.link() != null).toList();
+  }
+
+  @Nullable GroupSpec withId(int id) {
+    return id >= 0 && id < byId.length ? byId[id] : null;
+  }
+
+  @Nullable GroupSpec named(String name) {
+    return byName.get(name);
+  }
+
+  List<GroupSpec> dependents() {
+    return dependents;
+  }
+
+  @Override
+  public GroupSpec get(int index) {
+    return all[index];
+  }
+
+  @Override
+  public int size() {
+    return all.length;
+  }
+}
