@@ -80,6 +80,7 @@ public abstract class ItemFilter {
     return true;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   final DocSet[] in(ColumnarView view, Runnable checkTime) {
     checkTime.run();
     DocList listed = new DocList(view, checkTime);
@@ -95,7 +96,7 @@ public abstract class ItemFilter {
       int[] ordinals = view.segments().get(leaf).ordinals();
       DocSet passing =
           kept == null ? DocSets.passing(doc -> passes.test(ordinals[doc])) : kept[leaf];
-      docs[leaf] = DocSets.any(List.of(docs[leaf], passing));
+      docs[leaf] = docs[leaf] == DocSets.NONE ? passing : DocSets.any(List.of(docs[leaf], passing));
     }
     return docs;
   }

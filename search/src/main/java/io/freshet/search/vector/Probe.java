@@ -1,5 +1,6 @@
 package io.freshet.search.vector;
 
+import org.apache.lucene.util.IntsRefBuilder;
 import java.util.Arrays;
 
 /** A search's target, prepared for the {@link Sketch}es of one set of clusters. */
@@ -139,13 +140,13 @@ final class Probe {
   /** The clusters whose centres may be at least so near. The parts that share it ask alike. */
   int[] clustersFrom(float least) {
     if (least != listedFrom) {
-      int[] found = new int[count];
-      int size = 0;
+      IntsRefBuilder found = new IntsRefBuilder();
       for (int cluster = 0; cluster < count; cluster++) {
-        found[size] = cluster;
-        size += cosines[cluster] >= least ? 1 : 0;
+        if (cosines[cluster] >= least) {
+          found.append(cluster);
+        }
       }
-      listed = Arrays.copyOf(found, size);
+      listed = Arrays.copyOf(found.ints(), found.length());
       listedFrom = least;
     }
     return listed;

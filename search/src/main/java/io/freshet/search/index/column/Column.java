@@ -219,7 +219,7 @@ public final class Column {
     public long get(int ordinal) {
       // The writer stamps an item before it changes it, so a later value comes with a later stamp.
       long value = column.get(ordinal);
-      long stamp = stampOf(ordinal);
+      long stamp = stampOf(ordinal, column.owner.highestStamps());
       if (stamp <= position) {
         return value;
       }
@@ -235,14 +235,19 @@ public final class Column {
         values[i] = Page.get(pageOf(pages, ordinals[i]), ordinals[i] & PAGE_MASK);
       }
       boolean isDoubtful = !column.memory.isStill(epoch);
+      long[] highestStamps = column.owner.highestStamps();
       for (int i = 0; i < count; i++) {
-        if (isDoubtful || stampOf(ordinals[i]) > position) {
+        if (isDoubtful || stampOf(ordinals[i], highestStamps) > position) {
           values[i] = get(ordinals[i]);
         }
       }
     }
 
-    private long stampOf(int ordinal) {
+    /** It may be 0 in place of a stamp that the snapshot covers. */
+    private long stampOf(int ordinal, long[] highestStamps) {
+      if (highestStamps[ordinal >>> PAGE_BITS] <= position) {
+        return 0;
+      }
       try {
         return Longs.get(pageOf(stamps, ordinal), ordinal & PAGE_MASK);
       } finally {

@@ -30,6 +30,9 @@ public final class Columns {
   /** For each item, the position of its latest undo entry. */
   private volatile long[] stamps = {};
 
+  /** By page, the highest of its stamps. Most reads need look at no other. */
+  private volatile long[] highestStamps = {};
+
   private int items;
   private long tableBytes;
   private int itemsInSnapshots;
@@ -93,6 +96,7 @@ public final class Columns {
     if ((items & PAGE_MASK) == 0) {
       long[] grown = Arrays.copyOf(stamps, stamps.length + 1);
       grown[grown.length - 1] = memory.allocate(PAGE_SIZE);
+      highestStamps = Arrays.copyOf(highestStamps, grown.length);
       stamps = grown;
       byName.values().forEach(column -> column.growTo(grown.length));
     }
@@ -144,6 +148,11 @@ public final class Columns {
     tableBytes += bytes;
   }
 
+  /** A reader takes it anew after it has read a value, since the writer leaves old arrays alone. */
+  long[] highestStamps() {
+    return highestStamps;
+  }
+
   long[] stamps() {
     return stamps;
   }
@@ -155,6 +164,7 @@ public final class Columns {
       long stamp = undo.append(column, oldValue, Longs.get(page, ordinal & PAGE_MASK));
       VarHandle.storeStoreFence();
       Longs.set(page, ordinal & PAGE_MASK, stamp);
+      highestStamps[ordinal >>> PAGE_BITS] = stamp;
       VarHandle.storeStoreFence();
     }
   }

@@ -10,6 +10,8 @@ public final class DocSets {
   public static final DocSet NONE = new DocBits.Builder().freeze();
   public static final DocSet EVERY = new NoneOf(NONE);
 
+  private static final int SPARE_PARTS = 3;
+
   private DocSets() {}
 
   public static DocSet passing(IntPredicate test) {
@@ -17,20 +19,28 @@ public final class DocSets {
   }
 
   public static DocSet all(List<? extends DocSet> sets) {
-    List<DocSet> parts = new ArrayList<>();
+    if (sets.size() == 1) {
+      return sets.getFirst();
+    }
+    List<DocSet> parts = new ArrayList<>(sets.size() + SPARE_PARTS);
     for (DocSet set : sets) {
       if (set == NONE) {
         return NONE;
       }
-      if (set != EVERY) {
-        parts.addAll(set.parts());
+      if (set instanceof AllOf several) {
+        parts.addAll(several.parts());
+      } else if (set != EVERY) {
+        parts.add(set);
       }
     }
     return parts.isEmpty() ? EVERY : parts.size() == 1 ? parts.getFirst() : new AllOf(parts);
   }
 
   public static DocSet any(List<? extends DocSet> sets) {
-    List<DocSet> some = new ArrayList<>();
+    if (sets.size() == 1) {
+      return sets.getFirst();
+    }
+    List<DocSet> some = new ArrayList<>(sets.size());
     for (DocSet set : sets) {
       if (set == EVERY) {
         return EVERY;
@@ -43,6 +53,9 @@ public final class DocSets {
   }
 
   public static DocSet atLeast(int least, List<? extends DocSet> sets) {
+    if (sets.size() == least) {
+      return all(sets);
+    }
     List<DocSet> some = new ArrayList<>(sets);
     some.removeIf(set -> set == NONE);
     if (some.size() <= least) {

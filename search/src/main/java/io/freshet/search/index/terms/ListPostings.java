@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.IntsRef;
 
 /** Postings as a list of entries, which a search can walk. */
@@ -40,6 +41,16 @@ public abstract sealed class ListPostings extends Postings permits HeapPostings,
       next += (leastCode - 1 - (entry & CODE_MASK)) >>> (Integer.SIZE - 1);
     }
     return next;
+  }
+
+  /** As {@link #inBatches(ObjIntConsumer)} for the docs in [from, to). It must ask for no more. */
+  final void inBatches(int from, int to, ObjIntConsumer<int[]> each) {
+    int[] entries = WINDOW_ENTRIES.get().ints;
+    for (int first = seek(from), end = seekOnward(to); first < end; first += entries.length) {
+      int length = Math.min(entries.length, end - first);
+      copy(first, first + length, entries, 0);
+      each.accept(entries, length);
+    }
   }
 
   /** Its entries in a window, in an array that holds until this thread asks again. */

@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import java.util.function.ObjIntConsumer;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import org.apache.lucene.util.BytesRef;
@@ -35,18 +36,39 @@ public final class WholeFields {
     return marker;
   }
 
-  /** Those of the marker's docs that have the rest of the print too. */
-  public DocSet candidates(Postings marked) {
+  /** Whether a doc has the marker, and the rest of the print too. */
+  public boolean isCandidate(Postings marked, int doc) {
+    int[] held = new int[1];
+    marked.codes(new int[] {doc}, 1, held);
+    return fits(held[0]) && marked.contains(doc);
+  }
+
+  private boolean fits(int held) {
+    return held == code || held == ANY_PRINT;
+  }
+
+  /**
+   * The candidates in some stretches of docs, and maybe others.
+   *
+   * @param stretches each one's first doc and the one after it
+   */
+  public DocSet candidates(Postings marked, int[] stretches) {
     IntsRefBuilder found = new IntsRefBuilder();
-    int wanted = code;
-    marked.inBatches((entries, count) -> {
-      for (int i = 0; i < count; i++) {
-        int held = entries[i] & Postings.CODE_MASK;
-        if (held == wanted || held == ANY_PRINT) {
-          found.append(entries[i]);
-        }
+    ObjIntConsumer<int[]> keep =
+        (entries, count) -> {
+          for (int i = 0; i < count; i++) {
+            if (fits(entries[i] & Postings.CODE_MASK)) {
+              found.append(entries[i]);
+            }
+          }
+        };
+    if (marked instanceof ListPostings list) {
+      for (int i = 0; i < stretches.length; i += 2) {
+        list.inBatches(stretches[i], stretches[i + 1], keep);
       }
-    });
+    } else {
+      marked.inBatches(keep);
+    }
     return found.length() == 0 ? DocSets.NONE : new HeapPostings(found.ints(), found.length(), 0);
   }
 

@@ -31,6 +31,8 @@ final class FieldWeights {
   private float highestWhole;
   private @Nullable Yardstick lastYardstick;
   private float lastWorth;
+  private @Nullable ImmutableIntArray lastAsked;
+  private boolean searchesLastAsked;
 
   /**
    * @param statistics empty for a search that scores nothing
@@ -63,6 +65,18 @@ final class FieldWeights {
 
   ImmutableIntArray searched() {
     return ImmutableIntArray.copyOf(keys);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean searchesAll(ImmutableIntArray asked) {
+    if (asked != lastAsked) {
+      lastAsked = asked;
+      searchesLastAsked = true;
+      for (int i = 0; i < asked.length(); i++) {
+        searchesLastAsked &= isSearched(asked.get(i));
+      }
+    }
+    return searchesLastAsked;
   }
 
   boolean isSearched(int field) {

@@ -140,10 +140,14 @@ final class FilterConditions {
 
   static Condition passing(ItemFilter filter, Deadline deadline) {
     Map<Integer, DocSet[]> byShard = new HashMap<>();
-    return segment ->
-        byShard
-            .computeIfAbsent(segment.shard(), _ -> segment.view().passing(filter, deadline::check))[
-            segment.leaf()];
+    return segment -> {
+      DocSet[] byLeaf = byShard.get(segment.shard());
+      if (byLeaf == null) {
+        byLeaf = segment.view().passing(filter, deadline::check);
+        byShard.put(segment.shard(), byLeaf);
+      }
+      return byLeaf[segment.leaf()];
+    };
   }
 
   private static Condition any(Set<Condition> ways) {

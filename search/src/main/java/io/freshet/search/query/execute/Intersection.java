@@ -33,8 +33,10 @@ final class Intersection {
   /** By window. */
   final int[] most;
 
-  /** The set that has so few docs there. */
-  final DocSet[] fewest;
+  /** As {@link #stretchesWithMoreThan} none. */
+  private final int[] stretches;
+
+  private boolean hasStrays;
 
   /** The set that leaves the fewest windows with more than strays, and their share of all. */
   private @Nullable DocSet narrowest;
@@ -46,7 +48,7 @@ final class Intersection {
     listed = docs.superset().parts();
     costly = docs.isListed() ? DocSets.EVERY : unlisted(docs);
     most = new int[Math.ceilDiv(maxDoc, WINDOW)];
-    fewest = new DocSet[most.length];
+    
     Arrays.fill(most, WINDOW);
     for (int i = 0; i < listed.size() && most.length > 1; i++) {
       int[] sizes = listed.get(i).sizesByWindow();
@@ -54,6 +56,7 @@ final class Intersection {
         narrowBy(listed.get(i), sizes);
       }
     }
+    stretches = findStretches(0);
   }
 
   private static DocSet unlisted(DocSet docs) {
@@ -64,21 +67,51 @@ final class Intersection {
 
   private void narrowBy(DocSet set, int[] sizes) {
     int open = 0;
-    for (int window = 0; window < most.length; window++) {
-      int size = window < sizes.length ? sizes[window] : 0;
-      open += size > MOST_STRAYS ? 1 : 0;
-      if (size < most[window]) {
-        most[window] = size;
-        // Storing a reference is dear, and only strays need it.
-        if (size > 0 && size <= MOST_STRAYS) {
-          fewest[window] = set;
-        }
-      }
+    int known = Math.min(sizes.length, most.length);
+    for (int window = 0; window < known; window++) {
+      open += (MOST_STRAYS - sizes[window]) >>> (Integer.SIZE - 1);
+      most[window] = Math.min(most[window], sizes[window]);
     }
+    Arrays.fill(most, known, most.length, 0);
     if (Math.max(1, open) < openShare * most.length) {
       narrowest = set;
       openShare = (double) Math.max(1, open) / most.length;
     }
+  }
+
+  /** The runs of windows that can have more matches, each as its first doc and the one after it. */
+  int[] stretchesWithMoreThan(int matches) {
+    return matches == 0 || !hasStrays ? stretches : findStretches(matches);
+  }
+
+  private int[] findStretches(int strays) {
+    int[] edges = {};
+    for (int first = 0, end = 0; first < most.length; first = ++end) {
+      for (; end < most.length && most[end] > strays; end++) {
+        hasStrays |= most[end] <= MOST_STRAYS;
+      }
+      if (end > first) {
+        edges = Arrays.copyOf(edges, edges.length + 2);
+        edges[edges.length - 2] = first * WINDOW;
+        edges[edges.length - 1] = end * WINDOW;
+      }
+    }
+    return edges;
+  }
+
+  boolean hasStrays() {
+    return hasStrays;
+  }
+
+  /** The set that has only strays in a window. */
+  DocSet fewestIn(int window) {
+    for (DocSet set : listed) {
+      int[] sizes = set.sizesByWindow();
+      if (sizes != null && sizes[window] == most[window]) {
+        return set;
+      }
+    }
+    throw new IllegalArgumentException("window " + window + " has no strays");
   }
 
   /** The share of the windows that must be read. */

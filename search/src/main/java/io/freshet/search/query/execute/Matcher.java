@@ -181,19 +181,14 @@ final class Matcher {
     List<DocSet> sets = new ArrayList<>(docs.listed);
     sets.remove(implied);
     sets.sort(ORDER_OF_ASKING);
-    int[] most = docs.most;
     int strays =
-        (int) Math.min(Intersection.MOST_STRAYS, list.size() / most.length / POSTINGS_PER_SEEK);
+        (int) Math.min(Intersection.MOST_STRAYS, list.size() / docs.most.length / POSTINGS_PER_SEEK);
+    int[] stretches = docs.stretchesWithMoreThan(strays);
     int count = 0;
-    for (int first = 0, end = 0; first < most.length; first = ++end) {
-      while (end < most.length && most[end] > strays) {
-        end++;
-      }
-      if (end > first) {
-        int from = first == 0 ? 0 : list.seek(first * WINDOW);
-        int to = end == most.length ? (int) list.size() : list.seekOnward(end * WINDOW);
-        count = followList(list, from, to, count, sets, delivery);
-      }
+    for (int i = 0; i < stretches.length; i += 2) {
+      int from = stretches[i] == 0 ? 0 : list.seek(stretches[i]);
+      int to = stretches[i + 1] >= docs.maxDoc ? (int) list.size() : list.seekOnward(stretches[i + 1]);
+      count = followList(list, from, to, count, sets, delivery);
     }
     deliver(count, List.of(), delivery);
     if (strays > 0) {
@@ -226,10 +221,10 @@ final class Matcher {
   private void visitStrays(Intersection docs, int strays, List<DocSet> sets, Delivery delivery)
       throws IOException {
     int count = 0;
-    for (int i = 0; i < docs.most.length; i++) {
+    for (int i = 0; i < docs.most.length && docs.hasStrays(); i++) {
       if (docs.most[i] > 0 && docs.most[i] <= strays) {
         Arrays.fill(window, 0);
-        docs.fewest[i].addTo(window, i * WINDOW);
+        docs.fewestIn(i).addTo(window, i * WINDOW);
         count = unpack(i * WINDOW, count, sets, delivery);
       }
     }

@@ -50,12 +50,7 @@ abstract class Occurrences {
       this.segment = segment;
       this.layout = new Layout(segment.contents().dictionary());
       this.worth = query.fields.worth(segment.contents().dictionary().yardstick());
-      ImmutableIntArray fields = segment.view().textFields();
-      boolean all = true;
-      for (int i = 0; i < fields.length(); i++) {
-        all &= query.fields.isSearched(fields.get(i));
-      }
-      searchesEveryField = all;
+      searchesEveryField = query.fields.searchesAll(segment.view().textFields());
     }
 
     /**

@@ -30,10 +30,10 @@ final class SegmentWords {
   private final List<List<Occurrences>> earning = new ArrayList<>();
   private final List<DocSet> clauses = new ArrayList<>();
 
-  private final WordScorer scorer;
+  private @Nullable WordScorer scorer;
   private final DocSet wanted;
 
-  private @Nullable DocSet marked;
+  private boolean hasSoughtMarker;
   private @Nullable Postings marker;
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
@@ -45,12 +45,19 @@ final class SegmentWords {
     reader = new Occurrences.Reader(query, segment);
     int mayLack = query.wanted.size() - query.least;
     for (int i = 0; i < query.wanted.size() && mayLack >= 0; i++) {
-      earning.add(new ArrayList<>());
+      earning.add(new ArrayList<>(query.wanted.get(i).size()));
       clauses.add(anyOf(query.wanted.get(i), earning.getLast()));
       mayLack -= clauses.getLast() == DocSets.NONE ? 1 : 0;
     }
     wanted = DocSets.atLeast(query.least, clauses);
-    scorer = new WordScorer(reader, earning);
+    }
+
+  /** Most segments never score a doc. */
+  private WordScorer scorer() {
+    if (scorer == null) {
+      scorer = new WordScorer(reader, earning);
+    }
+    return scorer;
   }
 
   private DocSet anyOf(List<WordQuery.Form> forms, List<Occurrences> found) {
@@ -85,11 +92,11 @@ final class SegmentWords {
    * @param wholeField the doc's {@link #wholeFieldScore}
    */
   double score(int doc, double wholeField) {
-    return scorer.score(doc, wholeField);
+    return scorer().score(doc, wholeField);
   }
 
   void explain(int doc, Explanation.Builder into) {
-    scorer.explain(doc, into);
+    scorer().explain(doc, into);
     int field = wholeField(doc);
     if (field != NO_FIELD) {
       into.getWholeFieldBuilder()
@@ -114,14 +121,24 @@ final class SegmentWords {
     return new WordBounds(earning, query.overlap, reader.segment.maxDoc());
   }
 
-  /** The docs in which a field may be the whole query. */
-  DocSet marked() {
-    if (marked == null) {
-      WholeFields whole = query.wholeFields;
-      marker = whole == null ? null : find(whole.marker());
-      marked = whole == null || marker == null ? DocSets.NONE : whole.candidates(marker);
+  private @Nullable Postings marker() {
+    if (!hasSoughtMarker && query.wholeFields != null) {
+      hasSoughtMarker = true;
+      marker = find(query.wholeFields.marker());
     }
-    return marked;
+    return marker;
+  }
+
+  /** How many docs {@link #marked} would pass over in the whole segment. */
+  long costOfMarked() {
+    Postings docs = marker();
+    return docs == null ? 0 : docs.size();
+  }
+
+  /** The docs of some stretches in which a field may be the whole query, and maybe others. */
+  DocSet marked(int[] stretches) {
+    Postings docs = marker();
+    return docs == null ? DocSets.NONE : requireNonNull(query.wholeFields).candidates(docs, stretches);
   }
 
   /** What the doc earns for its weightiest searched field that is the whole query, or 0. */
@@ -134,10 +151,11 @@ final class SegmentWords {
 
   private int wholeField(int doc) {
     WordQuery.Form whole = query.whole;
+    Postings marked = marker();
     if (whole == null
-        || !marked().contains(doc)
-        || marker == null
-        || !reader.read(marker, doc, reader.starts)) {
+        || marked == null
+        || !requireNonNull(query.wholeFields).isCandidate(marked, doc)
+        || !reader.read(marked, doc, reader.starts)) {
       return NO_FIELD;
     }
     int weightiest = NO_FIELD;

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import org.jspecify.annotations.Nullable;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
@@ -33,7 +34,17 @@ final class WordRanking {
   /** Where a match may lack words, so many are worth ruling out by the words that they lack. */
   private static final int LEAST_MATCHES_WORTH_NARROWING = 64;
 
+  /** A marker with fewer docs is read whole, which may spare working out where matches can lie. */
+  private static final int LEAST_MARKED_WORTH_SKIPPING = 64;
+
+  /** A segment's matches: the sets that find them, and those that are asked last. */
+  private record Matches(Intersection strong, List<DocSet> weak) {}
+
   private final List<Segment> segments;
+
+  /** By the number of the segment, once they are known. */
+  private final @Nullable Matches[] matches;
+
   private final WordQuery words;
   private final Matcher matcher;
   private final Boosts boosts;
@@ -42,6 +53,7 @@ final class WordRanking {
   WordRanking(
       ShardSet shards, WordQuery words, Matcher matcher, Boosts boosts, Contenders contenders) {
     this.segments = shards.segments();
+    this.matches = new Matches[segments.size()];
     this.words = words;
     this.matcher = matcher;
     this.boosts = boosts;
@@ -60,13 +72,36 @@ final class WordRanking {
   }
 
   private void rankWholeFields(Segment segment, SegmentWords found) throws IOException {
-    if (found.wanted() != DocSets.NONE && found.marked() != DocSets.NONE) {
+    if (found.wanted() == DocSets.NONE || found.costOfMarked() == 0) {
+      return;
+    }
+    DocSet marked =
+        found.marked(
+            found.costOfMarked() < LEAST_MARKED_WORTH_SKIPPING
+                ? new int[] {0, segment.maxDoc()}
+                : matchesIn(segment).strong.stretchesWithMoreThan(0));
+    if (marked != DocSets.NONE) {
       matcher.search(
           segment,
-          DocSets.all(List.of(found.marked(), matcher.matches(segment))),
+          DocSets.all(List.of(marked, matcher.matches(segment))),
           () ->
               new ScoreCollector(segment, found, contenders, boosts, /* takesWholeFields= */ true));
     }
+  }
+
+  private Matches matchesIn(Segment segment) {
+    Matches known = matches[segment.number()];
+    if (known == null) {
+      List<DocSet> strong = new ArrayList<>();
+      List<DocSet> weak = new ArrayList<>();
+      for (DocSet part : matcher.matches(segment).parts()) {
+        boolean isWeak = part instanceof DocBits && part.size() > SHARE_OF_A_WEAK_SET * segment.maxDoc();
+        (isWeak ? weak : strong).add(part);
+      }
+      known = new Matches(new Intersection(segment, DocSets.all(strong)), weak);
+      matches[segment.number()] = known;
+    }
+    return known;
   }
 
   private void rankOthers(Segment segment, SegmentWords found) throws IOException {
@@ -75,24 +110,18 @@ final class WordRanking {
     }
     ScoreCollector collector =
         new ScoreCollector(segment, found, contenders, boosts, /* takesWholeFields= */ false);
-    DocSet matches = collector.isHopeful() ? matcher.matches(segment) : DocSets.NONE;
-    if (matches == DocSets.NONE) {
+    if (!collector.isHopeful() || matcher.matches(segment) == DocSets.NONE) {
       return;
     }
-    List<DocSet> strong = new ArrayList<>();
-    for (DocSet part : matches.parts()) {
-      if (part instanceof DocBits bits && bits.size() > SHARE_OF_A_WEAK_SET * segment.maxDoc()) {
-        collector.requireLast(bits);
-      } else {
-        strong.add(part);
-      }
-    }
-    Intersection docs = new Intersection(segment, DocSets.all(strong));
+    matchesIn(segment).weak.forEach(collector::requireLast);
+    Intersection docs = matchesIn(segment).strong;
     rankTiers(docs, collector);
     if (collector.isHopeful()) {
       if (words.least < words.wanted.size() && docs.estimate() > LEAST_MATCHES_WORTH_NARROWING) {
-        strong.add(collector.bounds().reaching(collector.needed()));
-        docs = new Intersection(segment, DocSets.all(strong));
+        List<DocSet> narrower = new ArrayList<>(docs.listed);
+        narrower.add(docs.costly);
+        narrower.add(collector.bounds().reaching(collector.needed()));
+        docs = new Intersection(segment, DocSets.all(narrower));
       }
       matcher.search(docs, collector);
     }
