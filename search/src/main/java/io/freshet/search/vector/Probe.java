@@ -1,7 +1,7 @@
 package io.freshet.search.vector;
 
-import org.apache.lucene.util.IntsRefBuilder;
 import java.util.Arrays;
+import org.apache.lucene.util.IntsRefBuilder;
 
 /** A search's target, prepared for the {@link Sketch}es of one set of clusters. */
 final class Probe {

@@ -80,6 +80,25 @@ public final class DocBits extends DocSet {
     return page != EMPTY;
   }
 
+  /** How many docs both have. */
+  public int countShared(DocBits other) {
+    int count = 0;
+    for (int page = 0; page < Math.min(pages.length, other.pages.length); page++) {
+      if (sizes[page] > 0 && other.sizes[page] > 0) {
+        count += countShared(pages[page], other.pages[page]);
+      }
+    }
+    return count;
+  }
+
+  private static int countShared(long[] one, long[] other) {
+    int count = 0;
+    for (int i = 0; i < WINDOW_LONGS; i++) {
+      count += Long.bitCount(one[i] & other[i]);
+    }
+    return count;
+  }
+
   /** In rising order. */
   public void forEach(IntConsumer each) {
     for (int base = 0; base < pages.length << WINDOW_BITS; base += Long.SIZE) {

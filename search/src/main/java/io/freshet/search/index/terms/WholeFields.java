@@ -1,8 +1,8 @@
 package io.freshet.search.index.terms;
 
-import java.util.function.ObjIntConsumer;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 

@@ -3,7 +3,6 @@ package io.freshet.search.query.execute;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,12 +14,10 @@ final class BitTally {
   static final int MOST_BUCKETS = 32;
 
   /** Reading one match's column costs as much as a bucket's bits of so many docs. */
-  private static final int BITS_PER_MATCH = 8192;
+  private static final int BITS_PER_MATCH = 32_768;
 
   private final List<Condition> buckets;
   private final long[] counts;
-  private final long[] window = new long[DocSet.WINDOW_LONGS];
-  private final long[] bits = new long[DocSet.WINDOW_LONGS];
 
   BitTally(List<ItemFilter> buckets, long[] counts, Deadline deadline) {
     this.buckets = buckets.stream().map(at -> FilterConditions.passing(at, deadline)).toList();
@@ -36,25 +33,12 @@ final class BitTally {
       return false;
     }
     List<DocSet> sets = buckets.stream().map(bucket -> bucket.in(segment)).toList();
-    if (!sets.stream().allMatch(DocSet::isListed)) {
+    if (!sets.stream().allMatch(DocBits.class::isInstance)) {
       return false;
     }
-    for (int base = 0; base < segment.maxDoc(); base += DocSet.WINDOW) {
-      for (int bucket = 0; bucket < sets.size(); bucket++) {
-        Arrays.fill(window, 0);
-        if (matches.addTo(window, base) && sets.get(bucket).keepIn(window, base, bits)) {
-          counts[bucket] += cardinality(window);
-        }
-      }
+    for (int bucket = 0; bucket < sets.size(); bucket++) {
+      counts[bucket] += matches.countShared((DocBits) sets.get(bucket));
     }
     return true;
-  }
-
-  private static int cardinality(long[] window) {
-    int count = 0;
-    for (long word : window) {
-      count += Long.bitCount(word);
-    }
-    return count;
   }
 }

@@ -35,7 +35,7 @@ final class BoostCollector implements MatchCollector {
     segment.ordinals(docs, count, ordinals);
     leads.read(view, ordinals, count, found);
     for (int i = 0; i < count; i++) {
-      if (top.admits(found[i])) {
+      if (top.admitsExactly(found[i])) {
         top.offerScored(batch.scores()[i], (int) found[i], segment.shard(), view, ordinals[i]);
       }
     }

@@ -3,7 +3,9 @@ package io.freshet.search.query.execute;
 import io.freshet.search.index.SearchView;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IntsRefBuilder;
 
@@ -15,7 +17,7 @@ final class Browsing {
   /** Samples go first, to set the bar even where values rise with the ordinals, as dates do. */
   private static final int[] STRIDES = {1024, 32, 1};
 
-  /** For each item, its lead in {@link TopHits} or a lower one. */
+  /** For each item, its lead in {@link TopHits}. */
   interface Leads {
     void read(SearchView view, int[] ordinals, int count, long[] leads);
   }
@@ -34,35 +36,42 @@ final class Browsing {
     for (int round = 0; round < STRIDES.length; round++) {
       for (Map.Entry<Integer, SearchView> shard : shards.views().entrySet()) {
         SearchView view = shard.getValue();
-        matcher.searchAmong(
+        List<Segment> segments = shards.segmentsOf(shard.getKey());
+        forEachHopeful(
             view,
-            shards.segmentsOf(shard.getKey()),
-            hopeful(view, round, shards.deadline()),
-            collectors);
+            round,
+            shards.deadline(),
+            ordinals -> matcher.searchAmong(view, segments, ordinals, collectors));
       }
     }
   }
 
-  /** The items of a round that the hits so far do not rule out. */
-  private int[] hopeful(SearchView view, int round, Deadline deadline) {
+  /** Gives the items of a round that the hits so far do not rule out, a few at a time. */
+  private void forEachHopeful(SearchView view, int round, Deadline deadline, IOConsumer<int[]> each)
+      throws IOException {
     IntsRefBuilder hopeful = new IntsRefBuilder();
+    int[] ordinals = new int[MatchCollector.BATCH];
     int stride = STRIDES[round];
     int items = view.ordinalLimit();
     for (int first = 0; first < items; first += stride * MatchCollector.BATCH) {
       if (first % (STRIDES[1] * MatchCollector.BATCH) == 0) {
         deadline.check();
       }
-      int[] ordinals = new int[Math.min(MatchCollector.BATCH, Math.ceilDiv(items - first, stride))];
-      for (int i = 0; i < ordinals.length; i++) {
+      int count = Math.min(MatchCollector.BATCH, Math.ceilDiv(items - first, stride));
+      for (int i = 0; i < count; i++) {
         ordinals[i] = first + i * stride;
       }
-      leads.read(view, ordinals, ordinals.length, batchLeads);
-      for (int i = 0; i < ordinals.length; i++) {
-        if (top.admits(batchLeads[i]) && (round == 0 || ordinals[i] % STRIDES[round - 1] != 0)) {
+      leads.read(view, ordinals, count, batchLeads);
+      for (int i = 0; i < count; i++) {
+        if (top.admitsExactly(batchLeads[i])
+            && (round == 0 || ordinals[i] % STRIDES[round - 1] != 0)) {
           hopeful.append(ordinals[i]);
         }
       }
+      if (hopeful.length() >= MatchCollector.BATCH || first + stride * count >= items) {
+        each.accept(Arrays.copyOf(hopeful.ints(), hopeful.length()));
+        hopeful.clear();
+      }
     }
-    return Arrays.copyOf(hopeful.ints(), hopeful.length());
   }
 }

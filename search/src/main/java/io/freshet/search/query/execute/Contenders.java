@@ -18,7 +18,7 @@ final class Contenders {
   /**
    * @param bound of its score, with the boost
    */
-  record Contender(ScoreCollector from, int doc, float boost, float bound) {}
+  private record Contender(ScoreCollector from, int doc, float boost, float bound) {}
 
   private final TopHits top;
   private final int enough;
@@ -40,8 +40,13 @@ final class Contenders {
     return top.worstScore() * SLACK;
   }
 
-  void add(Contender contender) {
-    waiting.add(contender);
+  void add(ScoreCollector from, int doc, float boost, float bound) {
+    if (bound > top.bestScore()) {
+      // No bar can rule it out, and docs are quickest to score in the order that they come in.
+      from.score(doc, boost, top);
+    } else {
+      waiting.add(new Contender(from, doc, boost, bound));
+    }
   }
 
   void settleIfEnough() {

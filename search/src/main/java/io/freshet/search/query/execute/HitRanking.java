@@ -145,6 +145,13 @@ final class HitRanking {
 
   private TopHits newRanking(Search stage) {
     TopHits top = new TopHits(stage.getDepth(), stage.getAfter(), shards.memory()).within(quotas);
+    byte[] after = stage.getAfter().getKey().toByteArray();
+    if (search.getSortCount() == 0 && after.length >= Long.BYTES) {
+      top.noBetterThan(Longs.fromByteArray(after), /* isByScore= */ true);
+    } else if (search.getSortCount() > 0) {
+      top.noBetterThan(
+          SortCollector.leastLeadOfKey(after, search.getSort(0)), /* isByScore= */ false);
+    }
     if (stage.getBar().isEmpty()) {
       return top;
     }

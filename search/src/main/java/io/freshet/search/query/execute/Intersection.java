@@ -48,7 +48,7 @@ final class Intersection {
     listed = docs.superset().parts();
     costly = docs.isListed() ? DocSets.EVERY : unlisted(docs);
     most = new int[Math.ceilDiv(maxDoc, WINDOW)];
-    
+
     Arrays.fill(most, WINDOW);
     for (int i = 0; i < listed.size() && most.length > 1; i++) {
       int[] sizes = listed.get(i).sizesByWindow();

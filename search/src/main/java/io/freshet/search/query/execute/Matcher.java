@@ -182,12 +182,14 @@ final class Matcher {
     sets.remove(implied);
     sets.sort(ORDER_OF_ASKING);
     int strays =
-        (int) Math.min(Intersection.MOST_STRAYS, list.size() / docs.most.length / POSTINGS_PER_SEEK);
+        (int)
+            Math.min(Intersection.MOST_STRAYS, list.size() / docs.most.length / POSTINGS_PER_SEEK);
     int[] stretches = docs.stretchesWithMoreThan(strays);
     int count = 0;
     for (int i = 0; i < stretches.length; i += 2) {
       int from = stretches[i] == 0 ? 0 : list.seek(stretches[i]);
-      int to = stretches[i + 1] >= docs.maxDoc ? (int) list.size() : list.seekOnward(stretches[i + 1]);
+      int to =
+          stretches[i + 1] >= docs.maxDoc ? (int) list.size() : list.seekOnward(stretches[i + 1]);
       count = followList(list, from, to, count, sets, delivery);
     }
     deliver(count, List.of(), delivery);

@@ -92,7 +92,7 @@ final class ScoreCollector implements MatchCollector {
     for (int i = 0; i < count; i++) {
       float bound = batch.bounds()[i] * factors[i];
       if (bound >= bar && required.contains(docs[i])) {
-        contenders.add(new Contenders.Contender(this, docs[i], factors[i], bound));
+        contenders.add(this, docs[i], factors[i], bound);
       }
     }
     contenders.settleIfEnough();
@@ -107,7 +107,7 @@ final class ScoreCollector implements MatchCollector {
     double whole = words.wholeFieldScore(doc);
     if (whole > 0 == takesWholeFields) {
       float score = (float) words.score(doc, whole) * boost;
-      if (score >= top.worstScore()) {
+      if (score >= top.worstScore() && !(score > top.bestScore())) {
         int ordinal = segment.ordinal(doc);
         int hash = (int) segment.view().hashes().get(ordinal);
         top.offerScored(score, hash, segment.shard(), segment.view(), ordinal);

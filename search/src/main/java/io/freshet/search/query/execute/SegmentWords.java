@@ -8,7 +8,6 @@ import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
-import io.freshet.search.index.terms.WholeFields;
 import io.freshet.search.query.wire.Explanation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,7 +49,7 @@ final class SegmentWords {
       mayLack -= clauses.getLast() == DocSets.NONE ? 1 : 0;
     }
     wanted = DocSets.atLeast(query.least, clauses);
-    }
+  }
 
   /** Most segments never score a doc. */
   private WordScorer scorer() {
@@ -138,7 +137,9 @@ final class SegmentWords {
   /** The docs of some stretches in which a field may be the whole query, and maybe others. */
   DocSet marked(int[] stretches) {
     Postings docs = marker();
-    return docs == null ? DocSets.NONE : requireNonNull(query.wholeFields).candidates(docs, stretches);
+    return docs == null
+        ? DocSets.NONE
+        : requireNonNull(query.wholeFields).candidates(docs, stretches);
   }
 
   /** What the doc earns for its weightiest searched field that is the whole query, or 0. */

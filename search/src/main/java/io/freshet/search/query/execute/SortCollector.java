@@ -114,6 +114,15 @@ final class SortCollector implements MatchCollector {
         : Longs.fromByteArray(Arrays.copyOfRange(key, 1, key.length));
   }
 
+  /** The lead of a hit that has this key, or a better one. The key may be any bytes. */
+  static long leastLeadOfKey(byte[] key, SortKey by) {
+    boolean isWhole =
+        key.length > Long.BYTES
+            ? key[0] == PRESENT || key[0] == ABSENT
+            : key.length > 0 && key[0] == ABSENT;
+    return isWhole && by.getKind() != SortKey.Kind.KEYWORD ? leadOfKey(key, by) : 0;
+  }
+
   /** The keyword with which a hit's key starts; null if the item has none. */
   static @Nullable String firstKeyword(byte[] key, SortKey by) {
     if (key[0] == ABSENT) {
@@ -155,7 +164,7 @@ final class SortCollector implements MatchCollector {
     segment.ordinals(docs, count, batch.ordinals());
     columns[0].leads(batch.ordinals(), count, leads);
     for (int i = 0; i < count; i++) {
-      if (top.admits(leads[i])) {
+      if (columns[0] instanceof Values ? top.admitsExactly(leads[i]) : top.admits(leads[i])) {
         consider(docs[i]);
       }
     }
@@ -164,7 +173,7 @@ final class SortCollector implements MatchCollector {
   private void consider(int doc) {
     boolean present = columns[0].advance(doc);
     long lead = present ? columns[0].lead() : LAST_LEAD;
-    if (top.admits(lead)) {
+    if (top.admitsExactly(lead)) {
       offer(doc, lead, present);
     }
   }

@@ -54,6 +54,11 @@ final class TopHits {
   private @Nullable Quotas quotas;
   private long keyBytes;
   private long worstLead = -1;
+
+  // Those of the cursor, or better ones.
+  private long bestLead;
+  private float bestScore = Float.POSITIVE_INFINITY;
+
   private float worstScore = Float.NEGATIVE_INFINITY;
 
   /**
@@ -68,6 +73,16 @@ final class TopHits {
 
   boolean admits(long lead) {
     return Long.compareUnsigned(lead, worstLead) <= 0;
+  }
+
+  /** As {@link #admits}, for a lead that is not a mere bound, and so may lie before the cursor. */
+  boolean admitsExactly(long lead) {
+    return admits(lead) && Long.compareUnsigned(lead, bestLead) >= 0;
+  }
+
+  /** A hit with a higher score was on an earlier page. */
+  float bestScore() {
+    return bestScore;
   }
 
   /** The score of the last hit, once there are enough. */
@@ -144,10 +159,22 @@ final class TopHits {
   TopHits noWorseThan(long lead, boolean isByScore) {
     worstLead = lead;
     if (isByScore) {
-      worstScore =
-          NumericUtils.sortableIntToFloat((int) (lead >>> Integer.SIZE) ^ Integer.MAX_VALUE);
+      worstScore = scoreOf(lead);
     }
     return this;
+  }
+
+  /** Tells it the lead of its cursor, so that earlier hits lose before a key is made for them. */
+  TopHits noBetterThan(long lead, boolean isByScore) {
+    bestLead = lead;
+    if (isByScore) {
+      bestScore = scoreOf(lead);
+    }
+    return this;
+  }
+
+  private static float scoreOf(long lead) {
+    return NumericUtils.sortableIntToFloat((int) (lead >>> Integer.SIZE) ^ Integer.MAX_VALUE);
   }
 
   /** Offers a hit of a ranking by score. */

@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
@@ -8,6 +7,7 @@ import io.freshet.search.index.terms.ListPostings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks matches by their words and boosts. The few docs that may have the query as a whole field go
@@ -95,7 +95,8 @@ final class WordRanking {
       List<DocSet> strong = new ArrayList<>();
       List<DocSet> weak = new ArrayList<>();
       for (DocSet part : matcher.matches(segment).parts()) {
-        boolean isWeak = part instanceof DocBits && part.size() > SHARE_OF_A_WEAK_SET * segment.maxDoc();
+        boolean isWeak =
+            part instanceof DocBits && part.size() > SHARE_OF_A_WEAK_SET * segment.maxDoc();
         (isWeak ? weak : strong).add(part);
       }
       known = new Matches(new Intersection(segment, DocSets.all(strong)), weak);
