@@ -15,6 +15,7 @@ replica whose checkpoint was older than staging's store then needed a scan of ev
 | A batch's records are asked of the kernel together, where the writer has no note of them yet | After a start it has none |
 | Saved cells and ids are replayed in batches whose cache misses overlap | They were half of opening an index |
 | Copies go at 32 and 64 MiB a second, where they went at 24 and 48 | At 7.1 million items the rates alone took 3.5 to 4.5 minutes. Now they take 2.5 to 3.5 |
+| A list of work that the store lacks is not looked for again, and a long list of debts is read on a worker first | A leader polled those lists on the loop at every step |
 
 ## Figures
 
@@ -29,6 +30,15 @@ One node on two cores, with 5 million items in one shard. It took 2,800 changes 
 Of those 31 s, the JVM took 4, saved columns 11, checksums of segments and runs 7, and the table of ids 3. The batches came after that run. On the same cached files they took a start from 26 to 23 s, in one pair of runs, which is within the noise.
 What the lists gain was not timed: a test shows only that no scan is needed.
 
+### A copy and a split
+
+The same node was split in two, with no traffic. The child served after 234 s, and the parent had dropped its half after 348. The folder went from 10.5 GB to a peak of 16.0, and ended at 10.7.
+So the child takes a little over half of its parent, and at 7.1 million items it must go to other machines. The parent itself grew by at most 0.5 GB.
+
+Then an empty node joined, beside 2,800 changes a second, at a load of about 110. It had both staging stores, 3.7 GB, after 210 s, which is 20 MB a second and below their rate. It had one index's 3.7 GB after 87 s.
+The other index was [refused and built from staging](bugs/second-copy-from-one-peer-scans.md), and was under half done after 294 s. The sender grew by at most 0.7 GB. All checks of the answers passed, and freshness reached 3.7 s.
+That run was not repeated after the fix. At these speeds 7.1 million items would take about five minutes, for staging.
+
 ## What was tried or weighed, and not kept
 
 | Option | Why not |
@@ -36,3 +46,5 @@ What the lists gain was not timed: a test shows only that no scan is needed.
 | RocksDB's own log, so that a write-back survives a kill without a flush | It writes every row twice in a load. More flushes cost about 1% of a core, by arithmetic |
 | Lists of hashes in place of ids | A third of the size, but a seek by hash cannot use the tables' filters, and so reads every level |
 | Save eight bytes of pages again for each byte of changed cells, and not three | A start would replay far fewer cells, which still take 5 s after merges. But checkpoints then wrote more than their test allows |
+| Read a spread's old copies ahead too | A wrong guess that a ban read them on the loop. A test with cold rows counts under 30 reads there without it, and 6,999 with no reading ahead at all |
+| Direct reads of staging's tables | A cold row took 73 and 76 µs of CPU, against 87 and 79 through the page cache. That is too little for a setting that cannot change while a store is open, so the tables are still advised out |

@@ -8,6 +8,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.staging.shard.RowFetcher;
 import io.freshet.staging.shard.Shard;
+import io.freshet.staging.wire.RoomReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -23,6 +24,7 @@ class ReadAheadTest {
         notes: {versions: staging, fields: {note: text, views: long}}
       """;
   private static final int ITEMS = 12_000;
+  private static final int BANNED = 3000;
   private static final String LARGE = "x".repeat(200);
 
   @Test
@@ -48,17 +50,58 @@ class ReadAheadTest {
           .isEqualTo(Fields.of(LARGE));
     }
 
-    for (int node = 0; node < 3; node++) {
-      assertThat(
-              cluster
-                  .node(node)
-                  .environment()
-                  .meters()
-                  .get("freshet.staging.loop.reads")
-                  .counter()
-                  .count())
-          .isZero();
+    assertThat(readsOnLoops(cluster)).isZero();
+  }
+
+  @Test
+  void norDoesItForTheItemsOfABan() {
+    StagingCluster cluster =
+        new StagingCluster(
+            1,
+            """
+            owner: catalog
+            groups:
+              catalog: {fields: {title: text, creator_id: keyword}}
+              creator:
+                link: catalog.creator_id
+                fields: {about: text, state: keyword}
+                hide_when: {state: [banned]}
+            """,
+            2L << 30);
+    cluster.world.runFor(Duration.ofSeconds(30));
+    cluster.settle(cluster.write(List.of(creator(1, "fine"))));
+    for (int first = 0; first < BANNED; first += 100) {
+      cluster.settle(
+          cluster.write(
+              IntStream.range(first, first + 100)
+                  .<Change>mapToObj(
+                      i -> new Change.Put(item(i), 0, Version.of(1), Fields.of(LARGE, "ada")))
+                  .toList()));
     }
+    for (int shard = 0; shard < 3; shard++) {
+      cluster.world.await(cluster.machine(shard).writeBack());
+      cluster.machine(shard).store().sync();
+    }
+    IntStream.range(0, 3).forEach(cluster::crashAndRestart);
+    cluster.world.runFor(Duration.ofSeconds(30));
+    // So that each copy is priced against the one that it replaces.
+    cluster.service(1).room().report(RoomReport.newBuilder().setSlots(1 << 30).build());
+    double before = readsOnLoops(cluster);
+
+    cluster.settle(cluster.write(List.of(creator(2, "banned"))));
+
+    assertThat(readsOnLoops(cluster) - before).isLessThan(BANNED / 100.0);
+  }
+
+  private static Change creator(long version, String state) {
+    return new Change.Put(ItemId.of("ada"), 1, Version.of(version), Fields.of(LARGE, state));
+  }
+
+  private static double readsOnLoops(StagingCluster cluster) {
+    return IntStream.range(0, 3)
+        .mapToObj(node -> cluster.node(node).environment().meters())
+        .mapToDouble(meters -> meters.get("freshet.staging.loop.reads").counter().count())
+        .sum();
   }
 
   private static ItemId item(int number) {

@@ -22,6 +22,9 @@ final class FileFetch {
   /** The first piece waits for a checkpoint. */
   private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(15);
 
+  /** Waiting for the peer takes far less than building a large index from staging would. */
+  private static final Duration WAIT_FOR_A_TURN = Duration.ofSeconds(1);
+
   private final Environment env;
   private final Loop loop;
   private final NodeId peer;
@@ -64,6 +67,8 @@ final class FileFetch {
         .whenComplete((piece, failure) -> {
           if (failure != null) {
             result.completeExceptionally(failure);
+          } else if (piece.getBusy()) {
+            loop.schedule(WAIT_FOR_A_TURN, () -> fetch(request));
           } else if (piece.getPath().isEmpty()) {
             result.complete(bytes);
           } else {

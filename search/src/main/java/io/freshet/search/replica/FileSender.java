@@ -1,5 +1,6 @@
 package io.freshet.search.replica;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -37,6 +38,8 @@ final class FileSender {
   CompletableFuture<FilePiece> answer(FilesRequest request) {
     if (transfer == null && request.getPiece() == 0) {
       transfer = new Transfer(request);
+    } else if (request.getPiece() == 0) {
+      return completedFuture(FilePiece.newBuilder().setBusy(true).build());
     }
     return transfer != null && transfer.expects(request)
         ? transfer.next()

@@ -107,7 +107,14 @@ public final class LeaderReads {
 
   /** The items of a linked group wait for their parents, so its source owes only those. */
   public static CompletableFuture<ReadReply> debts(ShardLeader leader, ReadRequest request) {
-    Shard shard = leader.shard();
+    ItemId after = ReadReplies.optionalId(request.getId());
+    return leader
+        .shard()
+        .readAheadOwing(request.getGroup(), request.getBulk(), after, request.getLimit())
+        .thenCompose(_ -> debtsWithRows(leader.shard(), request));
+  }
+
+  private static CompletableFuture<ReadReply> debtsWithRows(Shard shard, ReadRequest request) {
     GroupSpec.Derivation derivation = derivationOf(shard, request.getGroup());
     List<ItemId> owing = owing(shard, request);
     CompletableFuture<Void> read =

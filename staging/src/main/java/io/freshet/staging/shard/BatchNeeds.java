@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Works out what applying some batches will read, and has it read ahead. */
 final class BatchNeeds {
@@ -118,11 +117,7 @@ final class BatchNeeds {
             .thenCompose(items ->
                 reader.read(
                     items.stream()
-                        .flatMap(item ->
-                            isFirstHop
-                                ? Stream.of(Need.wholeRow(item))
-                                : Stream.of(
-                                    Need.value(item, linking), Need.value(item, group.id())))
+                        .map(item -> isFirstHop ? Need.wholeRow(item) : Need.value(item, linking))
                         .toList())));
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,17 +191,35 @@ public final class DebtIndex {
     return listed(PARENT_LISTS + group, after, limit);
   }
 
+  /**
+   * A task for any thread, after which {@link #owing} finds what it reads in memory; null if it
+   * would read nothing.
+   */
+  @Nullable Supplier<?> readerOfOwing(int group, boolean bulk, @Nullable ItemId after, int limit) {
+    int list = list(group, bulk);
+    byte[] from = keyAfter(list, after);
+    return isAtHand(list, limit) || !keys.mayBeStored(from, prefix(list + 1))
+        ? null
+        : () -> keys.storedKeys(from, prefix(list + 1), limit);
+  }
+
+  private boolean isAtHand(int list, int limit) {
+    return agesOf(list).since.size() == count(list) && count(list) <= limit;
+  }
+
+  /** A spare zero byte makes the lowest key above the id's own. */
+  private static byte[] keyAfter(int list, @Nullable ItemId id) {
+    return id == null ? prefix(list) : RowKeys.withId(prefix(list), id, 1);
+  }
+
   private List<ItemId> listed(int list, @Nullable ItemId after, int limit) {
-    LinkedHashMap<ItemId, Moment> known = agesOf(list).since;
-    if (known.size() == count(list) && known.size() <= limit) {
-      return known.keySet().stream()
+    if (isAtHand(list, limit)) {
+      return agesOf(list).since.keySet().stream()
           .filter(id -> after == null || id.compareTo(after) > 0)
           .sorted()
           .toList();
     }
-    // A spare zero byte makes the lowest key above the id's own.
-    byte[] from = after == null ? prefix(list) : RowKeys.withId(prefix(list), after, 1);
-    return keys.keys(from, prefix(list + 1), limit).stream()
+    return keys.work(keyAfter(list, after), prefix(list + 1), limit).stream()
         .map(key -> RowKeys.idAfter(PREFIX_BYTES, key))
         .toList();
   }

@@ -79,7 +79,7 @@ public final class LinkIndex {
   }
 
   private List<Unspread> listed(byte[] list, long after, int limit) {
-    return keys.keys(Bytes.concat(list, Longs.toByteArray(after + 1)), past(list), limit).stream()
+    return keys.work(Bytes.concat(list, Longs.toByteArray(after + 1)), past(list), limit).stream()
         .map(key ->
             new Unspread(
                 key,

@@ -1,6 +1,7 @@
 package io.freshet.staging.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -287,6 +289,15 @@ public final class Shard implements StateMachine<List<ByteString>> {
             throw new UnavailableException("the replica is closed");
           }
         });
+  }
+
+  /** The same for a page of {@link DebtIndex#owing}. */
+  public CompletableFuture<Void> readAheadOwing(
+      int group, boolean bulk, @Nullable ItemId after, int limit) {
+    Supplier<?> reading = debts.readerOfOwing(group, bulk, after, limit);
+    return reading == null
+        ? completedFuture(null)
+        : bulkReader.onWorker(reading).thenCompose(_ -> readAhead(List.of()));
   }
 
   /** Gives each batch's decisions, encoded. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -36,6 +37,9 @@ final class SideKeys {
    * What the store holds for keys that are about to be used. A new map follows each of its changes.
    */
   private NavigableMap<byte[], Pending> readAhead = sortedMap();
+
+  /** By the end of a list, the key from which the store is known to hold nothing of it. */
+  private final NavigableMap<byte[], byte[]> emptyFrom = new TreeMap<>(Arrays::compareUnsigned);
 
   private long changedBytes;
   private @Nullable Consumer<byte[]> watcher;
@@ -110,15 +114,45 @@ final class SideKeys {
   /** The first keys in [from, to). */
   List<byte[]> keys(byte[] from, byte[] to, int limit) {
     TreeSet<byte[]> found = new TreeSet<>(Arrays::compareUnsigned);
+    var _ = addStored(from, to, limit, found);
+    return withPending(from, to, limit, found);
+  }
+
+  /**
+   * The same for one of the few lists of work. Those are polled, and their keys mostly come and go
+   * between two write-backs, so the store is not asked again while it has none.
+   */
+  List<byte[]> work(byte[] from, byte[] to, int limit) {
+    TreeSet<byte[]> found = new TreeSet<>(Arrays::compareUnsigned);
+    if (mayBeStored(from, to) && !addStored(from, to, limit, found)) {
+      emptyFrom.put(to, from);
+    }
+    return withPending(from, to, limit, found);
+  }
+
+  /** Whether {@link #work} would ask the store. */
+  boolean mayBeStored(byte[] from, byte[] to) {
+    byte[] empty = emptyFrom.get(to);
+    return empty == null || Arrays.compareUnsigned(from, empty) < 0;
+  }
+
+  /** Adds the first stored keys that have not changed since. False if the store has none at all. */
+  private boolean addStored(byte[] from, byte[] to, int limit, Set<byte[]> found) {
+    boolean[] hasAny = {false};
     store.scan(
         from,
         to,
         (key, _) -> {
+          hasAny[0] = true;
           if (pending(key) == null) {
             found.add(key);
           }
           return found.size() < limit;
         });
+    return hasAny[0];
+  }
+
+  private List<byte[]> withPending(byte[] from, byte[] to, int limit, Set<byte[]> found) {
     for (NavigableMap<byte[], Pending> layer : List.of(outgoing, changed)) {
       layer.subMap(from, to).keySet().stream()
           .filter(key -> requireNonNull(pending(key)).value() != null)
@@ -145,11 +179,15 @@ final class SideKeys {
   }
 
   void markStored() {
+    emptyFrom
+        .entrySet()
+        .removeIf(list -> !outgoing.subMap(list.getValue(), list.getKey()).isEmpty());
     outgoing = sortedMap();
     readAhead = sortedMap();
   }
 
   private boolean tryToStore(List<KeyValueStore.Write> writes) {
+    emptyFrom.clear();
     readAhead = sortedMap();
     try {
       store.write(writes);
