@@ -20,7 +20,11 @@ public record Costs(
   /** A small cloud machine with TLS, whose code is compiled. */
   public static final Costs WARM =
       new Costs(
-          Duration.ofNanos(5_000), Duration.ofNanos(60_000), Duration.ofMillis(2), 1, Duration.ZERO);
+          Duration.ofNanos(5_000),
+          Duration.ofNanos(60_000),
+          Duration.ofMillis(2),
+          1,
+          Duration.ZERO);
 
   /** The same without a rehearsal. */
   public static final Costs COLD =

@@ -1,6 +1,5 @@
 package io.freshet.simulation;
 
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.Environment;
@@ -12,6 +11,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk and a clock that last, and a process that comes and goes. */

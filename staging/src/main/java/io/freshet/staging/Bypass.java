@@ -1,6 +1,5 @@
 package io.freshet.staging;
 
-import io.freshet.runtime.Spares;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -17,6 +16,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.runtime.Spares;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.wire.Bypassed;
 import java.time.Duration;

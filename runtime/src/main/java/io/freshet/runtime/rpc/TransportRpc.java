@@ -1,6 +1,5 @@
 package io.freshet.runtime.rpc;
 
-import io.freshet.runtime.Spares;
 import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -15,6 +14,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.runtime.Spares;
 import io.freshet.runtime.StoreException;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.rpc.Header.Kind;

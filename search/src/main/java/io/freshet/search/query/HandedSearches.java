@@ -1,9 +1,9 @@
 package io.freshet.search.query;
 
-import io.freshet.runtime.OverloadedException;
-import io.freshet.runtime.Futures;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.OverloadedException;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;

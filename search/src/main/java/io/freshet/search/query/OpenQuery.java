@@ -1,18 +1,18 @@
 package io.freshet.search.query;
 
-import com.google.common.collect.Comparators;
-import io.freshet.runtime.Environment;
-import io.freshet.runtime.Spares.Use;
-import io.freshet.runtime.Spares;
 import static io.freshet.runtime.Futures.cause;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
+import io.freshet.runtime.Spares;
+import io.freshet.runtime.Spares.Use;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.OpenCalls;

@@ -1,8 +1,5 @@
 package io.freshet.search.query;
 
-import io.freshet.search.query.admission.Kind;
-import io.freshet.search.query.route.Hubs;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -28,6 +25,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.StepTimes.Step;
+import io.freshet.search.query.admission.Kind;
 import io.freshet.search.query.admission.SearchAdmission;
 import io.freshet.search.query.admission.SearchAdmission.Ticket;
 import io.freshet.search.query.execute.RecordFetcher;
@@ -39,6 +37,7 @@ import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.request.Sight;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.Hub;
+import io.freshet.search.query.route.Hubs;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.statistics.WordTables;
 import io.freshet.search.query.wire.Fetch;
@@ -53,6 +52,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -185,7 +185,8 @@ public final class QueryCoordinator {
               ? admission.admit(body)
               : early;
       OpenQuery<Answer> query =
-          new OpenQuery<>(environment,
+          new OpenQuery<>(
+              environment,
               cluster,
               cuts,
               request.timeout(),
@@ -218,7 +219,8 @@ public final class QueryCoordinator {
       SearchGroup group = SearchGroup.parse(body, one -> sight.read(one, configuration, now));
       List<JsonNode> bodies = SearchGroup.bodies(body);
       OpenQuery<List<Answer>> query =
-          new OpenQuery<>(environment,
+          new OpenQuery<>(
+              environment,
               cluster,
               cuts,
               group.timeout(),
@@ -318,7 +320,9 @@ public final class QueryCoordinator {
     for (Answer one : answers) {
       Page page = one.page();
       // A hub watches the nodes, and its gateways watch only its line.
-      waited = Math.max(waited, page.hasHubLineMicros() ? page.getHubLineMicros() : page.getWaitedMicros());
+      waited =
+          Math.max(
+              waited, page.hasHubLineMicros() ? page.getHubLineMicros() : page.getWaitedMicros());
       worked += page.getWorkedMicros();
     }
     ticket.answered(TimeUnit.MICROSECONDS.toNanos(waited), TimeUnit.MICROSECONDS.toNanos(worked));
@@ -377,7 +381,8 @@ public final class QueryCoordinator {
     }
     Reservation memory = budget.open();
     OpenQuery<Answer> query =
-        new OpenQuery<>(environment,
+        new OpenQuery<>(
+            environment,
             cluster,
             cuts,
             request.timeout(),
@@ -405,7 +410,9 @@ public final class QueryCoordinator {
               if (query.isStuck() && query.beganOver(STUCK_AFTER.dividedBy(2))) {
                 stuckUntilNanos = loop.nanoTime() + STUCK_AFTER.toNanos();
               }
-              if (query.isStuck() && loop.nanoTime() - stuckUntilNanos < 0 && !handed.getPersist()) {
+              if (query.isStuck()
+                  && loop.nanoTime() - stuckUntilNanos < 0
+                  && !handed.getPersist()) {
                 page.complete(HandedSearches.declined(Page.Declined.STUCK));
               }
             });
@@ -548,7 +555,9 @@ public final class QueryCoordinator {
   private <T> CompletableFuture<T> atCut(
       Fence waitFor, Duration timeout, Function<Attempt, CompletableFuture<T>> work) {
     return start(
-        new OpenQuery<>(environment, cluster, cuts, timeout, work), waitFor, () -> completedFuture(true));
+        new OpenQuery<>(environment, cluster, cuts, timeout, work),
+        waitFor,
+        () -> completedFuture(true));
   }
 
   /**

@@ -1,26 +1,26 @@
 package io.freshet.staging.client;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
-import io.freshet.runtime.Loop;
-import io.freshet.runtime.Spares.Use;
-import io.freshet.runtime.Spares;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.MessageLite;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.runtime.Spares;
+import io.freshet.runtime.Spares.Use;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Redirect;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -272,7 +272,10 @@ final class LeaderRouter {
       }
     }
 
-    /** The next replica after the target, a live one if any is. This node's own is of no use as a way round. */
+    /**
+     * The next replica after the target, a live one if any is. This node's own is of no use as a
+     * way round.
+     */
     private NodeId another(List<NodeId> replicas) {
       ClusterMap map = requireNonNull(cluster.map());
       List<NodeId> inTurn = new ArrayList<>(replicas);
@@ -304,7 +307,9 @@ final class LeaderRouter {
         return spares.pause(Use.FAILOVER, 1, Duration.ZERO);
       }
       Duration usual = Duration.ofMillis(PAUSE_MILLIS + env.loop().random().nextInt(PAUSE_MILLIS));
-      return scout.equals(this) ? spares.pause(Use.RETRY, 1, usual) : usual.plus(Spares.UNPAID_WAIT);
+      return scout.equals(this)
+          ? spares.pause(Use.RETRY, 1, usual)
+          : usual.plus(Spares.UNPAID_WAIT);
     }
   }
 }

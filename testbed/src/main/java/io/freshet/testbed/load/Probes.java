@@ -1,6 +1,7 @@
 package io.freshet.testbed.load;
 
 import static java.util.Objects.requireNonNull;
+
 import io.freshet.cli.CommandException;
 import io.freshet.testbed.load.Findings.Check;
 import io.freshet.testbed.load.ProbeItems.Source;

@@ -1,6 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import java.util.function.Predicate;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
@@ -28,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -181,7 +181,14 @@ final class Cluster {
     ShardIndex.Factory indexes = StoreIndex.factory(env.disk(), new IndexWatch(machine));
     env.loop()
         .execute(() -> {
-          Node node = new Node(env, settings, cluster, _ -> {}, indexes, new HotItemRanker(() -> world.spend(rankingCost)));
+          Node node =
+              new Node(
+                  env,
+                  settings,
+                  cluster,
+                  _ -> {},
+                  indexes,
+                  new HotItemRanker(() -> world.spend(rankingCost)));
           nodes.put(machine, node);
           node.control().view().watch(map -> saw(machine.id(), map));
         });

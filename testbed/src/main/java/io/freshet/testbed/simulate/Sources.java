@@ -8,7 +8,6 @@ import io.freshet.runtime.Loop;
 import io.freshet.simulation.World;
 import io.freshet.staging.Origin;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

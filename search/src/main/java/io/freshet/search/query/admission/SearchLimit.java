@@ -27,7 +27,8 @@ final class SearchLimit {
   /** A limit that no search waits for says nothing of the nodes any more. */
   private static final double UNUSED_DECAY = 0.002;
 
-  // So few keep three nodes' query threads busy. Whatever makes those wait, fewer would not cure it.
+  // So few keep three nodes' query threads busy. Whatever makes those wait, fewer would not cure
+  // it.
   private static final double LEAST_IN_ALL = 24;
   private static final double LEAST_FOR_FEW = 8;
 

@@ -1,8 +1,7 @@
 package io.freshet.search.query.route;
 
-import java.time.Duration;
-import io.freshet.runtime.Spares.Use;
-import io.freshet.runtime.Spares;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
@@ -11,13 +10,17 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.runtime.Spares;
+import io.freshet.runtime.Spares.Use;
 import io.freshet.search.query.admission.RecentRate;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Alone, each would have too few at a time to batch their calls.
  *
  * <p>A hub holds no state. What one fails to answer goes to another, which has its connections and
- * its compiled code. Only then does the gateway run it itself, if its {@link Spares} pay for all the calls. On the loop only.
+ * its compiled code. Only then does the gateway run it itself, if its {@link Spares} pay for all
+ * the calls. On the loop only.
  */
 public final class Hub {
   public static final Rpc.Method<HandedSearch, Page> SEARCH =
@@ -49,6 +53,7 @@ public final class Hub {
   private final RecentRate searches = new RecentRate(Duration.ofSeconds(5));
   private final RecentRate losses = new RecentRate(HubLink.MEMORY_OF_LOSSES);
   private final Map<NodeId, HubLink> links = new HashMap<>();
+  private final Map<NodeId, String> zones = new HashMap<>();
   private long mapVersion = Long.MIN_VALUE;
 
   /** The hubs, this gateway's own first. */
@@ -68,12 +73,18 @@ public final class Hub {
     this.hubsInUse = hubsInUse;
   }
 
-  /** A hub's page, which may say that it is busy; empty if this gateway must run the search. Cancelling it stops the hub. */
+  /**
+   * A hub's page, which may say that it is busy; empty if this gateway must run the search.
+   * Cancelling it stops the hub.
+   */
   public CompletableFuture<Optional<Page>> offer(ClusterMap map, HandedSearch search) {
     follow(map);
     searches.add(1, loop.nanoTime());
     Offer offer =
-        new Offer(search, map.shards().size(), searches.perSecond(loop.nanoTime()) > BUSY_RATE ? List.of() : order);
+        new Offer(
+            search,
+            map.shards().size(),
+            searches.perSecond(loop.nanoTime()) > BUSY_RATE ? List.of() : order);
     offer.tryNext();
     return offer.page;
   }
@@ -138,7 +149,7 @@ public final class Hub {
       NodeId lastResort = null;
       for (NodeId hub : choices) {
         if (!tried.contains(hub) && link(hub).isUp()) {
-          if (!link(hub).isAvoided()) {
+          if (!link(hub).isAvoided() && !isBesideALostOne(hub)) {
             return hub;
           }
           lastResort = lastResort == null ? hub : lastResort;
@@ -146,6 +157,13 @@ public final class Hub {
       }
       return lastResort;
     }
+  }
+
+  /** Its whole zone may be lost. */
+  private boolean isBesideALostOne(NodeId hub) {
+    return links.entrySet().stream()
+        .anyMatch(other ->
+            other.getValue().isDown() && Objects.equals(zones.get(other.getKey()), zones.get(hub)));
   }
 
   private Spares spares() {
@@ -165,6 +183,8 @@ public final class Hub {
     int seat = Math.max(0, all.indexOf(environment.self()));
     List<NodeId> left = new ArrayList<>(Hubs.of(map));
     links.keySet().retainAll(left);
+    zones.clear();
+    left.forEach(hub -> zones.put(hub, requireNonNull(map.nodes().get(hub)).zone()));
     hubsInUse.accept(Set.copyOf(left));
     List<NodeId> ordered = new ArrayList<>();
     if (left.remove(environment.self())) {

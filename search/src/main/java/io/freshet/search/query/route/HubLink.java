@@ -1,11 +1,11 @@
 package io.freshet.search.query.route;
 
-import io.freshet.search.query.admission.RecentRate;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.search.query.admission.RecentRate;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;
 import java.time.Duration;
@@ -64,6 +64,10 @@ final class HubLink {
       probe();
     }
     return !down;
+  }
+
+  boolean isDown() {
+    return down;
   }
 
   /** Whether it has just failed a search that another hub might have answered. */

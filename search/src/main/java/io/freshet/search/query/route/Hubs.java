@@ -44,7 +44,8 @@ public final class Hubs {
     }
     List<NodeInfo> gateways = gateways(map);
     List<NodeInfo> fit =
-        new ArrayList<>(gateways.stream().filter(at -> map.isAlive(at.id()) && !at.draining()).toList());
+        new ArrayList<>(
+            gateways.stream().filter(at -> map.isAlive(at.id()) && !at.draining()).toList());
     if (fit.stream().anyMatch(NodeInfo::isReady)) {
       fit.removeIf(at -> !at.isReady());
     }

@@ -1,12 +1,12 @@
 package io.freshet.search.query.route;
 
-import io.freshet.runtime.Spares.Use;
-import io.freshet.runtime.Spares;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Spares;
+import io.freshet.runtime.Spares.Use;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayDeque;
