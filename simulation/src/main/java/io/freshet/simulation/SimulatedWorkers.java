@@ -42,7 +42,7 @@ final class SimulatedWorkers implements Workers {
     return new Pool();
   }
 
-  private class Pool implements Executor {
+  class Pool implements Executor {
     @Override
     public void execute(Runnable task) {
       loop.runAt(loop.now() + random.nextLong(MAX_QUERY_NANOS), this, task);
