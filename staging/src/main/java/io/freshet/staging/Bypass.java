@@ -236,7 +236,7 @@ public final class Bypass implements Rpc {
 
   private CompletableFuture<Boolean> findCarrier(NodeId peer) {
     NodeId carrier = candidateFor(peer);
-    if (carrier == null) {
+    if (carrier == null || !(carriers.containsKey(peer) || spares().pay(Spares.Use.FAILOVER, 1))) {
       return completedFuture(false);
     }
     return failure(callThrough(carrier, peer, PROBE, Empty.getDefaultInstance(), PATIENCE))
