@@ -140,7 +140,7 @@ public class NodeCommand implements Subcommand {
       paramLabel = "SECONDS",
       defaultValue = "${env:FRESHET_REHEARSE:-" + Warming.Plan.USUAL_SECONDS + "}",
       description =
-          "How long it may warm up before it is ready; 0 for none (default: FRESHET_REHEARSE, or "
+          "Until how long after its start it may warm up; 0 for not at all (default: FRESHET_REHEARSE, or "
               + Warming.Plan.USUAL_SECONDS
               + ").")
   private int rehearse;

@@ -1,5 +1,6 @@
 package io.freshet.server.warm;
 
+import com.google.common.collect.Comparators;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Role;
@@ -40,18 +41,25 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   /**
    * A small cluster is restarted by people who wait for it, and gains less. Its nodes also stop
-   * when they have had half of their time on a processor.
+   * when they have had {@link #CPU_IN_A_SMALL_CLUSTER}.
    */
   private static final long ITEMS_OF_A_LARGE_CLUSTER = 100_000;
+
+  private static final Duration CPU_IN_A_SMALL_CLUSTER = Duration.ofSeconds(30);
 
   /**
    * How long a node rehearses, and with what.
    *
-   * @param longest zero for no rehearsal
+   * @param longest counted from the start of the process; zero for no rehearsal
    * @param folder for the files of the rehearsal, which it removes
    */
   public record Plan(Duration longest, Path folder, @Nullable NodeCredentials credentials) {
-    public static final int USUAL_SECONDS = 60;
+    public static final int USUAL_SECONDS = 35;
+
+    /** A node that was slow to start still gets half, which gains most (journal/cold-start.md). */
+    Duration leftAfter(Duration uptime) {
+      return Comparators.max(longest.minus(uptime), longest.dividedBy(2));
+    }
   }
 
   private final Backend backend;
@@ -154,16 +162,21 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   /** On a busy machine a rehearsal may be slow to end, and the node does not wait for that. */
   private void rehearse(Plan plan) throws InterruptedException {
+    Duration time =
+        plan.leftAfter(Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
     Thread started =
-        Thread.ofPlatform().name("freshet-rehearsal").daemon().start(() -> tryToRehearse(plan));
+        Thread.ofPlatform()
+            .name("freshet-rehearsal")
+            .daemon()
+            .start(() -> tryToRehearse(plan, time));
     rehearsal = started;
-    var _ = started.join(plan.longest().plus(CLEARING_UP));
+    var _ = started.join(time.plus(CLEARING_UP));
   }
 
   /** A rehearsal that fails costs only speed. */
-  private void tryToRehearse(Plan plan) {
-    long mostCpuNanos = isLarge() ? Long.MAX_VALUE : cpuNanos() + plan.longest().toNanos() / 2;
-    LOG.info("This node begins to rehearse, for up to {} s", plan.longest().toSeconds());
+  private void tryToRehearse(Plan plan, Duration time) {
+    long mostCpuNanos = isLarge() ? Long.MAX_VALUE : cpuNanos() + CPU_IN_A_SMALL_CLUSTER.toNanos();
+    LOG.info("This node begins to rehearse, for up to {} s", time.toSeconds());
     long started = System.nanoTime();
     try {
       if (backend.environment().disk().freeBytes() < LEAST_FREE_BYTES) {
@@ -176,7 +189,7 @@ public final class Warming implements WarmUp, AutoCloseable {
                   plan.credentials(),
                   () ->
                       closed
-                          || System.nanoTime() - started > plan.longest().toNanos()
+                          || System.nanoTime() - started > time.toNanos()
                           || cpuNanos() > mostCpuNanos
                           || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
       LOG.info(
