@@ -273,3 +273,18 @@ Eight gateways counted 56 shards, and now count 7. In nine clusters each (`c2bca
 The worst freshness went from 1.7 to 2.2 s (and 3.2 to 4.4 in a round with a busy host) to **1.5 to 2.3 s, with a median of 1.8.** One of the nine missed the 2 s.
 
 The first searches still wait for one cold count. Making the table as a load ends is the next step. Admission by what a node has proved was not built.
+
+## 0.5.0: a rehearsal against real traffic under admission
+
+With [admission by proof](no-collapse.md), a node may skip its rehearsal and take what it can bear. Three nodes of two cores with 110,000 items were all restarted, and got
+4,444 changes and 600 searches a second for 20 s from the moment of ready. The machine was busy, and each figure is one run.
+
+| Rehearsal | Ready after, s | Worst freshness, s | Failed searches of 12,000 | Freshness stays within 5 s, from the start |
+|---|---|---|---|---|
+| None | 10 | 18.5 | 9,533 | After 25 s |
+| 15 s | 24 | 0.61 | 0 | After 24 s |
+| 30 s | 42 | 1.2 | 0 | After 42 s |
+| 60 s | 70 | 0.52 | 0 | After 70 s |
+
+Real traffic warms a node no sooner than a short rehearsal does, and its clients pay for it. So the rehearsal stays, but ends 35 s after the process began. A node that was slow to start gets half of that.
+A dense node and a fleet were not timed with it, nor were nodes of one core. The ahead-of-time cache was not tried again.

@@ -36,6 +36,8 @@ Freshness p99 was 1.4 s, nearly all from the first three seconds, while the limi
 
 ## What is left
 
+Release 0.5.0 [changed much of this](no-collapse.md).
+
 - The first seconds of a flood cost freshness, since each gateway learns for itself.
 - A large import slows a few nodes, and the limit then refuses searches that a viewer might have waited for: 8,902 and 79 of 600,000 in two runs.
 - The wait for a query thread does not see a busy loop thread or a busy kernel, which is where [a fleet's CPU goes](hubs.md).
