@@ -121,11 +121,16 @@ public final class Column {
     }
     if (Page.isSparse(page) && !SparsePage.hasKey(page, index)) {
       if (keyCounts[number] == SparsePage.room(Longs.length(page))) {
-        page = rebuild(number, value);
+        page = isAppended(number, index) ? rebuild(number, 2 * index, value) : rebuild(number, value);
       }
       keyCounts[number]++;
     }
     return page;
+  }
+
+  /** Only one page at a time fills so, as new items come. It is a small part, so it may double. */
+  private boolean isAppended(int number, int index) {
+    return number >= 8 && valueCounts[number - 1] == PAGE_SIZE && valueCounts[number] == index;
   }
 
   private void noteRemoval(int number) {
@@ -145,8 +150,11 @@ public final class Column {
     long page = pages[number];
     int values = valueCounts[number];
     int most = Page.isSparse(page) ? SparsePage.room(Longs.length(page)) : PAGE_SIZE;
-    return replace(
-        number, Page.rebuilt(memory, page, Math.min(values + values / 4, most) + 1, coming));
+    return rebuild(number, Math.min(values + values / 4, most), coming);
+  }
+
+  private long rebuild(int number, int values, long coming) {
+    return replace(number, Page.rebuilt(memory, pages[number], values + 1, coming));
   }
 
   private long replace(int number, long page) {

@@ -91,7 +91,7 @@ class ColumnsTest {
   /** A node's reserve is a fifth of what its items may take, and pages fill at the same pace. */
   @Test
   void oneMoreValueGrowsAPageByAnEighthAtMost() {
-    int items = 4096;
+    int items = 12 * 4096;
     IntStream.range(0, items).forEach(_ -> columns.addItem());
     long empty = columns.bytes();
     Random random = new Random(4);
