@@ -62,6 +62,7 @@ final class ShardWrite {
     int urgent;
     boolean repeatable = true;
     boolean compares;
+    boolean hasParents;
     boolean moved;
 
     void add(int place, boolean isUrgent) {
@@ -74,6 +75,7 @@ final class ShardWrite {
 
       places.add(place);
       lastPlace = place;
+      hasParents |= Parents.isParent(change.id());
       count++;
       repeatable &= !(change.unplaced() instanceof Change.Expect expect && expect.once() == null);
       compares |= change.unplaced() instanceof Change.Expect;
@@ -331,7 +333,10 @@ final class ShardWrite {
               .build()
               .forEach(place ->
                   whole.results()[place] =
-                      ChangeCodec.readResult(decisions, tokenShard(place), reply.getSequence()));
+                      ChangeCodec.readResult(
+                          decisions,
+                          part.hasParents ? tokenShard(place) : shard,
+                          reply.getSequence()));
           return Optional.empty();
         });
   }

@@ -121,7 +121,8 @@ public final class Column {
     }
     if (Page.isSparse(page) && !SparsePage.hasKey(page, index)) {
       if (keyCounts[number] == SparsePage.room(Longs.length(page))) {
-        page = isAppended(number, index) ? rebuild(number, 2 * index, value) : rebuild(number, value);
+        page =
+            isAppended(number, index) ? rebuild(number, 2 * index, value) : rebuild(number, value);
       }
       keyCounts[number]++;
     }

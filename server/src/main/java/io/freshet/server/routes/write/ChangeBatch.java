@@ -146,9 +146,10 @@ final class ChangeBatch implements BulkTurns.Rows {
         .thenRun(splitter::finish);
   }
 
-  /** Whether the node's memory had room for none of its lines. */
-  boolean isShutOut() {
-    return lines.isEmpty() && outOfRoom;
+  /** Whether it has lines, and neither this node's memory nor staging had room for any. */
+  boolean isAllThrottled() {
+    return (outOfRoom || !lines.isEmpty())
+        && lines.stream().allMatch(line -> line.result.outcome() == Outcome.THROTTLED);
   }
 
   List<Line> lines() {

@@ -31,9 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes. */
 public final class ChangeRoutes {
-  /**
-   * A flood that is refused at once comes back at once. Waiting for the refusal takes no memory.
-   */
+  /** A flood that is refused at once comes back at once, and is read and parsed again. */
   private static final Duration PAUSE_WHEN_FULL = Duration.ofSeconds(2);
 
   private final Backend backend;
@@ -184,10 +182,14 @@ public final class ChangeRoutes {
 
   private CompletableFuture<Boolean> submitBulk(
       Call call, Configuration configuration, Origin origin, ChangeBatch batch) {
-    return batch.isShutOut()
-        ? new CompletableFuture<Boolean>()
-            .completeOnTimeout(true, PAUSE_WHEN_FULL.toMillis(), TimeUnit.MILLISECONDS)
-        : bulkTurns.send(configuration, origin, batch, call.eventLoop());
+    long refusedAt = System.nanoTime() + PAUSE_WHEN_FULL.toNanos();
+    return bulkTurns
+        .send(configuration, origin, batch, call.eventLoop())
+        .thenCompose(done ->
+            batch.isAllThrottled()
+                ? new CompletableFuture<Boolean>()
+                    .completeOnTimeout(done, refusedAt - System.nanoTime(), TimeUnit.NANOSECONDS)
+                : completedFuture(done));
   }
 
   private CompletableFuture<Boolean> submit(
