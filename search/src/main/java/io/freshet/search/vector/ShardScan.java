@@ -55,7 +55,8 @@ final class ShardScan {
     for (int i = 0; i < parts.length; i++) {
       Slots slots = store.parts().get(i);
       Probe probe = probes.computeIfAbsent(slots.clusters(), newProbe);
-      parts[i] = new Part(all.size(), this, slots, probe, sections.get(slots), wantedSections);
+      SlotSections own = slots instanceof Run ? sections.get(slots) : null;
+      parts[i] = new Part(all.size(), this, slots, probe, own, wantedSections);
       all.add(parts[i]);
     }
   }

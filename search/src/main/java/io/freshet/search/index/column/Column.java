@@ -215,6 +215,8 @@ public final class Column {
 
   /** The column as it was at a snapshot, for any thread. */
   public static final class Reader {
+    private static final int LEAST_IN_A_STRETCH = 32;
+
     private final Column column;
     private final long[] stamps;
     private final long position;
@@ -238,15 +240,41 @@ public final class Column {
 
     /** Reads the first so many items, in loops whose cache misses overlap. */
     public void get(int[] ordinals, int count, long[] values) {
+      if (count >= LEAST_IN_A_STRETCH
+          && Math.abs(ordinals[count - 1] - ordinals[0])
+              < count * (PAGE_SIZE / LEAST_IN_A_STRETCH)) {
+        getByPage(ordinals, count, values);
+        return;
+      }
       long epoch = column.memory.epoch();
       long[] pages = column.pages;
       for (int i = 0; i < count; i++) {
         values[i] = Page.get(pageOf(pages, ordinals[i]), ordinals[i] & PAGE_MASK);
       }
-      boolean isDoubtful = !column.memory.isStill(epoch);
+      rewind(ordinals, 0, count, values, !column.memory.isStill(epoch));
+    }
+
+    /** For items that lie close together, and so share what is read of their pages' heads. */
+    private void getByPage(int[] ordinals, int count, long[] values) {
+      for (int from = 0, to = 0; from < count; from = to) {
+        int number = ordinals[from] >>> PAGE_BITS;
+        while (to < count && ordinals[to] >>> PAGE_BITS == number) {
+          to++;
+        }
+        long epoch = column.memory.epoch();
+        Page.get(column.pages[number], ordinals, from, to, values);
+        boolean isDoubtful = !column.memory.isStill(epoch);
+        if (isDoubtful || column.owner.highestStamps()[number] > position) {
+          rewind(ordinals, from, to, values, isDoubtful);
+        }
+      }
+    }
+
+    /** Reads those items again that have changed since the snapshot, or all. */
+    private void rewind(int[] ordinals, int from, int to, long[] values, boolean all) {
       long[] highestStamps = column.owner.highestStamps();
-      for (int i = 0; i < count; i++) {
-        if (isDoubtful || stampOf(ordinals[i], highestStamps) > position) {
+      for (int i = from; i < to; i++) {
+        if (all || stampOf(ordinals[i], highestStamps) > position) {
           values[i] = get(ordinals[i]);
         }
       }

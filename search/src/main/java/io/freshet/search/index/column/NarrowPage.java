@@ -1,5 +1,6 @@
 package io.freshet.search.index.column;
 
+import static io.freshet.search.index.column.Column.PAGE_MASK;
 import static io.freshet.search.index.column.Column.PAGE_SIZE;
 
 import com.google.common.math.IntMath;
@@ -38,10 +39,22 @@ final class NarrowPage {
   }
 
   static long get(long page, int index) {
-    int width = widthOf(page);
-    int bit = index * width;
-    long code = (Longs.get(page, 1 + (bit >>> 6)) >>> bit) & ((1L << width) - 1);
+    long code = codeAt(page, widthOf(page), index);
     return code == 0 ? 0 : Longs.get(page, 0) + code;
+  }
+
+  static void get(long page, int[] ordinals, int from, int to, long[] values) {
+    int width = widthOf(page);
+    long base = Longs.get(page, 0);
+    for (int i = from; i < to; i++) {
+      long code = codeAt(page, width, ordinals[i] & PAGE_MASK);
+      values[i] = code == 0 ? 0 : base + code;
+    }
+  }
+
+  private static long codeAt(long page, int width, int index) {
+    int bit = index * width;
+    return (Longs.get(page, 1 + (bit >>> 6)) >>> bit) & ((1L << width) - 1);
   }
 
   static long lowestOf(long page) {

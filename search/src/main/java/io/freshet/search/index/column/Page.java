@@ -1,5 +1,6 @@
 package io.freshet.search.index.column;
 
+import static io.freshet.search.index.column.Column.PAGE_MASK;
 import static io.freshet.search.index.column.Column.PAGE_SIZE;
 
 /**
@@ -38,6 +39,20 @@ final class Page {
     }
     long value = NarrowPage.get(page, index);
     return Outliers.follow(page) && value == 0 ? Outliers.get(page, index) : value;
+  }
+
+  /** Reads the items in [from, to) of a batch, which all lie in this page. */
+  static void get(long page, int[] ordinals, int from, int to, long[] values) {
+    if (NarrowPage.is(page)) {
+      NarrowPage.get(page, ordinals, from, to, values);
+      for (int i = from; i < to && Outliers.follow(page); i++) {
+        values[i] = values[i] == 0 ? Outliers.get(page, ordinals[i] & PAGE_MASK) : values[i];
+      }
+    } else {
+      for (int i = from; i < to; i++) {
+        values[i] = get(page, ordinals[i] & PAGE_MASK);
+      }
+    }
   }
 
   /** The page has room for the value. */

@@ -2,6 +2,7 @@ package io.freshet.search.index.docs;
 
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality")
 public final class DocBits extends DocSet {
   private static final long[] EMPTY = new long[WINDOW_LONGS];
+
+  /** A filter on the keyword that orders a segment fills whole windows, which share this page. */
+  private static final long[] FULL = LongStream.generate(() -> -1).limit(WINDOW_LONGS).toArray();
 
   private final long[][] pages;
   private final int[] sizes;
@@ -217,6 +221,11 @@ public final class DocBits extends DocSet {
 
     public DocBits freeze() {
       if (frozen == null) {
+        for (int page = 0; page < pages.length; page++) {
+          if (isOwn[page] && sizes[page] % WINDOW == 0) {
+            pages[page] = sizes[page] == 0 ? EMPTY : FULL;
+          }
+        }
         frozen = new DocBits(pages.clone(), sizes.clone(), size);
         Arrays.fill(isOwn, false);
       }

@@ -38,12 +38,8 @@ final class Matcher {
 
   private static final int STEPS_BETWEEN_CHECKS = 8;
 
-  /**
-   * A bit is far cheaper to test than a list is to seek in, and so goes first if it rules much out.
-   */
-  private static final Comparator<DocSet> ORDER_OF_ASKING =
-      Comparator.comparingLong(
-          set -> set.size() * (set.walkCost() > 0 ? POSTINGS_PER_SEEK * POSTINGS_PER_SEEK : 1));
+  /** A set that passes more of the docs that it is asked about goes last. */
+  private static final double SHARE_OF_A_SET_ASKED_LAST = 0.6;
 
   private final List<Condition> conditions;
   private final Deadline deadline;
@@ -180,7 +176,7 @@ final class Matcher {
     Delivery delivery = new Delivery(docs.costly, collector);
     List<DocSet> sets = new ArrayList<>(docs.listed);
     sets.remove(implied);
-    sets.sort(ORDER_OF_ASKING);
+    sets.sort(Comparator.comparingDouble(set -> orderOfAsking(set, docs.density(set))));
     int strays =
         (int)
             Math.min(Intersection.MOST_STRAYS, list.size() / docs.most.length / POSTINGS_PER_SEEK);
@@ -197,6 +193,15 @@ final class Matcher {
       sets.add(list);
       visitStrays(docs, strays, sets, delivery);
     }
+  }
+
+  /**
+   * A bit is far cheaper to test than a list is to seek in, and so goes first if it rules much out.
+   */
+  private static double orderOfAsking(DocSet set, double density) {
+    return set.walkCost() > 0 || density > SHARE_OF_A_SET_ASKED_LAST
+        ? density * POSTINGS_PER_SEEK * POSTINGS_PER_SEEK
+        : density;
   }
 
   private record Delivery(DocSet costly, MatchCollector collector) {}

@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.StoredKeywords;
@@ -47,7 +49,11 @@ final class ShardSet {
 
   /** In the order of its view's leaves. */
   List<Segment> segmentsOf(int shard) {
-    return segments.stream().filter(segment -> segment.shard() == shard).toList();
+    int first = 0;
+    for (SearchView earlier : views.headMap(shard).values()) {
+      first += earlier.segments().size();
+    }
+    return segments.subList(first, first + requireNonNull(views.get(shard)).segments().size());
   }
 
   List<Segment> segments() {
