@@ -37,7 +37,7 @@ So the child takes a little over half of its parent, and at 7.1 million items it
 
 Then an empty node joined, beside 2,800 changes a second, at a load of about 110. It had both staging stores, 3.7 GB, after 210 s, which is 20 MB a second and below their rate. It had one index's 3.7 GB after 87 s.
 The other index was [refused and built from staging](bugs/second-copy-from-one-peer-scans.md), and was under half done after 294 s. The sender grew by at most 0.7 GB. All checks of the answers passed, and freshness reached 3.7 s.
-That run was not repeated after the fix. At these speeds 7.1 million items would take about five minutes, for staging.
+After the fix, an emptied node of three, with 900,000 items in three shards and no traffic, took all three indexes from peers, and was whole after 30 and 35 s. The large run was not repeated. At these speeds 7.1 million items would take about five minutes, for staging.
 
 ## What was tried or weighed, and not kept
 
@@ -48,3 +48,4 @@ That run was not repeated after the fix. At these speeds 7.1 million items would
 | Save eight bytes of pages again for each byte of changed cells, and not three | A start would replay far fewer cells, which still take 5 s after merges. But checkpoints then wrote more than their test allows |
 | Read a spread's old copies ahead too | A wrong guess that a ban read them on the loop. A test with cold rows counts under 30 reads there without it, and 6,999 with no reading ahead at all |
 | Direct reads of staging's tables | A cold row took 73 and 76 µs of CPU, against 87 and 79 through the page cache. That is too little for a setting that cannot change while a store is open, so the tables are still advised out |
+| Read a staging copy's next page while the receiver writes the last (`5e9aac1b`) | A store of 209 MB took 9 to 10 s, against 8 to 11 without. The machine's load was 150 to 190, so a gain could have been hidden |
