@@ -26,6 +26,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -400,5 +401,14 @@ public final class Consensus {
   private CompletableFuture<Void> forAll(Function<GroupReplica<?, ?>, CompletableFuture<?>> call) {
     return CompletableFuture.allOf(
         replicas().stream().map(call).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Has every group sync its store, so that the log's files lose all entries applied so far.
+   *
+   * @return says, on the loop, whether they are gone
+   */
+  public BooleanSupplier beginLogAnew() {
+    return log.beginAnew();
   }
 }

@@ -24,6 +24,8 @@ final class SegmentSweeper {
   /** Only the worker touches it. */
   private final Deque<Segment> left = new ArrayDeque<>();
 
+  private volatile long sweptThrough;
+
   SegmentSweeper(Environment env, SegmentFiles files, Receipts receipts) {
     this.env = env;
     this.files = files;
@@ -42,6 +44,11 @@ final class SegmentSweeper {
     }
   }
 
+  /** The number of the last segment that this process has deleted. */
+  long sweptThrough() {
+    return sweptThrough;
+  }
+
   CompletableFuture<Void> finished() {
     return worker.run(() -> {});
   }
@@ -51,7 +58,7 @@ final class SegmentSweeper {
     while (!left.isEmpty()) {
       receipts.delete(left.element());
       files.delete(left.element());
-      left.remove();
+      sweptThrough = left.remove().number();
     }
   }
 }

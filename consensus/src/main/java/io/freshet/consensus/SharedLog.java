@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +64,9 @@ final class SharedLog {
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
   private long segmentBytes = Long.MAX_VALUE;
   private long segmentOfLastTurn;
+
+  /** The segments up to this one go as soon as they can, however short the log is. */
+  private long unwantedThrough;
 
   private Batch.@Nullable Builder open;
   private long openBytes;
@@ -421,10 +425,13 @@ final class SharedLog {
     if (failing) {
       return List.of();
     }
-    if (segments.size() <= Limits.SEGMENTS) {
+    boolean isLong = segments.size() > Limits.SEGMENTS;
+    if (!isLong && !(segments.size() > 1 && segments.getFirst().number() <= unwantedThrough)) {
       return nextInTurn();
     }
-    long middle = segments.getLast().number() - Limits.SEGMENTS / 2;
+    long last = segments.getLast().number();
+    long middle =
+        Math.max(isLong ? last - Limits.SEGMENTS / 2 : 0, Math.min(unwantedThrough, last - 1));
     List<StoredGroup> due = new ArrayList<>();
     for (StoredGroup group : groups.values()) {
       if (group.oldestSegment() > middle) {
@@ -441,6 +448,14 @@ final class SharedLog {
       }
     }
     return due;
+  }
+
+  /** Has all that was written so far deleted soon. What it gives says when that is so. */
+  BooleanSupplier beginAnew() {
+    long through = segments.isEmpty() ? 0 : segments.getLast().number();
+    unwantedThrough = through;
+    segmentBytes = Math.max(segmentBytes, limits.segmentBytes());
+    return () -> sweeper.sweptThrough() >= through && !hasSetAside;
   }
 
   /** The busy group that has waited longest, once the log has grown by its share since the last. */

@@ -1,11 +1,15 @@
 package io.freshet.control;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.freshet.consensus.Consensus;
+import io.freshet.consensus.Replica;
 import io.freshet.consensus.StateMachine;
 import io.freshet.control.cut.CutClock;
 import io.freshet.control.cut.KeeperService;
 import io.freshet.control.cut.QuorumCuts;
 import io.freshet.control.cut.Sealing;
+import io.freshet.control.group.ControlMachine;
 import io.freshet.control.group.ControlServer;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.node.AdminClient;
@@ -40,6 +44,7 @@ public final class Control {
   private final Consensus consensus;
   private final LocalLayout local;
   private final Heartbeats heartbeats;
+  private final ControlSeat seat;
   private final QuorumCuts cuts;
   private final WatermarkExchange watermarks;
   private final Metadata metadata;
@@ -66,7 +71,7 @@ public final class Control {
     long incarnation = new KeeperService(env).incarnation();
     watermarks = new WatermarkExchange(env.loop(), local::latest, incarnation);
     LeaderLink link = new LeaderLink(env, local, node, watermarks);
-    ControlSeat seat = new ControlSeat(env, consensus, local, link, node, cluster);
+    seat = new ControlSeat(env, consensus, local, link, node, cluster);
     Deputy deputy = new Deputy(env, local, link);
     Reception reception = new Reception(env, local, link, seat, deputy);
     new ControlServer(env, seat, reception, watermarks::answer, cluster, this::head).start();
@@ -138,6 +143,18 @@ public final class Control {
 
   public Metadata metadata() {
     return metadata;
+  }
+
+  /**
+   * Rids this node's store of the control group, if it has one, of the values that had been
+   * replaced by a revision. It gives false if the replica is not that far yet.
+   */
+  public CompletableFuture<Boolean> purgeOnceAt(long revision) {
+    Replica<ControlMachine, ?> replica = seat.replica();
+    ControlMachine machine = replica == null ? null : replica.machine();
+    return machine == null
+        ? completedFuture(replica == null)
+        : machine.purgeOnceAt(revision, env.workers().serial("erasure"));
   }
 
   public Admin admin() {

@@ -62,6 +62,15 @@ public interface KeyValueStore extends AutoCloseable {
   /** Frees the room of what was replaced or removed in [from, to). It may take minutes. */
   void compact(byte[] from, byte[] to);
 
+  /**
+   * Returns once no file holds anything that was replaced or removed before this call. It rewrites
+   * the whole store, and first waits for the snapshots that are open.
+   */
+  default void purge() {
+    sync();
+    compact(new byte[0], new byte[] {-1});
+  }
+
   Snapshot snapshot();
 
   /**

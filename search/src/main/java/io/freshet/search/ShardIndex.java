@@ -47,6 +47,21 @@ public interface ShardIndex extends AutoCloseable {
       throw new UnsupportedOperationException("these indexes have no files");
     }
 
+    /** No file of the index holds anything that was replaced or deleted up to this sequence. */
+    default long cleanThrough(int shard, long index) {
+      return Long.MAX_VALUE;
+    }
+
+    /**
+     * Begins to write an open index anew beside itself; null if the disk has no room for that.
+     *
+     * @param lastHash items with a higher unsigned hash are left out
+     */
+    default @Nullable CleanCopy beginCleanCopy(
+        int shard, Configuration configuration, ShardIndex original, int lastHash) {
+      return null;
+    }
+
     /** The numbers of the indexes that the disk holds of a shard. */
     List<Long> stored(int shard);
 
@@ -54,6 +69,27 @@ public interface ShardIndex extends AutoCloseable {
     default long heldBytes() {
       return 0;
     }
+  }
+
+  /**
+   * An index that is filled with another's present records alone, and so has no trace of any other.
+   * The original's worker calls it. Closing it gives it up, unless it was installed.
+   */
+  interface CleanCopy extends AutoCloseable {
+    /** Copies a few records, and says whether it has them all. */
+    boolean copySome(Configuration configuration);
+
+    /** Takes the records that the original has just been given. */
+    void follow(Configuration configuration, List<ItemRecord> applied);
+
+    /** Makes it durable. It then takes nothing more. */
+    void finish();
+
+    /** Puts its files in the place of the original's, which must be closed. */
+    void install();
+
+    @Override
+    void close();
   }
 
   /** What the last apply gave; after a restart, what was last made durable. */

@@ -21,6 +21,8 @@ import io.freshet.search.query.Ranker;
 import io.freshet.search.query.RecentWaits;
 import io.freshet.search.replica.Loading;
 import io.freshet.search.replica.SearchReplicas;
+import io.freshet.server.erasure.Erasure;
+import io.freshet.server.erasure.Purger;
 import io.freshet.server.routes.Backend;
 import io.freshet.sources.Sources;
 import io.freshet.staging.Staging;
@@ -137,7 +139,9 @@ public final class Node {
         shards.backups(),
         queries,
         sources,
-        control.watermarks());
+        control.watermarks(),
+        new Erasure(
+            env, control, shards, new Purger(env, control, consensus, shards, search, queries)));
   }
 
   /** Hands leadership over, then closes the log and the indexes. Any thread may call. */

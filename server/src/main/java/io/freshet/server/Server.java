@@ -128,6 +128,7 @@ public final class Server implements AutoCloseable {
         .listen(settings.httpBind(), credentials);
     backend.sources().start();
     ModelSwitch.start(backend);
+    backend.erasure().start();
     warmUp.start(
         new Warming.Plan(settings.rehearsal(), settings.data().resolve("rehearsal"), credentials),
         node.control()::publish);

@@ -11,9 +11,11 @@ import io.freshet.consensus.StateMachine;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.ShardReplicas;
+import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Restoring;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
@@ -30,7 +32,9 @@ import io.freshet.staging.shard.RowFetcher;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.shard.ShardExports;
+import io.freshet.staging.shard.StorePurge;
 import io.freshet.staging.split.Splits;
+import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.ReadReply;
 import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Redirect;
@@ -39,6 +43,7 @@ import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -349,5 +354,38 @@ public final class StagingService {
   /** For all that goes to or from an assembler. */
   public Bypass bypass() {
     return bypass;
+  }
+
+  /**
+   * The shards of which this node has a replica, with null for one that is not running. On the
+   * loop.
+   */
+  public Map<Integer, @Nullable StorePurge> purges() {
+    Map<Integer, @Nullable StorePurge> purges = new TreeMap<>();
+    replicas
+        .local()
+        .forEach((number, replica) -> {
+          Shard shard = replica.machine();
+          purges.put(number, shard == null ? null : shard.purge());
+        });
+    return purges;
+  }
+
+  /**
+   * Applies {@link io.freshet.staging.rules.Erasures} to some rows of a shard, and moves its
+   * sequence on in any case. Any thread may call.
+   */
+  public CompletableFuture<Void> erase(int shard, List<ItemId> ids, boolean wholly) {
+    LinkBatch.Builder batch = LinkBatch.newBuilder();
+    batch
+        .getErasureBuilder()
+        .setWholly(wholly)
+        .addAllIds(ids.stream().map(id -> ByteString.copyFrom(id.utf8())).toList());
+    return Futures.onLoop(env.loop(), () -> client.link(shard, batch.build(), 0))
+        .thenAccept(answer -> {
+          if (answer.isEmpty()) {
+            throw new UnavailableException("shard " + shard + " did not take the erasure");
+          }
+        });
   }
 }

@@ -1,5 +1,7 @@
 package io.freshet.control.group;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -121,6 +123,15 @@ public final class ControlMachine implements StateMachine<Reply> {
     batch.add(new KeyValueStore.Write(LAYOUT_KEY, layout.encode()));
 
     return Futures.run(loop, worker, () -> write(batch));
+  }
+
+  /** As {@link KeyValueStore#purge}. It gives false if it has yet to apply a revision. */
+  public CompletableFuture<Boolean> purgeOnceAt(long revision, Executor purging) {
+    return applied < revision
+        ? completedFuture(false)
+        : writeBack()
+            .thenCompose(_ -> Futures.run(loop, purging, store::purge))
+            .thenApply(_ -> true);
   }
 
   /** Runs on the worker. A batch that failed goes again with the next, so that none is skipped. */

@@ -2,19 +2,27 @@ package io.freshet.runtime.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.StoreException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -40,6 +48,10 @@ final class RocksStore implements KeyValueStore {
   private final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
   private final CompactRangeOptions onRequest =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
+  private final CompactRangeOptions ofEveryTable =
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
   RocksStore(Path folder, RocksDB database, Options options, Consumer<RocksStore> onClose) {
@@ -85,6 +97,40 @@ final class RocksStore implements KeyValueStore {
           database.compactRange(null, from, to, onRequest);
           return true;
         });
+  }
+
+  @Override
+  public void purge() {
+    List<RocksSnapshot> older = List.copyOf(snapshots);
+    await(() -> Collections.disjoint(snapshots, older));
+    sync();
+    List<Path> before = use("purge", this::tableFiles);
+    use(
+        "purge",
+        () -> {
+          database.compactRange(null, null, null, ofEveryTable);
+          return true;
+        });
+    // An iterator keeps the tables that it began with. One that is still live was flushed
+    // meanwhile.
+    await(() -> {
+      List<String> live =
+          Lists.transform(database.getLiveFilesMetaData(), LiveFileMetaData::fileName);
+      return before.stream()
+          .allMatch(table -> !Files.exists(table) || live.contains("/" + table.getFileName()));
+    });
+  }
+
+  private List<Path> tableFiles() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.toString().endsWith(".sst")).toList();
+    }
+  }
+
+  private void await(BooleanSupplier condition) {
+    while (!use("purge", condition::getAsBoolean)) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+    }
   }
 
   @Override
@@ -135,12 +181,14 @@ final class RocksStore implements KeyValueStore {
     if (onRequest.isOwningHandle()) {
       // At its low priority a compaction could keep a close waiting for a long time.
       onRequest.setCanceled(true);
+      ofEveryTable.setCanceled(true);
     }
     guard.close(() -> {
       snapshots.forEach(RocksSnapshot::close);
       database.close();
       withoutLog.close();
       onRequest.close();
+      ofEveryTable.close();
       onClose.accept(this);
     });
   }

@@ -322,6 +322,15 @@ final class ColumnarIndex implements ShardIndex {
         folder, node.cachedLogBytes(), checkpoint, () -> !closed, offers::decrementAndGet);
   }
 
+  /** Every ordinal is below this. */
+  int ordinalLimit() {
+    return columns.items();
+  }
+
+  RecordStore records() {
+    return records;
+  }
+
   @Override
   public IndexView openView() {
     throwIfFailed();

@@ -3,6 +3,7 @@ package io.freshet.search.index;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Streams;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.Environment;
@@ -10,6 +11,7 @@ import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.Lanes;
 import io.freshet.search.index.upkeep.PoliteThread;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,11 +26,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A node's indexes, each in a folder of its own, and the background threads that they share. */
 public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   /** Within the data folder. */
   public static final String FOLDER = "search";
+
+  private static final long FREE_BYTES_BESIDE_A_COPY = 512 << 20;
 
   private final Path root;
   private final List<ExecutorService> threads = new ArrayList<>();
@@ -119,6 +124,28 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   public void inherit(
       IndexFiles.Source from, IndexFiles.Target to, Configuration present, Configuration next) {
     ((ReceivedFiles) to).inherit((OfferedFiles) from, resources, present, next);
+  }
+
+  @Override
+  public long cleanThrough(int shard, long index) {
+    return hasSetAside(shard, index) ? 0 : ColumnarCopy.markOf(folder(shard, index));
+  }
+
+  @Override
+  public ShardIndex.@Nullable CleanCopy beginCleanCopy(
+      int shard, Configuration configuration, ShardIndex original, int lastHash) {
+    Path folder = folder(shard, configuration.index());
+    long bytes =
+        Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile()))
+            .mapToLong(File::length)
+            .sum();
+    try {
+      return root.toFile().getUsableSpace() < bytes + FREE_BYTES_BESIDE_A_COPY
+          ? null
+          : new ColumnarCopy(resources, folder, configuration, (ColumnarIndex) original, lastHash);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -515,6 +515,11 @@ public final class QueryCoordinator {
     return briefly(memory -> readOne(Fence.NONE, attempt -> lookUp(id, fetch, attempt, memory)));
   }
 
+  /** Drops from the stored tables of statistics the words that the indexes no longer have. */
+  public CompletableFuture<List<Boolean>> dropUnusedWords() {
+    return atCut(Fence.NONE, Duration.ofMinutes(1), statistics::dropUnusedWords);
+  }
+
   /** Gives a cut that covers the fence. From then on, every query reflects the fence. */
   public CompletableFuture<Fence> await(Fence fence, Duration timeout) {
     return atCut(

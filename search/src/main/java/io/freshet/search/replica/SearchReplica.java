@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,7 @@ final class SearchReplica {
 
   // Only the worker touches these.
   private @Nullable ShardIndex index;
+  private ShardIndex.@Nullable CleanCopy cleanCopy;
   private long incarnation;
   private boolean forked;
 
@@ -171,6 +173,69 @@ final class SearchReplica {
         });
   }
 
+  /**
+   * Takes one short step towards an index that holds nothing which was replaced or deleted up to a
+   * sequence. At the last, the replica closes and opens as in a restart.
+   */
+  CompletableFuture<Cleaning> clean(long sequence, Configuration configuration, int lastHash) {
+    return Futures.supply(
+        loop,
+        worker,
+        () -> {
+          if (indexes.cleanThrough(shard, indexNumber) >= sequence) {
+            return Cleaning.DONE;
+          }
+          ShardIndex open = index;
+          if (open == null
+              || stalled
+              || forked
+              || isReplacement
+              || !open.progress().isExact()
+              || open.progress().oldest() < sequence) {
+            return Cleaning.BEHIND;
+          }
+          if (cleanCopy == null) {
+            quietly(() -> cleanCopy = indexes.beginCleanCopy(shard, configuration, open, lastHash));
+          }
+          withCleanCopy(copy -> {
+            if (copy.copySome(configuration)) {
+              switchTo(copy, configuration);
+            }
+          });
+          return cleanCopy != null || !open.equals(index) ? Cleaning.UNDER_WAY : Cleaning.NO_ROOM;
+        });
+  }
+
+  private void switchTo(ShardIndex.CleanCopy copy, Configuration configuration) {
+    copy.finish();
+    cleanCopy = null;
+    try (copy) {
+      quietly(this::closeIndex);
+      copy.install();
+    }
+    closedUntilNanos = loop.nanoTime();
+    process(Publication.getDefaultInstance(), configuration, null);
+  }
+
+  /** A copy that fails is given up, and costs the index nothing. */
+  private void withCleanCopy(Consumer<ShardIndex.CleanCopy> step) {
+    try {
+      if (cleanCopy != null) {
+        step.accept(cleanCopy);
+      }
+    } catch (RuntimeException | InternalError e) {
+      LOG.warn("The search index of shard {} could not be written anew: {}", shard, e.toString());
+      dropCleanCopy();
+    }
+  }
+
+  private void dropCleanCopy() {
+    if (cleanCopy != null) {
+      cleanCopy.close();
+      cleanCopy = null;
+    }
+  }
+
   void delete() {
     worker.execute(() -> {
       dropIndex();
@@ -282,6 +347,7 @@ final class SearchReplica {
               generation.getAsOf() < held.newest()
                   ? held.logHash()
                   : logHashAt(generation, generation.getAsOf())));
+      withCleanCopy(copy -> copy.follow(configuration, records));
     }
     return true;
   }
@@ -305,6 +371,7 @@ final class SearchReplica {
   }
 
   private void closeIndex() {
+    dropCleanCopy();
     ShardIndex open = index;
     index = null;
     stalled = false;

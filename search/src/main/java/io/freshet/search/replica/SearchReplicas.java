@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Placement;
+import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
@@ -312,5 +313,34 @@ public final class SearchReplicas implements Views {
     if (isReady ? ready.add(shard) : ready.remove(shard)) {
       readiness.searchReady(shard, isReady);
     }
+  }
+
+  /** Those of this node's shards whose index may hold something that had gone by a fence. */
+  public CompletableFuture<List<Integer>> unclean(Fence fence) {
+    List<Key> keys = List.copyOf(replicas.keySet());
+    return Futures.supply(
+        env.loop(),
+        env.workers().serial("erasure"),
+        () ->
+            keys.stream()
+                .filter(key ->
+                    indexes.cleanThrough(key.shard(), key.index()) < fence.sequence(key.shard()))
+                .map(Key::shard)
+                .distinct()
+                .toList());
+  }
+
+  /** As {@link SearchReplica#clean}. A second index is cleaned once it is the only one. */
+  public CompletableFuture<Cleaning> clean(int shard, long sequence) {
+    ClusterMap map = requireNonNull(cluster.map());
+    Configuration configuration = requireNonNull(map.configuration());
+    SearchReplica replica = replicas.get(new Key(shard, configuration.index()));
+    // The items of a new child must stay for as long as the cut may be from before the split.
+    return closed
+            || replica == null
+            || configuration.indexes().size() > 1
+            || map.placements().size() != map.shards().size()
+        ? completedFuture(Cleaning.BEHIND)
+        : replica.clean(sequence, configuration, map.lastHash(shard));
   }
 }

@@ -6,6 +6,7 @@ import io.freshet.server.routes.admin.AuditRoutes;
 import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.routes.admin.ClusterRoutes;
 import io.freshet.server.routes.admin.ConfigRoutes;
+import io.freshet.server.routes.admin.ErasureRoutes;
 import io.freshet.server.routes.admin.KeyRoutes;
 import io.freshet.server.routes.admin.RestoreRoutes;
 import io.freshet.server.routes.admin.SourceRoutes;
@@ -60,6 +61,7 @@ public final class Api {
       gateway.addAll(new JobRoutes(backend).routes());
       gateway.addAll(new ConfigRoutes(backend).routes());
       gateway.addAll(new AuditRoutes(backend).routes());
+      gateway.addAll(new ErasureRoutes(backend).routes());
       gateway.addAll(new ReloadRoutes(backend).routes());
       gateway.addAll(new ClusterRoutes(backend.admin()).routes());
       gateway.addAll(new SourceRoutes(backend).routes());

@@ -22,6 +22,7 @@ import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.QueryCoordinator;
 import io.freshet.search.query.request.Sight;
+import io.freshet.server.erasure.Erasure;
 import io.freshet.server.http.Call;
 import io.freshet.sources.SourceStatus;
 import io.freshet.sources.Sources;
@@ -46,7 +47,8 @@ public record Backend(
     ShardBackups backups,
     QueryCoordinator queries,
     Sources sources,
-    WatermarkExchange watermarks) {
+    WatermarkExchange watermarks,
+    Erasure erasure) {
 
   public static final String CLOSED =
       "the cluster is closed for a restore, and answers no query until `freshet restore` has ended";

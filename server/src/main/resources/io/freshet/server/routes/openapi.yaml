@@ -765,6 +765,42 @@ paths:
                 properties: {lines: {type: array, items: {type: string}}, state: {$ref: "#/components/schemas/BackupState"}, next: {type: string}, diverged: {type: boolean}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/erasure/{id}:
+    post:
+      operationId: erase
+      summary: Begins to erase a deleted item or parent from every node's files. A conflict means that it is not deleted.
+      x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/id"}]
+      responses:
+        "200":
+          description: The round to ask about, and what had the id.
+          content:
+            application/json:
+              schema: {type: object, required: [round, erased], properties: {round: {type: integer}, erased: {$ref: "#/components/schemas/Names"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/erasure:
+    post:
+      operationId: eraseAll
+      summary: Begins to erase everything that has been deleted so far.
+      x-roles: [admin]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getErasure
+      summary: Whether every node has done its part, and if not, what is left.
+      x-roles: [admin]
+      parameters:
+        - {name: round, in: query, schema: {type: integer, default: 0}, description: 0 stands for all that has been begun or asked for.}
+      responses:
+        "200":
+          description: The state.
+          content:
+            application/json:
+              schema: {type: object, required: [done, left], properties: {done: {type: boolean}, left: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/keys:
     get:
       operationId: listKeys

@@ -37,6 +37,7 @@ class OpenApiTest {
             null,
             null,
             null,
+            null,
             null);
     List<String> served =
         Api.routes(

@@ -268,7 +268,7 @@ public final class DeadLetters {
     return staged;
   }
 
-  private static Letter decode(LetterStore.Entry entry) {
+  static Letter decode(LetterStore.Entry entry) {
     return Stored.decode("the dead letter " + entry.position(), entry.content(), Letter.class);
   }
 }

@@ -79,6 +79,7 @@ final class BatchNeeds {
         .getInheritancesList()
         .forEach(answer -> needs.add(Need.row(id(answer.getItem()))));
     batch.getLinks().getSpreadsList().forEach(this::add);
+    batch.getLinks().getErasure().getIdsList().forEach(id -> needs.add(Need.wholeRow(id(id))));
     batch.getLinks().getBackfill().getStaleList().forEach(id -> needs.add(Need.wholeRow(id(id))));
     batch.getSplit().getDrop().getIdsList().forEach(id -> needs.add(Need.row(id(id))));
     for (MovedRows moved : batch.getSplit().getFill().getRowsList()) {

@@ -12,6 +12,7 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.Edition;
+import io.freshet.staging.rules.Erasures;
 import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SecondHops;
@@ -46,6 +47,31 @@ final class LinkApplier {
     batch.getOwedParentsList().forEach(parent -> listIfOwed(id(parent)));
     if (batch.hasBackfill()) {
       backfill(batch.getBackfill());
+    }
+    if (batch.hasErasure()) {
+      batch.getErasure().getIdsList().stream()
+          .map(LinkApplier::id)
+          .filter(shard.splits::owns)
+          .forEach(id -> erase(id, batch.getErasure().getWholly()));
+      shard.skipSequence(nowNanos);
+    }
+  }
+
+  private void erase(ItemId id, boolean wholly) {
+    Configuration configuration = requireNonNull(shard.configuration());
+    Rows.Held held = shard.rows.get(id);
+    Row erased =
+        new Erasures(configuration, held.row, held, shard.sequence() + 1, wholly).erased(id);
+    if (erased.equals(held.row)) {
+      return;
+    }
+    if (Parents.isParent(id)) {
+      int group = Parents.groupOf(id);
+      shard.links.parentChanged(id, erased.sequence(), false);
+      shard.commit(held, erased, group, requireNonNull(erased.cell(group).latest()), nowNanos);
+    } else {
+      shard.commit(
+          held, erased, configuration.owner(), requireNonNull(erased.deletedAt()), nowNanos);
     }
   }
 

@@ -64,10 +64,7 @@ final class PlainValues {
         writes.add(new KeyValueStore.Write(stored.key(), packed));
       }
     }
-    StoredValues.Lessons lessons = shard.values.lessons();
-    writes.addAll(lessons.writes());
-    shard.store.write(writes);
-    shard.values.markStored(lessons);
+    shard.values.storeWithLessons(writes);
     return true;
   }
 

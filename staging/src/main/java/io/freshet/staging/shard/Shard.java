@@ -73,6 +73,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private final ListedChanges listed;
   private final OversizedValues oversized;
   private final PlainValues plainValues;
+  private final StorePurge purge;
   private final LongSupplier cacheBytes;
   private @Nullable Configuration configuration;
   private List<GroupSpec> linkedGroups = List.of();
@@ -130,6 +131,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     oversized.measure(this, env.loop(), worker);
     this.plainValues = new PlainValues(this, env, state);
     plainValues.pack(worker);
+    this.purge = new StorePurge(this, env, worker);
     if (state.getFormat() < ShardFormat.FIRST_WITH_SOUND_DEBTS && mayHaveLostAGroup()) {
       debts.mend(store);
     }
@@ -374,6 +376,10 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
     readFor = null;
     return kept;
+  }
+
+  public StorePurge purge() {
+    return purge;
   }
 
   /** As {@link KeyValueStore#compact}, on a worker of its own. */

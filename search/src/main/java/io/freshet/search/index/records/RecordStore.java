@@ -424,6 +424,11 @@ public final class RecordStore implements Closeable {
     return new StoredRecord(logs, ordinal, null, knownMarks(ordinal));
   }
 
+  /** The same with its id and every value; null if no item has this ordinal. */
+  public @Nullable ItemRecord latestWhole(int ordinal) {
+    return isVacant(ordinal) ? null : latest(ordinal).record(latestId(ordinal), _ -> true);
+  }
+
   /** If they are unknown, every mark is set. */
   private int knownMarks(int ordinal) {
     return notes.isBlank(ordinal) ? StoredRecord.UNKNOWN_MARKS : notes.marks(ordinal);

@@ -23,9 +23,11 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's way to the table that holds at a cut. On the loop only. */
@@ -214,8 +216,12 @@ public final class WordTables {
   }
 
   private static Held read(Metadata.Entry entry) {
+    return heldOf(parse(entry));
+  }
+
+  private static StoredTable parse(Metadata.Entry entry) {
     try {
-      return heldOf(StoredTable.parseFrom(entry.value()));
+      return StoredTable.parseFrom(entry.value());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the control group holds a bad " + entry.key(), e);
     }
@@ -260,6 +266,45 @@ public final class WordTables {
                       }
                     },
                     loop));
+  }
+
+  /**
+   * Takes out of the stored tables each word that a count at this cut does not find. Every slot is
+   * written, so that no count from an earlier cut can be stored afterwards.
+   */
+  public CompletableFuture<List<Boolean>> dropUnusedWords(Attempt attempt) {
+    return count(attempt, StoredTable.newBuilder(), 0)
+        .thenCompose(fresh -> {
+          Set<String> used = Set.copyOf(fresh.getCounts().getWordsList());
+          return Futures.all(
+              IntStream.range(0, SLOTS).mapToObj(slot -> keepOnly(used, PREFIX + slot)).toList());
+        });
+  }
+
+  private CompletableFuture<Boolean> keepOnly(Set<String> used, String key) {
+    return metadata
+        .get(key)
+        .thenComposeAsync(
+            stored -> {
+              StoredTable.Builder table =
+                  stored
+                      .map(WordTables::parse)
+                      .orElse(StoredTable.newBuilder().setAfter(-1).build())
+                      .toBuilder();
+              WordCounts all = table.getCounts();
+              WordCounts.Builder kept = table.getCountsBuilder().clearWords().clearCounts();
+              for (int i = 0; i < all.getWordsCount(); i++) {
+                if (used.contains(all.getWords(i))) {
+                  kept.addWords(all.getWords(i)).addCounts(all.getCounts(i));
+                }
+              }
+              return metadata.compareAndSet(
+                  key,
+                  stored.map(Metadata.Entry::revision).orElse(0L),
+                  table.build().toByteString());
+            },
+            worker)
+        .thenComposeAsync(isStored -> isStored ? completedFuture(true) : keepOnly(used, key), loop);
   }
 
   /** Those that would come, at the rate since the last table, before another is worth its cost. */
