@@ -67,6 +67,14 @@ class TwoHopsTest {
   }
 
   @Test
+  void aCreatorsOwnRowOwesNoNetwork() {
+    StagingCluster cluster = new StagingCluster(1, TWO_HOPS);
+    cluster.write(List.of(put("ada", CREATOR, 1, "Ada", "west")));
+
+    assertThat(cluster.world.await(cluster.staging().readParent(CREATOR, ItemId.of("ada"))).cells()).extracting(Cell::group).containsExactly(CREATOR);
+  }
+
+  @Test
   void aNetworksBanOutlastsTheCreator() {
     StagingCluster cluster = new StagingCluster(1, TWO_HOPS);
     cluster.write(List.of(put("ada", CREATOR, 1, "Ada", "west"), put("west", NETWORK, 1, true)));

@@ -147,7 +147,7 @@ record Step(
 
   private Row withLinkFollowed(Row changed, GroupSpec group, Cell after) {
     FieldRef link = group.link();
-    if (link == null || link.group() != after.group()) {
+    if (link == null || link.group() != after.group() || isLinked(after.group())) {
       return changed;
     }
     ItemId parent = Parents.of(changed, group, largeValues);
@@ -157,6 +157,12 @@ record Step(
     return isNew
         ? changed.with(linkRules().relinked(changed, group, parent != null, bulk, sequence))
         : changed;
+  }
+
+  /** Only a parent's own row takes a write of such a group, and a parent has no cell of its parent. */
+  private boolean isLinked(int group) {
+    GroupSpec spec = configuration.group(group);
+    return spec != null && spec.link() != null;
   }
 
   static boolean differ(List<FieldRef> inputs, Fields before, Fields after) {

@@ -104,10 +104,8 @@ public final class WriteRules {
 
   private Decision decide(Change change, Function<Change, Decision> rules) {
     try {
-      return new Models(step)
-          .following(
-              new SeveralInputs(step)
-                  .following(Dependents.following(step, change.group(), rules.apply(change))));
+      Decision decision = Dependents.following(step, change.group(), rules.apply(change));
+      return new Models(step).following(Parents.isParent(change.id()) ? decision : new SeveralInputs(step).following(decision));
     } catch (InvalidInputException e) {
       // The entry is committed, so a throw would stop every replica at every start.
       return Decision.invalid(requireNonNull(e.getMessage()));
