@@ -71,7 +71,9 @@ class TwoHopsTest {
     StagingCluster cluster = new StagingCluster(1, TWO_HOPS);
     cluster.write(List.of(put("ada", CREATOR, 1, "Ada", "west")));
 
-    assertThat(cluster.world.await(cluster.staging().readParent(CREATOR, ItemId.of("ada"))).cells()).extracting(Cell::group).containsExactly(CREATOR);
+    assertThat(cluster.world.await(cluster.staging().readParent(CREATOR, ItemId.of("ada"))).cells())
+        .extracting(Cell::group)
+        .containsExactly(CREATOR);
   }
 
   @Test

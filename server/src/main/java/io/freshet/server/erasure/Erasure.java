@@ -21,7 +21,6 @@ import io.freshet.model.config.Names;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.search.query.QueryCoordinator;
 import io.freshet.server.routes.Fences;
 import io.freshet.sources.stream.ErasedLetters;
 import io.freshet.sources.support.Task;
@@ -86,21 +85,17 @@ public final class Erasure {
   private final Control control;
   private final StagingService shards;
   private final Staging staging;
-  
+
   private final Purger purger;
   private CompletableFuture<?> ownPass = completedFuture(true);
 
-  public Erasure(
-      Environment env,
-      Control control,
-      StagingService shards,
-      
-      Purger purger) {
+  public Erasure(Environment env, Control control, StagingService shards, Purger purger) {
+
     this.env = env;
     this.control = control;
     this.shards = shards;
     this.staging = shards.client();
-    
+
     this.purger = purger;
   }
 
@@ -160,7 +155,8 @@ public final class Erasure {
                                       env.rpc(),
                                       Purger.HURRY,
                                       node,
-                                      new Purger.Question(round == 0 ? order.round() : round, order))
+                                      new Purger.Question(
+                                          round == 0 ? order.round() : round, order))
                                   .handle((report, _) ->
                                       Optional.ofNullable(
                                               report == null ? "does not answer" : report.left())

@@ -1,34 +1,31 @@
 package io.freshet.server.erasure;
 
-import java.util.function.Predicate;
-import java.util.Collection;
-import io.freshet.search.query.QueryCoordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
-import com.google.protobuf.UInt64Value;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Control;
-import io.freshet.model.Fence;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.search.query.QueryCoordinator;
 import io.freshet.search.replica.Cleaning;
 import io.freshet.search.replica.SearchReplicas;
 import io.freshet.staging.StagingService;
 import io.freshet.staging.shard.StorePurge;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +42,9 @@ public final class Purger {
       new Rpc.Method<>("erasure.hurry", BytesValue.parser(), BytesValue.parser());
 
   /** A replica of the control group that has this key's revision has all that came before it. */
-private static final String BARRIER = "erasure/barrier";
+  private static final String BARRIER = "erasure/barrier";
 
-private static final Duration HURRY_LASTS = Duration.ofMinutes(10);
+  private static final Duration HURRY_LASTS = Duration.ofMinutes(10);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration BUSY_TICK = Duration.ofMillis(100);
   private static final Duration UNHURRIED_TICK = Duration.ofSeconds(2);
@@ -64,15 +61,15 @@ private static final Duration HURRY_LASTS = Duration.ofMinutes(10);
   record Report(@Nullable String left, List<Integer> indexes) {}
 
   /** Asks whether a round is done, and which indexes an order still finds unclean. */
-record Question(long round, Order order) {}
+  record Question(long round, Order order) {}
 
-private final Environment env;
+  private final Environment env;
   private final Loop loop;
   private final Control control;
   private final Consensus consensus;
   private final StagingService staging;
   private final SearchReplicas search;
-private final QueryCoordinator queries;
+  private final QueryCoordinator queries;
 
   /** The last order that it has carried out in full since it started. */
   private @Nullable Order done;
@@ -87,8 +84,9 @@ private final QueryCoordinator queries;
       Control control,
       Consensus consensus,
       StagingService staging,
-      SearchReplicas search, QueryCoordinator queries) {
-this.queries = queries;
+      SearchReplicas search,
+      QueryCoordinator queries) {
+    this.queries = queries;
     this.env = env;
     this.loop = env.loop();
     this.control = control;
@@ -99,7 +97,10 @@ this.queries = queries;
 
   void start() {
     hurriedUntilNanos = loop.nanoTime();
-    env.rpc().serve(REPORT, (_, question) -> report(decode(question, Question.class)).thenApply(Purger::encode));
+    env.rpc()
+        .serve(
+            REPORT,
+            (_, question) -> report(decode(question, Question.class)).thenApply(Purger::encode));
     env.rpc()
         .serve(
             HURRY,
@@ -128,13 +129,17 @@ this.queries = queries;
   private CompletableFuture<Report> report(Question question) {
     hearOf(question.order());
     Order ended = done;
-    return search.unclean(question.order().fence()).thenCombine(isClean(ended), (indexes, isClean) -> {
-      if (ended != null && ended.round() >= question.round() && isClean) {
-        return new Report(null, indexes);
-      }
-      wake();
-      return new Report(doing, indexes);
-    });
+    return search
+        .unclean(question.order().fence())
+        .thenCombine(
+            isClean(ended),
+            (indexes, isClean) -> {
+              if (ended != null && ended.round() >= question.round() && isClean) {
+                return new Report(null, indexes);
+              }
+              wake();
+              return new Report(doing, indexes);
+            });
   }
 
   private Order hearOf(Order order) {
@@ -163,7 +168,8 @@ this.queries = queries;
     Order ended = done;
     Futures.guard(
         loop,
-        Order.read(control.metadata()).thenComposeAsync(
+        Order.read(control.metadata())
+            .thenComposeAsync(
                 stored ->
                     stored.isEmpty() || stored.get().order().round() == 0
                         ? completedFuture(true)
@@ -194,7 +200,10 @@ this.queries = queries;
     }
     return repeat(() -> completedFuture(purgeStores(order)))
         .thenCompose(_ -> cleanIndexesUntil(order, () -> List.of(env.self())))
-        .thenCompose(_ -> control.admin().status().controllers().contains(env.self()) ? purgeControl(order) : completedFuture(true))
+        .thenCompose(_ ->
+            control.admin().status().controllers().contains(env.self())
+                ? purgeControl(order)
+                : completedFuture(true))
         .thenCompose(_ -> {
           doing = "is dropping its log";
           BooleanSupplier isGone = consensus.beginLogAnew();
@@ -210,12 +219,18 @@ this.queries = queries;
   private CompletableFuture<Boolean> purgeControl(Order order) {
     return cleanIndexesUntil(order, () -> requireNonNull(control.view().map()).nodes().keySet())
         .thenCompose(_ -> queries.dropUnusedWords())
-        .thenCompose(_ -> control.metadata().put(BARRIER, ByteString.copyFromUtf8(env.self().address())))
+        .thenCompose(
+            _ -> control.metadata().put(BARRIER, ByteString.copyFromUtf8(env.self().address())))
         .thenCompose(_ -> control.metadata().get(BARRIER))
-        .thenComposeAsync(barrier -> {
-          doing = "is writing its store of the control group anew";
-          return repeat(() -> control.purgeOnceAt(barrier.orElseThrow().revision()).thenApply(isDone -> isDone ? null : BUSY_TICK));
-        }, loop);
+        .thenComposeAsync(
+            barrier -> {
+              doing = "is writing its store of the control group anew";
+              return repeat(() ->
+                  control
+                      .purgeOnceAt(barrier.orElseThrow().revision())
+                      .thenApply(isDone -> isDone ? null : BUSY_TICK));
+            },
+            loop);
   }
 
   /** Runs a step again after the pause that it gives, until it gives none. */
@@ -265,9 +280,15 @@ this.queries = queries;
   }
 
   /** Goes on until every index of some nodes is clean by an order. */
-  private CompletableFuture<Boolean> cleanIndexesUntil(Order order, Supplier<Collection<NodeId>> nodes) {
-    return repeat(() -> areClean(nodes.get(), order, _ -> true).thenCompose(are ->
-        are ? completedFuture(null) : cleanAnIndex(hearOf(order)).thenApply(_ -> isHurried() ? BUSY_TICK : UNHURRIED_TICK)));
+  private CompletableFuture<Boolean> cleanIndexesUntil(
+      Order order, Supplier<Collection<NodeId>> nodes) {
+    return repeat(() ->
+        areClean(nodes.get(), order, _ -> true)
+            .thenCompose(are ->
+                are
+                    ? completedFuture(null)
+                    : cleanAnIndex(hearOf(order))
+                        .thenApply(_ -> isHurried() ? BUSY_TICK : UNHURRIED_TICK)));
   }
 
   /**
@@ -275,15 +296,20 @@ this.queries = queries;
    * picks a shard by chance, so that one which must wait holds up no other.
    */
   private CompletableFuture<Boolean> cleanAnIndex(Order order) {
-    return search.unclean(order.fence()).thenCompose(shards -> {
-      if (shards.isEmpty()) {
-        doing = "waits for the other nodes' indexes";
-        return Futures.delay(loop, isHurried() ? BUSY_TICK.multipliedBy(3) : IDLE_TICK).thenApply(_ -> false);
-      }
-      doing = "is writing anew its indexes of shards " + shards;
-      int shard = shards.get(loop.random().nextInt(shards.size()));
-      return hasTurn(shard, order).thenCompose(hasTurn -> hasTurn ? repeat(() -> cleanSome(shard, order)) : completedFuture(false));
-    });
+    return search
+        .unclean(order.fence())
+        .thenCompose(shards -> {
+          if (shards.isEmpty()) {
+            doing = "waits for the other nodes' indexes";
+            return Futures.delay(loop, isHurried() ? BUSY_TICK.multipliedBy(3) : IDLE_TICK)
+                .thenApply(_ -> false);
+          }
+          doing = "is writing anew its indexes of shards " + shards;
+          int shard = shards.get(loop.random().nextInt(shards.size()));
+          return hasTurn(shard, order)
+              .thenCompose(hasTurn ->
+                  hasTurn ? repeat(() -> cleanSome(shard, order)) : completedFuture(false));
+        });
   }
 
   private CompletableFuture<@Nullable Duration> cleanSome(int shard, Order order) {
@@ -317,8 +343,15 @@ this.queries = queries;
   }
 
   /** Whether some nodes have all answered that their indexes of some shards are clean. */
-  private CompletableFuture<Boolean> areClean(Collection<NodeId> nodes, Order order, Predicate<Integer> shards) {
-    return Futures.all(nodes.stream().map(node -> ask(env.rpc(), REPORT, node, new Question(order.round(), order)).handle((report, _) -> report != null && report.indexes().stream().noneMatch(shards))).toList())
+  private CompletableFuture<Boolean> areClean(
+      Collection<NodeId> nodes, Order order, Predicate<Integer> shards) {
+    return Futures.all(
+            nodes.stream()
+                .map(node ->
+                    ask(env.rpc(), REPORT, node, new Question(order.round(), order))
+                        .handle((report, _) ->
+                            report != null && report.indexes().stream().noneMatch(shards)))
+                .toList())
         .thenApply(areDone -> !areDone.contains(false));
   }
 }

@@ -159,7 +159,9 @@ record Step(
         : changed;
   }
 
-  /** Only a parent's own row takes a write of such a group, and a parent has no cell of its parent. */
+  /**
+   * Only a parent's own row takes a write of such a group, and a parent has no cell of its parent.
+   */
   private boolean isLinked(int group) {
     GroupSpec spec = configuration.group(group);
     return spec != null && spec.link() != null;

@@ -105,7 +105,11 @@ public final class WriteRules {
   private Decision decide(Change change, Function<Change, Decision> rules) {
     try {
       Decision decision = Dependents.following(step, change.group(), rules.apply(change));
-      return new Models(step).following(Parents.isParent(change.id()) ? decision : new SeveralInputs(step).following(decision));
+      return new Models(step)
+          .following(
+              Parents.isParent(change.id())
+                  ? decision
+                  : new SeveralInputs(step).following(decision));
     } catch (InvalidInputException e) {
       // The entry is committed, so a throw would stop every replica at every start.
       return Decision.invalid(requireNonNull(e.getMessage()));

@@ -1,10 +1,10 @@
 package io.freshet.testbed.api;
 
-import com.google.common.base.Stopwatch;
 import static io.freshet.testbed.api.Caller.put;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import io.freshet.cli.cluster.LocalCluster;
@@ -171,14 +171,17 @@ class ErasureTest {
     CompletableFuture<Caller.Run> erase =
         CompletableFuture.supplyAsync(
             () -> {
- // Some nodes begin on this round, and others on a later one.
- node.send("POST", "/v1/erasure/shown", "");
- node.get("/v1/erasure");
- return node.command("erase", "victim", "shown", "c1");
-}, Thread::startVirtualThread);
+              // Some nodes begin on this round, and others on a later one.
+              node.send("POST", "/v1/erasure/shown", "");
+              node.get("/v1/erasure");
+              return node.command("erase", "victim", "shown", "c1");
+            },
+            Thread::startVirtualThread);
     long version = 1;
     for (Stopwatch time = Stopwatch.createStarted(); !erase.isDone() || version < 5; version++) {
-assertThat(time.elapsed()).as(() -> node.get("/v1/erasure").body()).isLessThan(Duration.ofMinutes(4));
+      assertThat(time.elapsed())
+          .as(() -> node.get("/v1/erasure").body())
+          .isLessThan(Duration.ofMinutes(4));
       long next = version + 1;
       write(
           IntStream.range(0, 300)
