@@ -1,0 +1,58 @@
+# One source, read by several nodes
+
+## The problem
+
+Each source was one thread on one node. A snapshot of 900 million rows would have taken over four hours for each table, Debezium's default events stopped at 35,000 a second,
+and 800 partitions gave a third of what 0.3.0 read.
+
+## Who knows of the parts
+
+| Option | Verdict |
+|---|---|
+| The planner assigns parts, each with its own checkpoint | Not built. Truncations, a snapshot's ends, epochs, gaps and the watermark all span partitions, and each would have needed a protocol between nodes. A quiet source would pay for that always. |
+| The connector stays one, and sends *errands* of a second or two | Chosen. The checkpoint, the lag and every rule stay where they were. An errand that fails is read again, as after any crash. |
+
+An errand's runner asks its sender twice a second whether it is still wanted, and a sender whose call has failed waits three seconds before it reads the part again.
+So a runner that is cut off writes no longer than a connector that has been replaced.
+
+**Kafka.** A runner stages only plain events, and gives a partition back at any other. The price is that a topic full of placeholders, or a compacted one with holes, does not spread.
+Lending begins at a backlog of 100,000 events, so ordinary traffic never meets it.
+
+**PostgreSQL.** No exported snapshot is needed, and so no long transaction holds back vacuum. The rule that a page is staged only once the stream has passed its reading works from any node, which asks the connector to wait for it.
+Ranges are cut by counting along the id's index, so they are even for any type and spread of ids, and the stored cursor keeps its format.
+
+## What each change gained
+
+`bench-sources --connectors`, where staging is a delay of 10 ms. One run each, with the server on the same cores, on a machine with a load of 50 to 120 on 32 cores.
+That machine gave the old code half of the 35,000 that a quiet one gave, so trust the ratios more than the rates. All readers were in one process.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Each schema is parsed once, with smaller savings in `Envelope`, larger polls and fetches of 4 MB | Debezium, 4.3 KB an event, one partition, one thread | 17,100 a second, 55 µs | 37,900, 32 µs |
+| A poll's events are decoded side by side | The same, on 3 cores; on 8 | 37,900 | 47,600; 53,200 |
+| Partitions are lent | The same in 12 partitions, 4 readers, load 120 | 53,200 | 77,000 |
+| 500 events a poll in place of 16 | Small events, 800 partitions, one thread | 60,800 | 149,300 |
+| Ranges, and a page is read while the last waits for the stream | A snapshot, 4 readers on 8 cores | 54,400, 10.0 µs | 221,400, 8.2 µs |
+
+- Parsing took 40% of an event's time, and most of what it parsed was the schema. Events now also share their schema in memory, so a batch holds four times as many.
+- At 800 partitions, 40% of the time went to the client's walk over all partitions in each poll. 0.4.0 had set 16 events a poll, because each may unpack to a megabyte.
+  The deserializer now counts bytes, and a source that passes 16 MB in a poll goes back to 16.
+- One partition is still bound by its one thread, which fetches, waits for the decoders and then fills batches. Fetching during the decoding is the next step.
+
+## What failed
+
+- Nothing was lent at first while a backlog held a snapshot's end. The lender waited for "deletes without an id", whose flag was raised by every chore, and the chore waited for the backlog. The flag now has its own counter.
+- Reading a page ahead from a table's very first page made a snapshot read on while staging took nothing. The first page now goes alone.
+
+## A new column
+
+A new epoch keeps each table whose mapping, file and catalog rows are as the last epoch left them, if that epoch had ended its sweep and its slot was copied.
+Such a table keeps its old floor, so no sweep takes its rows for gone. The commits between the two epochs used to be read leniently, since the snapshot made up for them.
+For a kept table they are read as strictly as live ones: a truncation or another name gives the epoch up, and everything is read again.
+
+Starting the table again within the same epoch was not built. Changes past the slot's position would have come again at the same version with another content.
+
+## Not done: a broken mapping still stops its whole source
+
+Dropping the table from the stream would lose its deletes, and would serve new items without their verdicts. Keeping it in the stream with only its ids is safe, but makes each item that changes pending,
+so a dropped column of the owner would empty the index of its busiest items. A second slot that waits for the broken table is probably the right design.
