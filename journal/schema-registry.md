@@ -15,6 +15,7 @@ truncations, sweeps and `sources check` each read an event's bytes again.
 | Translate each record, where it leaves the consumer, into the JSON that Connect's own converter writes | Chosen. One reader and one table of conversions remain, and a dead letter is readable and replays without the registry. |
 
 The price is that a payload is written as JSON and parsed again, and that its schema's text is copied with it.
+Translating a row of 22 columns took 10 µs for Avro and 14 µs for Protobuf, on a machine so busy that reading a JSON event with a known schema took 32 µs.
 
 ## Decisions
 

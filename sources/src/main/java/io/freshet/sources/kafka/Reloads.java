@@ -13,6 +13,7 @@ import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ways in which a Kafka source learns all the rows that it should have: from its compacted
@@ -66,7 +67,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
     }
     for (Snapshot snapshot : log.judged()) {
       if (questions.isOpen(snapshot.name())) {
-        fromSnapshot(snapshot, log, true);
+        var _ = fromSnapshot(snapshot, log, true, false);
       }
     }
     if (questions.isOpen(LOOKUP) && source.group.lookup() != null) {
@@ -105,12 +106,16 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
     }
   }
 
-  void fromSnapshot(Snapshot snapshot, SnapshotLog log, boolean approved)
+  /**
+   * @param isEarly whether some of its rows may still be on their way to other partitions
+   * @return false if it lacks rows that may yet come, and so nothing was done
+   */
+  boolean fromSnapshot(Snapshot snapshot, SnapshotLog log, boolean approved, boolean isEarly)
       throws InterruptedException {
     List<Gap> open = openGaps("");
     // It may be filtered, and then asks about most of the table for no reason.
     if (snapshot.isOnDemand() && open.isEmpty() && !approved) {
-      return;
+      return true;
     }
     try (TopicReload topic = new TopicReload(source, context, activity)) {
       TopicReload.Extent extent = topic.extentOf(snapshot);
@@ -119,7 +124,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
             "source {} skips the sweep of a snapshot, as {} may have dropped some of its rows",
             source.name,
             snapshot.topic());
-        return;
+        return true;
       }
       boolean isWhole =
           !snapshot.isOnDemand()
@@ -127,11 +132,17 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       Trust trust = approved ? Trust.APPROVED : isWhole ? Trust.UNLESS_MOST_ARE_GONE : Trust.NONE;
       Evidence evidence =
           topic.ofSnapshot(snapshot, extent, extent.beginsTheTopic() && open.isEmpty());
-      Result result = settle(evidence, trust, snapshot.name(), "Debezium's snapshot");
+      Sweep sweep = sweep(evidence);
+      Sweep.Tally tally = approved ? null : sweep.run(Sweep.Scope.NOTHING);
+      if (isEarly && extent.starts().size() > 1 && tally != null && tally.missing() > 0) {
+        return false;
+      }
+      Result result = settle(sweep, tally, trust, snapshot.name(), "Debezium's snapshot");
       if (result != Result.NOTHING_DONE) {
         log.noteSwept(snapshot);
         end(log.mendedAmong(open.stream().filter(Gap::endsWithAReload).toList()), result);
       }
+      return true;
     }
   }
 
@@ -182,11 +193,19 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
   private Result settle(Evidence evidence, Trust trust, String name, String where)
       throws InterruptedException {
     Sweep sweep = sweep(evidence);
-    if (trust == Trust.APPROVED) {
+    return settle(
+        sweep, trust == Trust.APPROVED ? null : sweep.run(Sweep.Scope.NOTHING), trust, name, where);
+  }
+
+  /**
+   * @param tally what the sweep would withdraw; null if that was approved
+   */
+  private Result settle(Sweep sweep, Sweep.@Nullable Tally tally, Trust trust, String name, String where)
+      throws InterruptedException {
+    if (tally == null) {
       var _ = sweep.run(Sweep.Scope.GONE_AND_UNSURE);
       return Result.DONE;
     }
-    Sweep.Tally tally = sweep.run(Sweep.Scope.NOTHING);
     questions.close(name);
     if (trust == Trust.NONE) {
       questions.askAboutReload(

@@ -16,6 +16,8 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * The thread that does a source's slow work beside its stream: truncations, {@link
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Sweeper {
   private static final Duration IDLE = Duration.ofMillis(200);
   private static final long LOOK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A snapshot's last row may reach its partition so much sooner than other rows reach theirs. */
+  private static final long STRAGGLERS_MILLIS = 10_000;
+
   private static final int PAGE = 100;
 
   final SnapshotLog snapshots;
@@ -40,6 +45,7 @@ final class Sweeper {
   private final AtomicLong calls = new AtomicLong();
   private final AtomicLong choresRead = new AtomicLong(1);
   private final Lock namelessLock = new ReentrantLock();
+  private final Queue<Snapshot> postponed = new ConcurrentLinkedQueue<>();
   private volatile long answered;
   private volatile long choresSettled;
   private volatile long namelessSettled;
@@ -108,7 +114,7 @@ final class Sweeper {
 
   /** What it has yet to do; null if nothing. */
   @Nullable String work() {
-    if (choresSettled < choresRead.get()) {
+    if (choresSettled < choresRead.get() || !postponed.isEmpty()) {
       return "looking for rows that were truncated, or deleted without their ids, or that a snapshot lacks";
     }
     return isOwed() ? "looking for deletes that were compacted away unread" : null;
@@ -165,6 +171,13 @@ final class Sweeper {
       settleSnapshots();
       choresSettled = read;
     }
+    Snapshot due = postponed.peek();
+    if (due != null && !isEarly(due, System.currentTimeMillis())) {
+      awaitOtherPartitions();
+      settle(due, false);
+      postponed.remove();
+      hasWork = true;
+    }
     if (call > answered) {
       reloads.fromCompactedTopics(false);
       answered = call;
@@ -175,12 +188,30 @@ final class Sweeper {
   private void settleSnapshots() throws InterruptedException {
     Set<Snapshot.Marker> ends = snapshots.unjudgedEnds();
     if (!ends.isEmpty()) {
+      long now = System.currentTimeMillis();
       awaitOtherPartitions();
       for (Snapshot snapshot : snapshots.endingAt(ends)) {
-        reloads.fromSnapshot(snapshot, snapshots, false);
-        snapshots.noteJudged(snapshot);
+        if (postponed.isEmpty()) {
+          settle(snapshot, isEarly(snapshot, now));
+        } else if (!postponed.contains(snapshot)) {
+          // They keep their order, since the one that is judged last stays noted.
+          postponed.add(snapshot);
+        }
       }
     }
+  }
+
+  /** One that waits is not yet noted as judged, so a start finds it again. */
+  private void settle(Snapshot snapshot, boolean isEarly) throws InterruptedException {
+    if (reloads.fromSnapshot(snapshot, snapshots, false, isEarly)) {
+      snapshots.noteJudged(snapshot);
+    } else {
+      postponed.add(snapshot);
+    }
+  }
+
+  private static boolean isEarly(Snapshot snapshot, long nowMillis) {
+    return nowMillis - snapshot.last().readAt() < STRAGGLERS_MILLIS;
   }
 
   /** The event waits as a dead letter until its rows are withdrawn, so it outlasts a crash. */

@@ -50,6 +50,21 @@ class KafkaReloadTest extends KafkaFixture {
   }
 
   @Test
+  void rowThatReachesItsPartitionAfterTheSnapshotsLastIsNeverWithdrawn() throws Exception {
+    start(CATALOG);
+    snapshot("a", "late", "b", "c", "d", "gone");
+    settle();
+    snapshot("a", "b", "c", "e", "d");
+    rig.expect("e", "catalog", "{}");
+    Thread.sleep(4000);
+    row(1, "true", "late");
+    settle();
+
+    assertThat(shown("gone", "late")).containsExactly("withdrawn", "{}");
+    assertThat(rig.appliedTo("late")).noneMatch(Change.Withdraw.class::isInstance);
+  }
+
+  @Test
   void valueThatOutlivesItsItemDuringTheSweepIsStillWithdrawn() throws Exception {
     String yaml =
         yaml(CATALOG.replace("catalog", "verdict"))
