@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The ways in which a Kafka source learns all the rows that it should have: from its compacted
@@ -200,7 +200,8 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
   /**
    * @param tally what the sweep would withdraw; null if that was approved
    */
-  private Result settle(Sweep sweep, Sweep.@Nullable Tally tally, Trust trust, String name, String where)
+  private Result settle(
+      Sweep sweep, Sweep.@Nullable Tally tally, Trust trust, String name, String where)
       throws InterruptedException {
     if (tally == null) {
       var _ = sweep.run(Sweep.Scope.GONE_AND_UNSURE);

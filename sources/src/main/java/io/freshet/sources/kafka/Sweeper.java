@@ -9,15 +9,16 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * The thread that does a source's slow work beside its stream: truncations, {@link
@@ -27,10 +28,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class Sweeper {
   private static final Duration IDLE = Duration.ofMillis(200);
   private static final long LOOK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
-  /** A snapshot's last row may reach its partition so much sooner than other rows reach theirs. */
+
+  /** An event may reach its partition so much sooner than earlier ones reach theirs. */
   private static final long STRAGGLERS_MILLIS = 10_000;
 
   private static final int PAGE = 100;
+
+  /** A truncation that is swept once more, for the rows that were still on their way. */
+  private record Repeat(Truncation truncation, long atNanos) {}
 
   final SnapshotLog snapshots;
 
@@ -46,6 +51,7 @@ final class Sweeper {
   private final AtomicLong choresRead = new AtomicLong(1);
   private final Lock namelessLock = new ReentrantLock();
   private final Queue<Snapshot> postponed = new ConcurrentLinkedQueue<>();
+  private final Queue<Repeat> repeats = new ArrayDeque<>();
   private volatile long answered;
   private volatile long choresSettled;
   private volatile long namelessSettled;
@@ -178,6 +184,11 @@ final class Sweeper {
       postponed.remove();
       hasWork = true;
     }
+    if (!repeats.isEmpty() && System.nanoTime() - repeats.element().atNanos() > 0) {
+      awaitOtherPartitions();
+      var _ = reloads.sweep(repeats.element().truncation()).run(Sweep.Scope.GONE);
+      repeats.remove();
+    }
     if (call > answered) {
       reloads.fromCompactedTopics(false);
       answered = call;
@@ -238,6 +249,9 @@ final class Sweeper {
         .afterTruncation(row -> truncation.judge(row) == Evidence.Verdict.GONE);
     Sweep.Tally tally =
         reloads.sweep(truncation).run(approved ? Sweep.Scope.GONE_AND_UNSURE : Sweep.Scope.GONE);
+    if (!approved && truncation.ofTopic().size() > 1) {
+      repeats.add(new Repeat(truncation, System.nanoTime() + STRAGGLERS_MILLIS * 1_000_000));
+    }
     if (!approved && tally.unsure() > 0) {
       questions.askAboutTruncation(truncation.event());
     }

@@ -35,6 +35,20 @@ class KafkaTruncationTest extends KafkaFixture {
     settle();
   }
 
+  @Test
+  void earlierRowThatReachesItsPartitionAfterTheSweepIsWithdrawnToo() {
+    start(CATALOG);
+    change(0, "c", 1, "early", "'title':null");
+    send(0, null, "{'op':'t','source':{'lsn':3,'ts_ms':3}}");
+    rig.expect("early", "catalog", "withdrawn");
+    awaitCaughtUp();
+    change(1, "c", 2, "late", "'title':null");
+    change(1, "c", 4, "later", "'title':null");
+
+    rig.expect("late", "catalog", "withdrawn");
+    assertThat(rig.shown("later", "catalog")).isEqualTo("{}");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"spam", "a reason that is too long to be kept in the row itself"})
   void takedownThatStandsIsALetter(String reason) {
