@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -38,6 +39,26 @@ public final class Change {
   public static Change create(String id, String group, Version version, Object fields) {
     ObjectNode line = line(id, group).put("create", true);
     return new Change(line.putPOJO("version", version).putPOJO("fields", fields), false);
+  }
+
+  /**
+   * Writes some of an item's children, in a group with {@code many: true}.
+   *
+   * @param children by key, each child's fields, or null to remove it
+   */
+  public static Change children(String id, String group, Version version, Map<String, ?> children) {
+    return new Change(childrenLine(id, group, version, children), false);
+  }
+
+  /** The same, and it removes the item's other children that have lower versions. */
+  public static Change allChildren(
+      String id, String group, Version version, Map<String, ?> children) {
+    return new Change(childrenLine(id, group, version, children).put("complete", true), false);
+  }
+
+  private static ObjectNode childrenLine(
+      String id, String group, Version version, Map<String, ?> children) {
+    return line(id, group).putPOJO("version", version).putPOJO("children", children);
   }
 
   /** Says that the source holds this version, for Freshet to look up. */

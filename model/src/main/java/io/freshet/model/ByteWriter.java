@@ -73,6 +73,10 @@ public final class ByteWriter {
     return this;
   }
 
+  public ByteWriter raw(ByteWriter other) {
+    return raw(other.bytes, 0, other.size);
+  }
+
   public int size() {
     return size;
   }

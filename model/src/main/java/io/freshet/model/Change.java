@@ -1,5 +1,8 @@
 package io.freshet.model;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One write to one item. Its values were checked against the configuration by whoever made it. */
@@ -12,6 +15,11 @@ public sealed interface Change {
   /** Whether the change states that its item is deleted. */
   default boolean deletes() {
     return this instanceof Delete || this instanceof DeleteLatest;
+  }
+
+  /** About how many bytes of a source's values it brings. */
+  default int valueBytes() {
+    return this instanceof Valued value ? value.fields().bytes().length : 0;
   }
 
   /** The change without its life and its place. */
@@ -265,7 +273,7 @@ public sealed interface Change {
      */
     default Versioned asCreation(@Nullable Version over) {
       return switch (this) {
-        case Amend _, Remove _, Delete _, Withhold _ -> this;
+        case Amend _, Remove _, Delete _, Withhold _, Children _ -> this;
         case Valued value -> new Create(id(), group(), version(), value.fields(), over);
         case Announce _, AnnounceCreation _ -> new AnnounceCreation(id(), group(), version(), over);
       };
@@ -390,6 +398,69 @@ public sealed interface Change {
    * group has no value to keep them from.
    */
   record Amend(ItemId id, int group, Version version, Fields fields) implements Valued {}
+
+  /**
+   * Writes some or all of an item's children. Each applies if its own version is the higher, and
+   * keeps the stored value of a field that is {@link Fields.Marker#KEEP}.
+   *
+   * @param version the highest of the children's, or the one at which they are all there are
+   * @param settled no child at or below it will come for the first time, so tombstones up to it are
+   *     not needed any more; null if that is not known
+   */
+  record Children(
+      ItemId id,
+      int group,
+      Version version,
+      List<Child> children,
+      Extent extent,
+      @Nullable Version settled)
+      implements Versioned {
+    /**
+     * What becomes of the item's other children, up to the change's version. Its order is stored.
+     */
+    public enum Extent {
+      /** They stay. */
+      SOME,
+      /** They are removed. */
+      ALL,
+      /** Their rows were only found to be gone, so those that may hide the item stay. */
+      ALL_FOUND
+    }
+
+    /**
+     * @param children one at least
+     */
+    public static Children some(ItemId id, int group, List<Child> children) {
+      Version highest = Collections.max(children, Comparator.comparing(Child::version)).version();
+      return new Children(id, group, highest, children, Extent.SOME, null);
+    }
+
+    public Children settledUpTo(@Nullable Version other) {
+      return new Children(id, group, version, children, extent, other);
+    }
+
+    /** Whether it may leave its group owed. */
+    public boolean mayOwe() {
+      return children.stream()
+          .anyMatch(child -> child.state() == Child.State.OWED || child.isPartial());
+    }
+
+    @Override
+    public int valueBytes() {
+      return children.stream()
+          .mapToInt(child -> child.key().length() + 16 + child.fields().bytes().length)
+          .sum();
+    }
+  }
+
+  /**
+   * Replaces the {@link Lineage#formerItems} of a child's own row, as when they have heard that it
+   * has left them.
+   *
+   * @param examined the row's {@link Cell#highestShown}, which it must still have
+   */
+  record FormerItems(ItemId id, int group, Version examined, List<ItemId> items)
+      implements Change {}
 
   /** Says that the source holds {@code version}, without its value. The group becomes owed. */
   record Announce(ItemId id, int group, Version version) implements Versioned {}

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A value is a {@code String} (text, one keyword, or JSON text), a {@code List<String>}
  * (keywords), {@code Long}, {@code Double}, {@code Boolean}, {@code Instant} (to the microsecond),
- * {@code float[]}, or {@link Marker#KEEP}. A field without a value is absent.
+ * {@code float[]}, or {@link Marker#KEEP}. A field without a value is absent. A {@link ChildList}
+ * also has a {@code byte[]}, and lists of the other single values.
  */
 public final class Fields {
   public static final Fields EMPTY = new Fields(new byte[0]);
@@ -29,15 +31,21 @@ public final class Fields {
   /** No type ever has this tag, so no encoding starts with this byte. */
   public static final byte UNUSED_TAG = 15;
 
-  private static final int STRING = 0;
-  private static final int STRINGS = 1;
+  static final int STRING = 0;
+  static final int STRINGS = 1;
   private static final int LONG = 2;
   private static final int DOUBLE = 3;
   private static final int BOOLEAN = 4;
   private static final int INSTANT = 5;
   private static final int VECTOR = 6;
   private static final int MARKER = 7;
-  private static final int TAG_BITS = 4;
+  static final int BYTES = 8;
+
+  /** Its elements' tag, the number of their bytes, and those. */
+  static final int LIST = 9;
+
+  static final int TAG_BITS = 4;
+  static final int TAG_MASK = (1 << TAG_BITS) - 1;
 
   private final byte[] bytes;
 
@@ -58,7 +66,7 @@ public final class Fields {
     for (int field = 0; field < values.length; field++) {
       Object value = values[field];
       if (value != null) {
-        write(out, (long) field << TAG_BITS, value);
+        writeBody(out.varint((long) field << TAG_BITS | tagOf(value)), value);
       }
     }
     return new Fields(out.toByteArray());
@@ -78,14 +86,14 @@ public final class Fields {
       if (field >= values.length) {
         values = Arrays.copyOf(values, field + 1);
       }
-      values[field] = read(in, header & ((1 << TAG_BITS) - 1));
+      values[field] = read(in, header & TAG_MASK);
     }
     return values;
   }
 
   /** One field's value. To read several, {@link #toArray} is cheaper. */
   public @Nullable Object get(int field) {
-    return toArray(field + 1)[field];
+    return slices(field + 1).get(field);
   }
 
   /** One more than the highest id of a field that has a value. */
@@ -94,14 +102,18 @@ public final class Fields {
     for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
       int header = in.varint32();
       width = (header >>> TAG_BITS) + 1;
-      skip(in, header & ((1 << TAG_BITS) - 1));
+      skip(in, header & TAG_MASK);
     }
     return width;
   }
 
-  private static void skip(ByteReader in, int tag) {
+  static void skip(ByteReader in, int tag) {
     switch (tag) {
-      case STRING, VECTOR -> in.skip(in.varint32());
+      case STRING, VECTOR, BYTES -> in.skip(in.varint32());
+      case LIST -> {
+        var _ = in.varint();
+        in.skip(in.varint32());
+      }
       case STRINGS -> {
         for (int left = in.varint32(); left > 0; left--) {
           in.skip(in.varint32());
@@ -115,7 +127,7 @@ public final class Fields {
   /** Where in {@link #bytes} the components start, if the only value is a vector; else -1. */
   public int startOfOnlyVector() {
     ByteReader in = new ByteReader(bytes);
-    boolean isVector = in.hasMore() && (in.varint32() & ((1 << TAG_BITS) - 1)) == VECTOR;
+    boolean isVector = in.hasMore() && (in.varint32() & TAG_MASK) == VECTOR;
     return isVector && in.varint32() == bytes.length - in.position() ? in.position() : -1;
   }
 
@@ -143,7 +155,7 @@ public final class Fields {
         if (in.position() == end) {
           return false;
         }
-        enter(in.varint32() & ((1 << TAG_BITS) - 1));
+        enter(in.varint32() & TAG_MASK);
       }
       leftInField--;
       lengthAt = in.position();
@@ -184,30 +196,48 @@ public final class Fields {
     }
   }
 
-  private static void write(ByteWriter out, long field, Object value) {
+  static int tagOf(Object value) {
+    return switch (value) {
+      case String _ -> STRING;
+      case Long _ -> LONG;
+      case Double _ -> DOUBLE;
+      case Boolean _ -> BOOLEAN;
+      case Instant _ -> INSTANT;
+      case Marker _ -> MARKER;
+      case List<?> list -> list.isEmpty() || list.getFirst() instanceof String ? STRINGS : LIST;
+      case float[] _ -> VECTOR;
+      case byte[] _ -> BYTES;
+      default -> throw new IllegalArgumentException("not a field value: " + value.getClass());
+    };
+  }
+
+  static void writeBody(ByteWriter out, Object value) {
     switch (value) {
-      case String string -> out.varint(field | STRING).string(string);
-      case Long number -> out.varint(field | LONG).varint((number << 1) ^ (number >> 63));
-      case Double number -> out.varint(field | DOUBLE).fixed64(Double.doubleToLongBits(number));
-      case Boolean flag -> out.varint(field | BOOLEAN).varint(flag ? 1 : 0);
-      case Instant time ->
-          out.varint(field | INSTANT)
-              .varint(time.getEpochSecond() * 1_000_000 + time.getNano() / 1000);
-      case Marker marker -> out.varint(field | MARKER).varint(marker == Marker.KEEP ? 1 : 0);
-      case List<?> strings -> {
-        out.varint(field | STRINGS).varint(strings.size());
+      case String string -> out.string(string);
+      case Long number -> out.varint((number << 1) ^ (number >> 63));
+      case Double number -> out.fixed64(Double.doubleToLongBits(number));
+      case Boolean flag -> out.varint(flag ? 1 : 0);
+      case Instant time -> out.varint(time.getEpochSecond() * 1_000_000 + time.getNano() / 1000);
+      case Marker marker -> out.varint(marker == Marker.KEEP ? 1 : 0);
+      case List<?> strings when tagOf(strings) == STRINGS -> {
+        out.varint(strings.size());
         strings.forEach(string -> out.string((String) string));
+      }
+      case List<?> list -> {
+        ByteWriter elements = new ByteWriter(4 * list.size());
+        list.forEach(element -> writeBody(elements, element));
+        out.varint(tagOf(list.getFirst())).varint(elements.size()).raw(elements);
       }
       case float[] vector -> {
         ByteBuffer buffer = ByteBuffer.allocate(vector.length * Float.BYTES);
         buffer.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().put(vector);
-        out.varint(field | VECTOR).sized(buffer.array());
+        out.sized(buffer.array());
       }
-      default -> throw new IllegalArgumentException("not a field value: " + value.getClass());
+      default -> out.sized((byte[]) value);
     }
   }
 
-  private static Object read(ByteReader in, int tag) {
+  static Object read(ByteReader in, int tag) {
     return switch (tag) {
       case STRING -> in.string();
       case LONG -> {
@@ -222,6 +252,16 @@ public final class Fields {
         String[] strings = new String[in.varint32()];
         Arrays.setAll(strings, _ -> in.string());
         yield List.of(strings);
+      }
+      case BYTES -> in.sized();
+      case LIST -> {
+        int ofElements = in.varint32();
+        int length = in.varint32();
+        List<Object> elements = new ArrayList<>();
+        for (int end = in.position() + length; in.position() < end; ) {
+          elements.add(read(in, ofElements));
+        }
+        yield elements;
       }
       case VECTOR -> {
         byte[] raw = in.sized();
@@ -266,7 +306,7 @@ public final class Fields {
         if (at >= places.length) {
           break;
         }
-        places[at] = header & ((1 << TAG_BITS) - 1);
+        places[at] = header & TAG_MASK;
         places[at + 1] = in.position();
         skip(in, places[at]);
         places[at + 2] = in.position();
@@ -283,6 +323,10 @@ public final class Fields {
               other.bytes(),
               other.places[at + 1],
               other.places[at + 2]);
+    }
+
+    public boolean has(int field) {
+      return places[3 * field + 2] != 0;
     }
 
     public @Nullable Object get(int field) {

@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** An item's id: 1 to 512 bytes of UTF-8. Ids order by hash, as shards and stores do. */
 public final class ItemId implements Comparable<ItemId> {
   public static final int MAX_BYTES = 512;
+
+  /** No UTF-8 has this byte. */
+  private static final byte APART = (byte) 0xFF;
 
   private final byte[] utf8;
   private final int hash;
@@ -34,6 +38,20 @@ public final class ItemId implements Comparable<ItemId> {
           "an id must be 1 to " + MAX_BYTES + " bytes long, but this one has " + length);
     }
     return new ItemId(id.getBytes(UTF_8));
+  }
+
+  /** The id of a row that is no item: a linked group's parent, or a child's own row. */
+  public static ItemId apart(int group, byte[] name) {
+    return new ItemId(Bytes.concat(new byte[] {APART, (byte) (group >>> 8), (byte) group}, name));
+  }
+
+  public boolean isApart() {
+    return utf8[0] == APART;
+  }
+
+  /** The name that {@link #apart} was given. */
+  public ItemId name() {
+    return new ItemId(Arrays.copyOfRange(utf8, 3, utf8.length));
   }
 
   /** Takes over bytes that {@link #utf8} gave earlier. */

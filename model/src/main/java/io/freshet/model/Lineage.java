@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param life in the owner's cell, that of the item; in any other, the one that its write quoted
  * @param refused the highest version that a tombstone has answered with {@code deleted}
  * @param ended the last writes of earlier lives that no later life's version has passed
+ * @param formerItems in a child's own row, the items that it has left and that may still list it
  */
 public record Lineage(
-    Logged logged, @Nullable Life life, @Nullable Version refused, List<LastWrite> ended) {
+    Logged logged,
+    @Nullable Life life,
+    @Nullable Version refused,
+    List<LastWrite> ended,
+    List<ItemId> formerItems) {
   /** What an earlier life last wrote to a group that can hide. */
   public record LastWrite(Life life, Version version, boolean hides) {}
 
@@ -72,27 +77,32 @@ public record Lineage(
     }
   }
 
-  public static final Lineage NONE = new Lineage(Logged.NOTHING, null, null, List.of());
+  public static final Lineage NONE = new Lineage(Logged.NOTHING, null, null, List.of(), List.of());
 
   private static final int HAS_LOGGED = 1;
   private static final int HAS_LIFE = 2;
   private static final int HAS_REFUSED = 4;
   private static final int HAS_ENDED = 8;
+  private static final int HAS_FORMER_ITEMS = 64;
 
   public Lineage withLogged(Logged other) {
-    return new Lineage(other, life, refused, ended);
+    return new Lineage(other, life, refused, ended, formerItems);
   }
 
   public Lineage withLife(@Nullable Life other) {
-    return new Lineage(logged, other, refused, ended);
+    return new Lineage(logged, other, refused, ended, formerItems);
   }
 
   public Lineage withRefused(@Nullable Version other) {
-    return new Lineage(logged, life, other, ended);
+    return new Lineage(logged, life, other, ended, formerItems);
   }
 
   public Lineage withEnded(List<LastWrite> other) {
-    return new Lineage(logged, life, refused, other);
+    return new Lineage(logged, life, refused, other, formerItems);
+  }
+
+  public Lineage withFormerItems(List<ItemId> other) {
+    return new Lineage(logged, life, refused, ended, other);
   }
 
   /** Whether an earlier life's takedown binds the item, whatever the cell's own value says. */
@@ -112,7 +122,8 @@ public record Lineage(
     return (isLogged() ? HAS_LOGGED : 0)
         | (life != null ? HAS_LIFE : 0)
         | (refused != null ? HAS_REFUSED : 0)
-        | (ended.isEmpty() ? 0 : HAS_ENDED);
+        | (ended.isEmpty() ? 0 : HAS_ENDED)
+        | (formerItems.isEmpty() ? 0 : HAS_FORMER_ITEMS);
   }
 
   void writeTo(ByteWriter out) {
@@ -134,6 +145,10 @@ public record Lineage(
         out.varint(write.hides() ? 1 : 0);
       }
     }
+    if (!formerItems.isEmpty()) {
+      out.varint(formerItems.size());
+      formerItems.forEach(item -> out.sized(item.utf8()));
+    }
   }
 
   static Lineage readFrom(ByteReader in) {
@@ -144,6 +159,9 @@ public record Lineage(
         (flags & HAS_REFUSED) != 0 ? Version.readFrom(in) : null,
         (flags & HAS_ENDED) != 0
             ? Stream.generate(() -> readLastWrite(in)).limit(in.varint32()).toList()
+            : List.of(),
+        (flags & HAS_FORMER_ITEMS) != 0
+            ? Stream.generate(() -> ItemId.fromUtf8(in.sized())).limit(in.varint32()).toList()
             : List.of());
   }
 

@@ -203,7 +203,9 @@ final class Intake implements Context.Writer {
       if (results.get(i).outcome() != Outcome.APPLIED) {
         continue;
       }
-      if (change instanceof Change.Announce || change instanceof Change.AnnounceCreation) {
+      if (change instanceof Change.Announce
+          || change instanceof Change.AnnounceCreation
+          || (change instanceof Change.Children some && some.mayOwe())) {
         wake(change.group(), Staging.shardOf(results.get(i)));
       }
       if (change instanceof Change.AnnounceCreation creation && creation.over() != null) {

@@ -289,7 +289,8 @@ public final class Sources implements AutoCloseable {
   private LetterPass.Tally settle(
       String source, @Nullable Source reader, DeadLetter.Selection which, boolean asNew)
       throws InterruptedException {
-    Context context = deployed().context;
+    Context context =
+        deployed().blocks.source(source).viewOf(deployed().context, activityOf(source));
     LetterPass pass =
         new LetterPass(
             context,

@@ -8,9 +8,9 @@ import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.ChildGroups;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
 import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.storage.Location;
@@ -129,7 +129,7 @@ record Manifest(
   }
 
   String groups() {
-    return Setting.without(yaml, "sources");
+    return ChildGroups.withoutSources(yaml);
   }
 
   /** The owner alone, without any of its fields. One change leads from there to the groups. */

@@ -7,7 +7,6 @@ import io.freshet.cli.files.Sample;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
-import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
 import io.freshet.storage.Location;
 import java.io.IOException;
@@ -26,7 +25,7 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
 @Command(
     name = "init",
-    header = "Prints a first configuration, drafted from a sample file or a PostgreSQL table.",
+    header = "Prints a first configuration, drafted from a sample file or from PostgreSQL tables.",
     description = {
       "Example: freshet init videos.csv > freshet.yaml",
       "         freshet init --postgres 'postgresql://me:$${env:PGPASSWORD}@db/shop' --table videos",
@@ -53,7 +52,8 @@ public final class InitCommand implements Subcommand {
   @Option(
       names = "--table",
       paramLabel = "TABLE",
-      description = "The table that holds one row for each item.")
+      description =
+          "The table that holds one row for each item. Its foreign keys lead to the others.")
   private @Nullable String table;
 
   @Option(
@@ -67,12 +67,13 @@ public final class InitCommand implements Subcommand {
   @Override
   public Integer call() throws IOException {
     ObjectNode draft = Json.MAPPER.createObjectNode().put("owner", group);
-    ObjectNode fields = draft.putObject("groups").putObject(group).putObject("fields");
+    ObjectNode groups = draft.putObject("groups");
+    ObjectNode fields = groups.putObject(group).putObject("fields");
     if (file != null && url == null && table == null) {
       Sample.types(Location.of(file), options)
           .forEach((header, type) -> fields.put(fieldName(header, fields), type.label()));
     } else if (file == null && url != null && table != null) {
-      draftSource(draft.putObject("sources").putObject("database"), fields, url, table);
+      draftSource(draft.putObject("sources").putObject("database"), groups, url, table);
     } else {
       throw new InvalidInputException("give a FILE, or both --postgres and --table");
     }
@@ -91,9 +92,9 @@ public final class InitCommand implements Subcommand {
     return 0;
   }
 
-  private void draftSource(ObjectNode source, ObjectNode fields, String database, String from) {
+  private void draftSource(ObjectNode source, ObjectNode groups, String database, String from) {
     source.put("type", "postgres").put("url", database);
-    PostgresTable found = PostgresTable.read(Setting.root(source.toString()), from);
+    SchemaDraft.fill(groups, source, from, group);
     // A draft tends to be committed, so a password in the URL becomes a reference.
     source.put(
         "url",
@@ -102,26 +103,10 @@ public final class InitCommand implements Subcommand {
                 "(://[^:@/]*:(?=[^@/]*@)|[?&]password=)(?!\\$\\{)((?<==)[^&]*|[^@/]*)",
                 "$1\\${env:PGPASSWORD}")
             .replaceAll("([?&]sslpassword=)(?!\\$\\{)[^&]*", "$1\\${env:PGSSLPASSWORD}"));
-    ObjectNode mapping =
-        source
-            .putArray("tables")
-            .addObject()
-            .put("table", from)
-            .put("group", group)
-            .put("id", found.key());
-    found
-        .types()
-        .forEach((column, type) -> {
-          String name = fieldName(column, fields);
-          fields.put(name, type.label());
-          if (!name.equals(column)) {
-            mapping.withObjectProperty("columns").put(name, column);
-          }
-        });
   }
 
   /** A name that a configuration allows, and that {@code import} matches with the header. */
-  private static String fieldName(String header, ObjectNode taken) {
+  static String fieldName(String header, ObjectNode taken) {
     String name =
         header
             .strip()

@@ -1,27 +1,26 @@
 package io.freshet.cli.init;
 
-import io.freshet.cli.CommandException;
 import io.freshet.cli.files.Sample;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
-import io.freshet.model.config.Setting;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.sql.SqlText;
-import io.freshet.sources.support.Secrets;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A table's columns, with the field type that suits each.
  *
- * @param types without the key
+ * @param key the columns of its primary key
+ * @param arrays the columns that hold lists
  */
-record PostgresTable(String key, Map<String, FieldType> types) {
+record PostgresTable(List<String> key, Map<String, FieldType> types, Set<String> arrays) {
   /**
    * A domain counts as the type below it. A generated column is slower to follow, so is left out.
    */
@@ -51,21 +50,7 @@ record PostgresTable(String key, Map<String, FieldType> types) {
       boolean readable,
       boolean inKey) {}
 
-  /**
-   * @param block the source's settings that say how to log in
-   */
-  static PostgresTable read(Setting block, String table) {
-    Secrets secrets = new Secrets();
-    try (Connection connection =
-        new Database(block.get("url"), block).connect(secrets, Duration.ofSeconds(30))) {
-      return read(connection, table);
-    } catch (SQLException e) {
-      throw new CommandException(
-          "cannot read the database: " + secrets.redact(String.valueOf(e.getMessage())));
-    }
-  }
-
-  private static PostgresTable read(Connection connection, String table) throws SQLException {
+  static PostgresTable read(Connection connection, String table) throws SQLException {
     List<Attribute> columns =
         Database.query(
             connection,
@@ -79,20 +64,20 @@ record PostgresTable(String key, Map<String, FieldType> types) {
                     row.getBoolean(5),
                     row.getBoolean(6)),
             table);
-    List<Attribute> key = columns.stream().filter(Attribute::inKey).toList();
-    if (key.size() != 1) {
-      throw new InvalidInputException(
-          columns.isEmpty()
-              ? "the database has no table " + Names.quote(table)
-              : "the table needs a primary key of one column, to be the items' id");
+    if (columns.isEmpty()) {
+      throw new InvalidInputException("the database has no table " + Names.quote(table));
     }
     Map<String, FieldType> types = new LinkedHashMap<>();
     for (Attribute column : columns) {
-      if (!column.inKey()) {
-        types.put(column.name(), fieldType(connection, column));
-      }
+      types.put(column.name(), fieldType(connection, column));
     }
-    return new PostgresTable(key.getFirst().name(), types);
+    return new PostgresTable(
+        columns.stream().filter(Attribute::inKey).map(Attribute::name).toList(),
+        types,
+        columns.stream()
+            .filter(column -> column.declared().endsWith("[]"))
+            .map(Attribute::name)
+            .collect(Collectors.toSet()));
   }
 
   private static FieldType fieldType(Connection connection, Attribute column) throws SQLException {
@@ -107,7 +92,9 @@ record PostgresTable(String key, Map<String, FieldType> types) {
           case String type when type.matches("numeric\\(\\d+,0\\)") -> FieldType.LONG;
           default -> new SqlText.Shape(column.type(), false).kind().best();
         };
-    return best == FieldType.TEXT && holdsLabels(connection, column) ? FieldType.KEYWORD : best;
+    return best == FieldType.TEXT && (column.inKey() || holdsLabels(connection, column))
+        ? FieldType.KEYWORD
+        : best;
   }
 
   /** Single words that recur, such as states and countries, are there to be filtered on. */

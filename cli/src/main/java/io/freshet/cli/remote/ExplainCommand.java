@@ -6,12 +6,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 @Command(
     name = "explain",
     header = "Shows why an item looks as it does.",
     description = "Example: freshet explain video-17")
 public final class ExplainCommand extends RemoteCommand {
+  private static final int MOST_CHILDREN = 20;
+
   @Parameters(paramLabel = "ID", description = "The item's id.")
   private String id = "";
 
@@ -65,10 +68,34 @@ public final class ExplainCommand extends RemoteCommand {
     if (group.has("withdrawn")) {
       say("The source of %s was found to have no row for it.".formatted(name));
     }
+    if (group.has("children")) {
+      describeChildren(name, group.path("children"));
+    }
     if (group.has("floor")) {
       say(
           "A deleted item left %s at version %s, so only a higher one counts."
               .formatted(name, TextTable.text(group.path("floor"))));
+    }
+  }
+
+  private void describeChildren(String group, JsonNode children) {
+    say("The children in %s, in staging:".formatted(group));
+    children
+        .propertyStream()
+        .limit(MOST_CHILDREN)
+        .forEach(child -> {
+          JsonNode state = child.getValue();
+          say(
+              "  %s  v%s  %s"
+                  .formatted(
+                      TextTable.text(StringNode.valueOf(child.getKey())),
+                      TextTable.text(state.path("version")),
+                      state.has("fields")
+                          ? TextTable.text(state.path("fields"))
+                          : state.has("owed") ? "owed" : "removed"));
+        });
+    if (children.size() > MOST_CHILDREN) {
+      say("  and %d more, which --json lists".formatted(children.size() - MOST_CHILDREN));
     }
   }
 }

@@ -326,6 +326,20 @@ public record Configuration(
     return with(groups, used);
   }
 
+  /**
+   * The configuration under which the own rows of a group's children are written and read. It has
+   * only the owner and that group, and is never stored.
+   */
+  public Configuration ofChildRows(GroupSpec many) {
+    return with(List.of(requireNonNull(group(owner)), childRowsOf(many)), fieldIdsUsed)
+        .at(version, indexing, Transition.NONE);
+  }
+
+  /** The group as {@link #ofChildRows} has it. */
+  public GroupSpec childRowsOf(GroupSpec many) {
+    return many.asChildRows(owner);
+  }
+
   private Configuration with(List<GroupSpec> newGroups, List<Integer> used) {
     return new Configuration(
         version,

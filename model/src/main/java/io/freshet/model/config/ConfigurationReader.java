@@ -43,15 +43,17 @@ final class ConfigurationReader {
 
   private final Setting groups;
   private final Ids ids;
+  private final Set<String> many;
 
   /** The groups that get the ids of their next models. */
   private final Set<String> next;
 
   private final Map<String, List<FieldSpec>> fieldsByGroup = new LinkedHashMap<>();
 
-  private ConfigurationReader(Setting groups, Ids ids, Set<String> next) {
+  private ConfigurationReader(Setting root, Ids ids, Set<String> next) {
     this.next = next;
-    this.groups = groups;
+    this.groups = root.get("groups");
+    this.many = ChildGroups.namedIn(root);
     this.ids = ids;
     for (String group : names(groups, "groups", 1, MAX_GROUPS)) {
       Setting spec = groups.get(group);
@@ -64,7 +66,11 @@ final class ConfigurationReader {
           "derive",
           "link",
           "delete_pardons",
-          "lookup");
+          "lookup",
+          "many");
+      if (many.contains(group)) {
+        ids.reserveFirstField(group);
+      }
       Setting fields = spec.get("fields");
       fieldsByGroup.put(
           group,
@@ -85,7 +91,7 @@ final class ConfigurationReader {
   static Configuration read(long version, String yaml, String servedYaml, Ids ids) {
     Setting root = Setting.root(servedYaml);
     root.allowOnly("owner", "groups", "sources", "synonyms", "serve");
-    ConfigurationReader reader = new ConfigurationReader(root.get("groups"), ids, Set.of());
+    ConfigurationReader reader = new ConfigurationReader(root, ids, Set.of());
     List<GroupSpec> nextModels = yaml.equals(servedYaml) ? List.of() : reader.nextModelsIn(yaml);
     List<GroupSpec> groups =
         Stream.concat(
@@ -93,6 +99,9 @@ final class ConfigurationReader {
             .sorted(Comparator.comparingInt(GroupSpec::id))
             .toList();
     int owner = reader.writtenGroup(root.get("owner"), root.get("owner").text(), "derive", "link");
+    if (reader.many.contains(root.get("owner").text())) {
+      throw root.get("owner").error("an item has one row of its owner, so that cannot be `many`");
+    }
     return new Configuration(
         version,
         owner,
@@ -117,7 +126,8 @@ final class ConfigurationReader {
             .filter(name ->
                 modelOf(wanted.get(name).get("derive")) != modelOf(groups.get(name).get("derive")))
             .toList();
-    ConfigurationReader reader = new ConfigurationReader(wanted, ids, Set.copyOf(names));
+    ConfigurationReader reader =
+        new ConfigurationReader(Setting.root(yaml), ids, Set.copyOf(names));
     return names.stream().map(name -> reader.group(name).asNextModel()).toList();
   }
 
@@ -216,6 +226,9 @@ final class ConfigurationReader {
     if (kinds.size() > 1 && !kinds.equals(List.of("link", "lookup"))) {
       throw spec.error("a group cannot have both " + kinds.get(0) + " and " + kinds.get(1));
     }
+    if (many.contains(name)) {
+      ChildGroups.check(spec, kinds, requireNonNull(fieldsByGroup.get(name)));
+    }
     Setting pardons = spec.get("delete_pardons");
     if (pardons.isGiven() && !spec.get("link").isGiven()) {
       throw pardons.error(
@@ -232,7 +245,8 @@ final class ConfigurationReader {
         spec.get("derive").isGiven() ? derivation(spec.get("derive")) : null,
         spec.get("link").isGiven() ? link(name) : null,
         pardons.flagOr(false),
-        spec.get("lookup").isGiven() ? block(spec.get("lookup")) : null);
+        spec.get("lookup").isGiven() ? block(spec.get("lookup")) : null,
+        many.contains(name));
   }
 
   private Map<Integer, Set<Object>> hideWhen(String group, Setting rules) {
@@ -289,6 +303,9 @@ final class ConfigurationReader {
   private @Nullable FieldRef bound(Setting place) {
     if (!place.isGiven()) {
       return null;
+    }
+    if (many.contains(groupIn(place))) {
+      throw place.error(place.text() + " is a list, and an item has one time for each bound");
     }
     FieldRef bound = reference(place, EnumSet.of(FieldType.TIMESTAMP), "derive");
     if (!groups.get(groupIn(place)).get("fields").get(fieldIn(place)).get("index").flagOr(true)) {

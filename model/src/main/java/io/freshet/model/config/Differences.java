@@ -81,6 +81,12 @@ final class Differences {
   private void options(GroupSpec was, GroupSpec now) {
     String of = " of " + now.name();
     refuseIf(was.numberedByStaging() != now.numberedByStaging(), "change versions" + of);
+    if (was.many() && !now.many()) {
+      throw new InvalidInputException(
+          "nothing was applied, because group %s holds children. If its source is gone, give the group itself `many: true`"
+              .formatted(now.name()));
+    }
+    refuseIf(now.many() && !was.many(), "make children of the values" + of);
     rebuildIf(!was.hideWhen().equals(now.hideWhen()), "change hide_when" + of);
     rebuildIf(was.required() != now.required(), "change required" + of);
     rebuildIf(was.serveStale() != now.serveStale(), "change serve_stale" + of);
@@ -158,6 +164,7 @@ final class Differences {
         present.groups().stream()
             .anyMatch(other -> other.derive() != null && other.derive().from().contains(field));
     return group.link() == null
+        && !group.many()
         && Collections.disjoint(types, EnumSet.of(FieldType.VECTOR, FieldType.JSON))
         && (!isInput || types.equals(EnumSet.of(FieldType.TEXT, FieldType.KEYWORD)));
   }

@@ -2,6 +2,7 @@ package io.freshet.model.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.KnownFields;
 import io.freshet.model.Row;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -25,6 +27,7 @@ import tools.jackson.databind.JsonNode;
  * @param link for a linked group, the keyword field that names the parent
  * @param deletePardons for a linked group, whether the delete of a parent lifts its ban
  * @param lookup how an announced version is fetched; the sources module reads it
+ * @param many whether it holds an item's rows of a child table, as a {@link ChildList}
  */
 public record GroupSpec(
     int id,
@@ -37,10 +40,14 @@ public record GroupSpec(
     @Nullable Derivation derive,
     @Nullable FieldRef link,
     boolean deletePardons,
-    @Nullable JsonNode lookup) {
+    @Nullable JsonNode lookup,
+    boolean many) {
 
   /** Ends the name of the group that holds another's values by its next model. */
   public static final String NEXT = "@next";
+
+  /** The name of the field by which a child's own row names its item. */
+  public static final String ITEM = "@item";
 
   /**
    * How a derived group is computed.
@@ -103,7 +110,24 @@ public record GroupSpec(
   GroupSpec asNextModel() {
     List<FieldSpec> stored = fields.stream().map(FieldSpec::onlyStored).toList();
     return new GroupSpec(
-        id, name + NEXT, stored, false, Map.of(), false, false, derive, null, false, null);
+        id, name + NEXT, stored, false, Map.of(), false, false, derive, null, false, null, false);
+  }
+
+  /**
+   * The group as the children's own rows have it. Like parents, they have names apart from the
+   * items'. The first field names the child's item.
+   */
+  GroupSpec asChildRows(int owner) {
+    FieldSpec item = new FieldSpec(ChildList.LEDGER, ITEM, FieldType.KEYWORD, false, 1, false, 0);
+    List<FieldSpec> all = Stream.concat(Stream.of(item), fields.stream()).toList();
+    FieldRef none = new FieldRef(owner, -1);
+    return new GroupSpec(
+        id, name, all, false, hideWhen, false, false, null, none, true, null, false);
+  }
+
+  /** Whether it is a group as {@link Configuration#ofChildRows} has it. */
+  public boolean isOfChildRows() {
+    return link != null && link.field() < 0;
   }
 
   GroupSpec withFields(List<FieldSpec> some) {
@@ -118,7 +142,8 @@ public record GroupSpec(
         derive,
         link,
         deletePardons,
-        lookup);
+        lookup,
+        many);
   }
 
   public @Nullable FieldSpec field(String fieldName) {

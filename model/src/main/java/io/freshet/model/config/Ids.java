@@ -77,6 +77,12 @@ final class Ids {
         });
   }
 
+  /** A new group's first field id is then given to no field. */
+  void reserveFirstField(String group) {
+    int groupId = ofGroup(group);
+    fieldIdsUsed.set(groupId, Math.max(1, fieldIdsUsed.get(groupId)));
+  }
+
   int ofField(String group, String field) {
     int groupId = ofGroup(group);
     return byName.computeIfAbsent(

@@ -3,6 +3,8 @@ package io.freshet.model.json;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Change;
+import io.freshet.model.Change.Children.Extent;
+import io.freshet.model.Child;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -11,10 +13,13 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,8 @@ final class ChangeLine {
     EXPECT,
     ADD,
     PATCH,
+    CHILDREN,
+    COMPLETE,
     ANNOUNCE,
     DELETE,
     CREATE,
@@ -60,6 +67,8 @@ final class ChangeLine {
   @Nullable Life life;
   String writer = "";
   long seq;
+  Map<String, Optional<Fields>> children = Map.of();
+  boolean isComplete;
   boolean creates;
   boolean fromBackup;
 
@@ -83,7 +92,11 @@ final class ChangeLine {
     } else {
       GroupSpec target = take(Key.GROUP, group);
       change =
-          target.numberedByStaging() ? unversioned(item, target, asOf) : versioned(item, target);
+          target.many()
+              ? children(item, target)
+              : target.numberedByStaging()
+                  ? unversioned(item, target, asOf)
+                  : versioned(item, target);
       if (change instanceof Change.Put put && unused.remove(Key.CREATE) && creates) {
         change = create(put, target, configuration);
       }
@@ -131,7 +144,28 @@ final class ChangeLine {
     return new Change.Create(put.id(), put.group(), put.version(), put.fields());
   }
 
+  private Change children(ItemId item, GroupSpec target) {
+    if (!unused.remove(Key.CHILDREN) || unused.contains(Key.LIFE)) {
+      throw new InvalidInputException(
+          "group %s holds children: send \"version\" and \"children\", with the fields of each under its key, and no \"life\""
+              .formatted(target.name()));
+    }
+    Version at = checked(take(Key.VERSION, version));
+    List<Child> all = new ArrayList<>();
+    children.forEach((key, fields) ->
+        all.add(fields.isEmpty() ? Child.removed(key, at) : Child.live(key, at, fields.get())));
+    unused.remove(Key.COMPLETE);
+    return new Change.Children(
+        item, target.id(), at, all, isComplete ? Extent.ALL : Extent.SOME, null);
+  }
+
   private Change versioned(ItemId item, GroupSpec target) {
+    if (unused.contains(Key.CHILDREN)) {
+      throw new InvalidInputException(
+          "group "
+              + target.name()
+              + " holds no children; give it `many: true`, or send \"fields\"");
+    }
     if (unused.contains(Key.EXPECT) || unused.contains(Key.ADD) || unused.contains(Key.PATCH)) {
       throw new InvalidInputException(
           "group "

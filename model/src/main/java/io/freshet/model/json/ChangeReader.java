@@ -73,6 +73,10 @@ public final class ChangeReader {
           line.fields =
               readFields(
                   in, key, line.group != null ? line.group : findGroup(utf8, offset, length));
+        } else if (key == ChangeLine.Key.CHILDREN) {
+          line.children =
+              ChildrenJson.readSent(
+                  in, line.group != null ? line.group : findGroup(utf8, offset, length));
         } else {
           readScalar(in, key, line);
         }
@@ -134,12 +138,13 @@ public final class ChangeReader {
         case WRITER -> line.writer = ValueReader.string(in, "a writer's name", MAX_WRITER_BYTES);
         case SEQ -> line.seq = ValueReader.integer(in);
         case CREATE -> line.creates = ValueReader.flag(in);
+        case COMPLETE -> line.isComplete = ValueReader.flag(in);
         case DELETE -> {
           if (!ValueReader.flag(in)) {
             throw Json.expected("true", in);
           }
         }
-        case FIELDS, ADD, PATCH -> throw new AssertionError(key);
+        case FIELDS, ADD, PATCH, CHILDREN -> throw new AssertionError(key);
       }
     } catch (InvalidInputException e) {
       throw Json.at("\"" + key.label + "\"", e);

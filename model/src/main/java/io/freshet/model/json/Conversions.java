@@ -31,6 +31,10 @@ public final class Conversions {
 
   /** The value with the group's fields and types. A field that does not convert is left out. */
   public static Fields convert(GroupSpec group, Fields stored) {
+    if (group.many()) {
+      // Its fields never change their types, and no reader asks for one that was removed.
+      return stored;
+    }
     @Nullable Object[] held = stored.toArray(group.fieldSlots());
     @Nullable Object[] converted = new Object[group.fieldSlots()];
     for (FieldSpec field : group.fields()) {
@@ -94,6 +98,9 @@ public final class Conversions {
 
   private static @Nullable String firstMisfit(
       GroupSpec group, Fields stored, Predicate<FieldSpec> countsRounding) {
+    if (group.many()) {
+      return null;
+    }
     @Nullable Object[] held = stored.toArray(group.fieldSlots());
     for (FieldSpec field : group.fields()) {
       Object value = held[field.id()];

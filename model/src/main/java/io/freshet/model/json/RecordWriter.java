@@ -79,6 +79,15 @@ public final class RecordWriter {
 
   /** Writes the fields that have a value, as one object. The generator must write bytes. */
   public static void writeFields(JsonGenerator out, GroupSpec group, Fields fields) {
+    if (group.many()) {
+      ChildrenJson.writeLists(out, group, fields);
+    } else {
+      writeSingleValues(out, group, fields);
+    }
+  }
+
+  /** The same for a group that holds no children, or for one child. */
+  public static void writeSingleValues(JsonGenerator out, GroupSpec group, Fields fields) {
     Fields.Slices values = fields.slices(group.fieldSlots());
     out.writeStartObject();
     for (FieldSpec field : group.fields()) {
@@ -104,9 +113,9 @@ public final class RecordWriter {
       case Double number -> out.writeNumber(number.doubleValue());
       case Boolean flag -> out.writeBoolean(flag);
       case Instant time -> out.writeString(time.toString());
-      case List<?> keywords -> {
+      case List<?> elements -> {
         out.writeStartArray();
-        keywords.forEach(keyword -> out.writeString((String) keyword));
+        elements.forEach(element -> writeValue(out, field, element));
         out.writeEndArray();
       }
       case float[] vector -> {

@@ -2,6 +2,7 @@ package io.freshet.model.json;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -33,14 +34,21 @@ public final class SavedCells {
 
   private SavedCells() {}
 
-  /** Writes the cell's value as the configuration has its group now. */
+  /**
+   * Writes the cell's value as the configuration has its group now.
+   *
+   * @param saved under its item's id or its parent's name, or under the id of a child's own row
+   */
   public static byte[] write(
-      Configuration configuration, GroupSpec group, Change.RestoreCell saved) {
+      Configuration configuration, GroupSpec ofItems, Change.RestoreCell saved) {
     Cell cell = saved.cell();
+    boolean isChildRow = saved.id().isApart();
+    GroupSpec group = isChildRow ? configuration.childRowsOf(ofItems) : ofItems;
     return Json.render(out -> {
       out.writeStartObject();
       out.writeStringProperty(FIRST_KEY, group.name());
-      out.writeStringProperty("id", saved.id().toString());
+      out.writeStringProperty(
+          isChildRow ? "child" : "id", (isChildRow ? saved.id().name() : saved.id()).toString());
       RecordWriter.writeVersion(out, "deleted", saved.deletedAt());
       RecordWriter.writeVersion(out, "version", cell.version());
       RecordWriter.writeVersion(out, "owed", cell.owed());
@@ -48,7 +56,12 @@ public final class SavedCells {
       writeMarks(out, cell.marks());
       writeInherited(out, configuration, cell.marks().inherited());
       Fields value = cell.fields();
-      if (value != null) {
+      if (value != null && group.many()) {
+        ChildList.Header header = new ChildList.Cursor(value).header();
+        RecordWriter.writeVersion(out, "floor", header.floor());
+        RecordWriter.writeVersion(out, "debt", header.debt());
+        ChildrenJson.writeEach(out.writeName("children"), group, ChildList.read(value));
+      } else if (value != null) {
         writeUnknownFields(out, group, cell.marks().known().orThoseOf(value));
         RecordWriter.writeFields(
             out.writeName("fields"), group, Conversions.asConfigured(configuration, group, value));
@@ -67,7 +80,11 @@ public final class SavedCells {
     RecordWriter.writeVersion(out, "life", lineage.life() == null ? null : lineage.life().start());
     RecordWriter.writeVersion(out, "refused", lineage.refused());
     writeEnded(out, lineage.ended());
-    writeEnded(out, marks.lineage().ended());
+    if (!lineage.formerItems().isEmpty()) {
+      out.writeArrayPropertyStart("former_items");
+      lineage.formerItems().forEach(item -> out.writeString(item.toString()));
+      out.writeEndArray();
+    }
     writeFlag(out, "withdrawn", marks.withdrawnAt() != 0);
     writeFlag(out, "replayed", marks.replayed());
     writeFlag(out, "gone", marks.gone());
@@ -147,11 +164,27 @@ public final class SavedCells {
     KnownFields known = null;
     List<Marks.Inherited> inherited = List.of();
     List<Lineage.LastWrite> ended = List.of();
+    List<ItemId> formerItems = new ArrayList<>();
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       in.nextToken();
       switch (name) {
         case "id" -> id = ItemId.of(text(in));
-        case "fields" -> fields = FieldsReader.readStored(in, group);
+        case "child" -> {
+          id = ItemId.apart(group.id(), ItemId.of(text(in)).utf8());
+          group = configuration.childRowsOf(requireMany(group, true));
+        }
+        case "children" -> {
+          ChildList.Header header =
+              new ChildList.Header(versions.get("floor"), versions.get("debt"));
+          fields =
+              ChildList.write(requireMany(group, true), header, ChildrenJson.readEach(in, group));
+        }
+        case "former_items" -> {
+          while (in.nextToken() != JsonToken.END_ARRAY) {
+            formerItems.add(ItemId.of(text(in)));
+          }
+        }
+        case "fields" -> fields = FieldsReader.readStored(in, requireMany(group, false));
         case "deleted",
             "version",
             "owed",
@@ -161,6 +194,8 @@ public final class SavedCells {
             "absent_at",
             "replaced",
             "logged",
+            "floor",
+            "debt",
             "life",
             "refused" ->
             versions.put(name, VersionJson.read(in));
@@ -228,7 +263,8 @@ public final class SavedCells {
                 Lineage.Logged.of(versions.get("logged")),
                 life == null ? null : new Life(life),
                 versions.get("refused"),
-                ended),
+                ended,
+                List.copyOf(formerItems)),
             inherited,
             replaced(versions.get("replaced"), numbers),
             0);
@@ -243,6 +279,14 @@ public final class SavedCells {
             fields,
             marks);
     return new Change.RestoreCell(id, cell, versions.get("deleted"));
+  }
+
+  private static GroupSpec requireMany(GroupSpec group, boolean wasMany) {
+    if (group.many() != wasMany) {
+      throw new InvalidInputException(
+          "group %s was saved %s `many`".formatted(group.name(), wasMany ? "with" : "without"));
+    }
+    return group;
   }
 
   private static KnownFields readUnknownFields(JsonParser in, GroupSpec group) {

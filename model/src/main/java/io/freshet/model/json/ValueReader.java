@@ -223,7 +223,7 @@ public final class ValueReader {
     return in.hasToken(JsonToken.VALUE_NUMBER_INT) || in.hasToken(JsonToken.VALUE_NUMBER_FLOAT);
   }
 
-  private static String wellFormed(String text, String kind, int maxBytes) {
+  static String wellFormed(String text, String kind, int maxBytes) {
     int bytes;
     try {
       bytes = Utf8.encodedLength(text);

@@ -14,6 +14,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
+import io.freshet.model.config.FieldType;
 import io.freshet.packing.CodedText;
 import io.freshet.packing.Vocabulary;
 import io.freshet.search.index.column.Column;
@@ -263,27 +264,56 @@ final class FieldIndexes implements Closeable {
         return saved == null ? new BitSet() : vectors.lost(ref);
       }
       case KEYWORD -> {
-        KeywordIndex keyword = new KeywordIndex(space, overlays, field.name());
-        keywords.put(ref, keyword);
-        termIndexes.add(keyword.rare);
+        KeywordIndex keyword = addKeywords(field, group);
         group.others.add(
             new Other(id, (item, value) -> setKeywords(keyword, item, value.strings(id))));
-        group.writes(keyword.masks);
-        group.writes(keyword.rare.locations());
         return keyword.open(saved);
       }
       default -> {
-        NumberColumn number = new NumberColumn(space.columns(), field.name());
-        numbers =
-            ImmutableMap.<FieldRef, NumberColumn>builder()
-                .putAll(numbers)
-                .put(ref, number)
-                .buildOrThrow();
+        if (field.many()) {
+          return addNumberList(field, group).open(saved);
+        }
+        NumberColumn number = addNumbers(ref);
         group.others.add(new Other(id, (item, value) -> number.set(item, value.get(id))));
         group.writes(number.columns().getFirst());
       }
     }
     return new BitSet();
+  }
+
+  private KeywordIndex addKeywords(IndexedField field, Group group) {
+    KeywordIndex keyword = new KeywordIndex(space, overlays, field.name());
+    keywords.put(field.ref(), keyword);
+    termIndexes.add(keyword.rare);
+    group.writes(keyword.masks);
+    group.writes(keyword.rare.locations());
+    return keyword;
+  }
+
+  private NumberColumn addNumbers(FieldRef ref) {
+    NumberColumn number = new NumberColumn(space.columns(), IndexFields.name(ref));
+    numbers =
+        ImmutableMap.<FieldRef, NumberColumn>builder()
+            .putAll(numbers)
+            .put(ref, number)
+            .buildOrThrow();
+    return number;
+  }
+
+  private KeywordIndex addNumberList(IndexedField field, Group group) {
+    int id = field.ref().field();
+    KeywordIndex each = addKeywords(field, group);
+    NumberColumn lowest = addNumbers(NumberLists.end(field.ref(), false));
+    NumberColumn highest = addNumbers(NumberLists.end(field.ref(), true));
+    Setter setter =
+        (item, value) -> {
+          long[] list = NumberLists.of(value.get(id));
+          setKeywords(each, item, NumberLists.asKeywords(list));
+          lowest.set(item, list.length == 0 ? null : list[0]);
+          highest.set(item, list.length == 0 ? null : list[list.length - 1]);
+        };
+    group.others.add(new Other(id, setter));
+    return each;
   }
 
   private void setKeywords(KeywordIndex field, int ordinal, Fields.Strings values)
@@ -477,7 +507,7 @@ final class FieldIndexes implements Closeable {
         fields.keySet(),
         ref -> {
           IndexedField field = requireNonNull(fields.get(ref));
-          return switch (field.type()) {
+          return switch (keywords.containsKey(ref) ? FieldType.KEYWORD : field.type()) {
             case TEXT -> (long) ((double) textBytes * lengths.words(field.key()) / words);
             case VECTOR -> vectors.storedBytes(ref);
             case KEYWORD -> {

@@ -17,9 +17,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** All that an index needs to know of a field, and keeps of the configuration. */
-record IndexedField(FieldRef ref, FieldType type, boolean phrases, @Nullable Language language) {
+record IndexedField(
+    FieldRef ref, FieldType type, boolean phrases, @Nullable Language language, boolean many) {
   private static final int PHRASES = 1;
   private static final int LANGUAGE = 2;
+  private static final int MANY = 32;
 
   static List<IndexedField> of(Configuration configuration) {
     List<IndexedField> fields = new ArrayList<>();
@@ -31,7 +33,8 @@ record IndexedField(FieldRef ref, FieldType type, boolean phrases, @Nullable Lan
                   new FieldRef(group.id(), field.id()),
                   field.type(),
                   field.phrases(),
-                  field.language()));
+                  field.language(),
+                  group.many()));
         }
       }
     }
@@ -46,12 +49,13 @@ record IndexedField(FieldRef ref, FieldType type, boolean phrases, @Nullable Lan
         ref,
         type,
         (flags & PHRASES) != 0,
-        (flags & LANGUAGE) == 0 ? null : Language.valueOf(in.string()));
+        (flags & LANGUAGE) == 0 ? null : Language.valueOf(in.string()),
+        (flags & MANY) != 0);
   }
 
   void writeTo(ByteWriter out) {
     out.varint(ref.group()).varint(ref.field()).string(type.name());
-    out.varint((phrases ? PHRASES : 0) | (language == null ? 0 : LANGUAGE));
+    out.varint((phrases ? PHRASES : 0) | (language == null ? 0 : LANGUAGE) | (many ? MANY : 0));
     if (language != null) {
       out.string(language.name());
     }

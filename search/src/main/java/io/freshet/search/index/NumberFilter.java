@@ -17,7 +17,21 @@ class NumberFilter extends ItemFilter {
 
   @Override
   @Nullable ColumnTest test(ColumnarView view) {
+    if (isOfList(view)) {
+      return NumberLists.anyWithin(field, min, max).test(view);
+    }
     NumberColumn column = view.fields.numbers().get(field);
     return column == null || min > max ? null : new ColumnTest.Range(column, min, max);
+  }
+
+  @Override
+  void list(ColumnarView view, DocList docs) {
+    if (isOfList(view)) {
+      NumberLists.anyWithin(field, min, max).list(view, docs);
+    }
+  }
+
+  private boolean isOfList(ColumnarView view) {
+    return view.fields.keywords().containsKey(field);
   }
 }

@@ -1,5 +1,7 @@
 package io.freshet.server.warm;
 
+import io.freshet.model.Child;
+import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
@@ -7,6 +9,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Some real rows, which give made-up traffic the fields, words and sizes of the real one. A group
@@ -41,10 +44,18 @@ record Sample(Configuration configuration, List<Row> rows) {
         rows.stream()
             .map(row -> row.cell(group.id()).fields())
             .filter(Objects::nonNull)
+            .flatMap(fields -> group.many() ? childrenIn(fields) : Stream.of(fields))
             .filter(fields -> fields.bytes().length <= MAX_VALUE_BYTES)
             .map(fields ->
                 configuration.isReshaped(group) ? Conversions.convert(group, fields) : fields)
             .toList();
     return real.isEmpty() ? MadeUpValues.of(group) : real;
+  }
+
+  private static Stream<Fields> childrenIn(Fields value) {
+    return ChildList.read(value).stream()
+        .filter(child -> child.state() == Child.State.LIVE)
+        .map(Child::fields)
+        .limit(3);
   }
 }

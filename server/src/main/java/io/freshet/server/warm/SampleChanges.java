@@ -108,6 +108,13 @@ final class SampleChanges {
         item,
         out -> {
           out.writeStringProperty("group", group.spec().name());
+          if (group.spec().many()) {
+            out.writeNumberProperty("version", version.incrementAndGet());
+            out.writeObjectPropertyStart("children").writeName("made-up-" + random.nextInt(4));
+            RecordWriter.writeSingleValues(out, group.spec(), value);
+            out.writeEndObject();
+            return;
+          }
           if (group.spec().numberedByStaging()) {
             out.writeStringProperty("writer", "made-up")
                 .writeNumberProperty("seq", version.incrementAndGet());

@@ -164,6 +164,7 @@ paths:
                         source_version: {$ref: "#/components/schemas/Version"}
                         floor: {$ref: "#/components/schemas/Version"}
                         withdrawn: {const: true}
+                        children: {type: object, description: "By its key, each child's `version`, and its `fields` unless it is `removed` or `owed`."}
                         waits_for: {enum: [lookup, derivation, link, source, dead_letter]}
         default: {$ref: "#/components/responses/Error"}
 
@@ -1109,6 +1110,11 @@ components:
         group: {type: string}
         version: {$ref: "#/components/schemas/Version"}
         fields: {type: object}
+        children:
+          description: For a group with `many`, in place of `fields`. By its key, each child's fields, or null to remove it.
+          type: object
+          additionalProperties: {type: [object, "null"]}
+        complete: {type: boolean, description: "With `children`, also removes the item's other children that have lower versions."}
         announce: {$ref: "#/components/schemas/Version"}
         expect: {oneOf: [{$ref: "#/components/schemas/Version"}, {type: "null"}]}
         add: {type: object}

@@ -42,6 +42,10 @@ final class EventReader {
   private final JsonMapping mapping;
   private final RecordKeys keys;
   final RowValues values;
+
+  /** Null unless the events are those of a child table. */
+  final @Nullable ChildEvents children;
+
   private final int group;
   private final boolean owns;
   private final boolean isByColumn;
@@ -52,6 +56,7 @@ final class EventReader {
     this.mapping = mapping;
     this.keys = keys;
     values = new RowValues(configuration, mapping);
+    children = mapping.group().isOfChildRows() ? new ChildEvents() : null;
     group = mapping.group().id();
     owns = group == configuration.owner();
     isByColumn = !mapping.version().text().matches("source\\..*|ts_.s");
@@ -97,7 +102,7 @@ final class EventReader {
 
   /** Whether the event is Debezium's, and the id is no column of its table's key. */
   boolean hasIdOutsideKey(KafkaEvent event) {
-    if (format != Format.DEBEZIUM) {
+    if (format != Format.DEBEZIUM || children != null) {
       return false;
     }
     JsonNode key = orNull(() -> RecordKeys.columns(event.key()));
@@ -142,7 +147,12 @@ final class EventReader {
     Rejection rejection(String reason) {
       boolean namesNoItem = event().isChore();
       ItemId id = namesNoItem ? null : orNull(this::id);
-      if (id == null && !namesNoItem && format == Format.DEBEZIUM) {
+      if (children != null) {
+        ItemId item = orNull(() -> mapping.idOf(document));
+        if (id != null && item != null) {
+          children.noteUnfit(id, item);
+        }
+      } else if (id == null && !namesNoItem && format == Format.DEBEZIUM) {
         id = orNull(() -> mapping.idOf(keyAsRow()));
       }
       Version version =
@@ -220,7 +230,8 @@ final class EventReader {
         log = log.isOfSnapshot() ? log : inLog.as(Kind.DELETE, log.numbering(), 0, log.images());
         return removal(id, version);
       }
-      Fields fields = values.ofEnvelope(document, schema);
+      Fields read = values.ofEnvelope(document, schema);
+      Fields fields = children == null ? read : ChildEvents.checked(read, mapping.group());
       unsure = envelope.unsureNulls(mapping, event.keyChanged());
       if (Arrays.asList(fields.toArray(0)).contains(Fields.Marker.KEEP)) {
         return amendment(id, required(version), fields);
@@ -269,7 +280,7 @@ final class EventReader {
       traits.add(Trait.ORDERED);
       // An id that is not the table's key changes in an update, which ends one item and makes
       // another.
-      changesId = envelope.changes(mapping.id());
+      changesId = children == null && envelope.changes(mapping.id());
       noteIf(Trait.CREATION, changesId);
 
       noteIf(Trait.TRUNCATION, envelope.is("t"));
@@ -320,7 +331,7 @@ final class EventReader {
       traits.add(Trait.LONE_TOMBSTONE);
       // It stands for its delete, which an earlier reading may have staged, and which came first.
       place = place.previous();
-      if (keys.idInKey() == null) {
+      if (keys.idInKey() == null && children == null) {
         document = keyAsRow();
         if (document.path("after").size() != 1) {
           throw new InvalidInputException("its key is not just the id; name the id with paths.key");
@@ -360,6 +371,9 @@ final class EventReader {
     private ItemId id() {
       if (foundId != null) {
         return foundId;
+      }
+      if (children != null) {
+        return ChildEvents.keyOf(event);
       }
       boolean inKey = format != Format.DEBEZIUM || keys.idInKey() != null;
       return inKey

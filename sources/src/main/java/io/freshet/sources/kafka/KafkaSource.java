@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
@@ -7,6 +9,8 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.children.ChildCopier;
+import io.freshet.sources.children.FirstFill;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
@@ -46,6 +50,7 @@ import tools.jackson.databind.JsonNode;
 public final class KafkaSource implements Source {
   static final Duration BROKER_PATIENCE = Duration.ofSeconds(5);
 
+  private static final Duration FILL_LOOK_PERIOD = Duration.ofMillis(100);
   private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
   private static final Pattern SECRET_PROPERTY = Pattern.compile("password|secret|jaas|\\.key$");
   private static final Pattern NO_VERSION =
@@ -84,7 +89,10 @@ public final class KafkaSource implements Source {
   /** The tables that share a topic; empty if each topic has one. */
   final List<String> tables;
 
+  /** For a child table, the group as the children's own rows have it. */
   final GroupSpec group;
+
+  private final GroupSpec filled;
   final Framing framing;
   final EventReader reader;
   final PaddedIds paddedIds;
@@ -107,7 +115,7 @@ public final class KafkaSource implements Source {
   /**
    * @throws InvalidInputException naming the cause and the place
    */
-  public KafkaSource(String name, Setting block, Configuration configuration) {
+  public KafkaSource(String name, Setting block, Configuration ofItems) {
     this.name = name;
     block.allowOnly(
         "type",
@@ -118,13 +126,21 @@ public final class KafkaSource implements Source {
         "reuses_ids",
         "padded_ids",
         "group",
+        "many",
         "format",
         "paths",
         "properties",
         "schema_registry",
         "readers",
         "connect");
-    group = Settings.writtenGroup(block.get("group"), configuration);
+    filled = Settings.writtenGroup(block.get("group"), ofItems);
+    if (filled.many()) {
+      requireChildTable(block);
+    } else {
+      var _ = block.get("many").flagOr(false);
+    }
+    Configuration configuration = filled.many() ? ofItems.ofChildRows(filled) : ofItems;
+    group = requireNonNull(configuration.group(filled.id()));
     isOnlyWriter =
         configuration.sources().values().stream()
                 .filter(each -> each.path("group").equals(block.get("group").json()))
@@ -149,6 +165,19 @@ public final class KafkaSource implements Source {
     properties.put(
         "bootstrap.servers",
         block.get("brokers").values().stream().map(Setting::text).collect(Collectors.joining(",")));
+  }
+
+  private static void requireChildTable(Setting block) {
+    if (!Settings.text(block.get("format"), "").equals("debezium")
+        || !block.get("many").flagOr(true)) {
+      throw block.error(
+          "the group holds children, so its source needs `format: debezium` and `many: true`");
+    }
+    for (String path : List.of("key", "life")) {
+      if (block.get("paths").get(path).isGiven()) {
+        throw block.get("paths").get(path).error("a child is known by its record's whole key");
+      }
+    }
   }
 
   static boolean flag(Setting setting, boolean unset) {
@@ -223,7 +252,7 @@ public final class KafkaSource implements Source {
 
   @Override
   public List<GroupSpec> groups() {
-    return List.of(group);
+    return List.of(filled);
   }
 
   @Override
@@ -254,8 +283,16 @@ public final class KafkaSource implements Source {
   }
 
   @Override
+  public Context viewOf(Context cluster, Activity activity) {
+    ChildEvents children = reader.children;
+    return children == null
+        ? cluster
+        : new ChildCopier(cluster, filled, activity, children::itemOfUnfit).ofChildRows();
+  }
+
+  @Override
   public Running start(Context cluster, Activity activity, Errands errands) {
-    Context context = Epochs.watch(cluster, this);
+    Context context = Epochs.watch(viewOf(cluster, activity), this);
     Gaps gaps = new Gaps(context, activity, group.id());
     Sweeper sweeper = new Sweeper(this, context, activity, gaps);
     activity.isBusyWhile(() -> sweeper.work() != null);
@@ -274,7 +311,11 @@ public final class KafkaSource implements Source {
                 new TopicReader(this, context, activity, checkpoint, sweeper, gaps, errands).run();
               }
             });
+    FirstFill fill = new FirstFill(cluster, name, filled);
+    Task firstFill =
+        Task.light("kafka-fill-" + name, activity, () -> await(fill, sweeper, activity));
     return () -> {
+      firstFill.close();
       sweeps.interrupt();
       idWatch.interrupt();
       topicReader.close();
@@ -284,12 +325,31 @@ public final class KafkaSource implements Source {
     };
   }
 
+  /** Topics have no order among each other, so no item is served until this one has been read. */
+  private static void await(FirstFill fill, Sweeper sweeper, Activity activity)
+      throws InterruptedException {
+    if (fill.isDue()) {
+      fill.openGap();
+      while (activity.provenLag() == null || sweeper.snapshots.isWithinFirst()) {
+        Thread.sleep(FILL_LOOK_PERIOD);
+      }
+      // Other partitions may have had rows before the snapshot's last.
+      long whole = System.nanoTime();
+      while (activity.wholeAsOfNanos().orElse(whole) - whole <= 0) {
+        Thread.sleep(FILL_LOOK_PERIOD);
+      }
+      fill.end();
+    }
+  }
+
   @Override
   public Object runErrand(
       Context context, Activity activity, ByteString order, Errands.Sender sender)
       throws InterruptedException {
     return lent.run(
-        context, activity, Stored.decode("an errand", order, PartitionErrands.Order.class));
+        viewOf(context, activity),
+        activity,
+        Stored.decode("an errand", order, PartitionErrands.Order.class));
   }
 
   @Override

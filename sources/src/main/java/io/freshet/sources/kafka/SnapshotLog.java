@@ -155,6 +155,13 @@ final class SnapshotLog {
         row.inStream(), sentAt, System.currentTimeMillis(), row.is(Trait.ON_DEMAND));
   }
 
+  /** Whether some rows of a table's first snapshot have been read, but not its last. */
+  boolean isWithinFirst() throws InterruptedException {
+    return tables().stream()
+        .anyMatch(
+            table -> table.judged() == null && table.rows() != null && table.rows().last() == null);
+  }
+
   Set<Snapshot.Marker> unjudgedEnds() throws InterruptedException {
     Set<Snapshot.Marker> ends = new HashSet<>();
     for (Table table : tables()) {

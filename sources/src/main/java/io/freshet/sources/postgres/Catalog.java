@@ -3,6 +3,7 @@ package io.freshet.sources.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
@@ -14,15 +15,18 @@ import io.freshet.sources.values.ColumnType;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a server's catalog says of a source's settings and tables, read at one time. It must wait
@@ -135,7 +139,7 @@ final class Catalog {
     return Stream.concat(publication.problems(planned).stream(), problems.stream()).toList();
   }
 
-  /** The columns of which no value fits its field. They stop no connector, as NULL still does. */
+  /** What stops no connector: a missing index, and columns of which only NULL fits its field. */
   List<Source.Problem> misfits() {
     return misfits;
   }
@@ -291,11 +295,14 @@ final class Catalog {
             + name
             + ", and the log does not count their changes as its own",
         "map a table without children, or use declarative partitions");
-    if (table.partitioned()) {
-      readPartitions(mapping, table);
-    }
-    List<Column> columns = readColumns(mapping, table);
-    Table mapped = new Table(mapping, table.oid(), name, table.plainName(), text, columns);
+    Map<String, Attribute> attributes = Attribute.readAll(connection, table.oid());
+    Map<String, Map<String, Attribute>> logged =
+        table.partitioned() ? readPartitions(table) : new LinkedHashMap<>();
+    logged.put(name, attributes);
+    ChildKey key = mapping.group().many() ? readChildKey(mapping, table, logged.values()) : null;
+    List<Column> columns = readColumns(mapping, table, attributes, key);
+    logged.forEach((part, ofPart) -> checkIdentity(part, ofPart, mapping.idColumn(), key));
+    Table mapped = new Table(mapping, table.oid(), name, table.plainName(), text, columns, key);
     tables.add(mapped);
     storage.add(Storage.read(connection, mapped));
     identities.add(
@@ -309,19 +316,26 @@ final class Catalog {
     for (FieldSpec field : mapping.group().fields()) {
       identities.add(List.of(field.id(), field.type(), field.dimensions()));
     }
-    if (columns.size() > mapping.columns().size()) {
+    if (columns.size() == mapped.endOfFields() + (key == null ? 0 : key.columns().size())) {
       checkTypes(mapped);
     }
   }
 
   private void checkTypes(Table table) {
-    for (int place = 1; place < table.columns().size(); place++) {
+    for (int place = 1; place < table.endOfFields(); place++) {
       Column column = table.columns().get(place);
       SqlText.Shape shape = column.shape();
       FieldSpec field = table.group().fields().get(place - 1);
       Source.Problem.ofColumn(
               table.name() + "." + column.quoted(), shape.label(), shape::canFill, field)
           .ifPresent(misfits::add);
+      if (table.group().many() && shape.array() && field.type() == FieldType.KEYWORD) {
+        misfits.add(
+            new Source.Problem(
+                "%s.%s is an array, but a child has one value for each field"
+                    .formatted(table.name(), column.quoted()),
+                "give the field " + field.name() + " the type text or json"));
+      }
       if (wasSpelledOtherwise(shape, field.type())) {
         identities.add(List.of(field.id(), "typed"));
       }
@@ -338,8 +352,28 @@ final class Catalog {
             .contains(shape.kind());
   }
 
-  /** The log says nothing when a partition is attached, detached, dropped or truncated. */
-  private void readPartitions(TableMapping mapping, Relation table) throws SQLException {
+  /**
+   * @param logged the columns of the table and of each of its partitions
+   */
+  private ChildKey readChildKey(
+      TableMapping mapping, Relation table, Collection<Map<String, Attribute>> logged)
+      throws SQLException {
+    boolean logNamesItem =
+        logged.stream()
+            .map(columns -> columns.get(mapping.idColumn()))
+            .allMatch(id -> id == null || id.identifies());
+    ChildKey key = ChildKey.read(connection, table.oid(), mapping.idColumn(), logNamesItem);
+    identities.add(List.of(key.columns(), key.logNamesItem()));
+    return key;
+  }
+
+  /**
+   * The log says nothing when a partition is attached, detached, dropped or truncated.
+   *
+   * @return each one's columns, by its name
+   */
+  private Map<String, Map<String, Attribute>> readPartitions(Relation table) throws SQLException {
+    Map<String, Map<String, Attribute>> columns = new LinkedHashMap<>();
     for (Partition partition :
         Database.query(
             connection,
@@ -353,17 +387,25 @@ final class Catalog {
           partition.logged(),
           name + " is not a logged table",
           "ALTER TABLE " + name + " SET LOGGED;");
-      checkIdentity(name, Attribute.readAll(connection, partition.oid()), mapping.idColumn());
+      columns.put(name, Attribute.readAll(connection, partition.oid()));
       identities.add(partition.identity());
       partitions.add(partition.oid());
     }
+    return columns;
   }
 
-  private List<Column> readColumns(TableMapping mapping, Relation table) throws SQLException {
-    Map<String, Attribute> attributes = Attribute.readAll(connection, table.oid());
+  private List<Column> readColumns(
+      TableMapping mapping,
+      Relation table,
+      Map<String, Attribute> attributes,
+      @Nullable ChildKey key)
+      throws SQLException {
     List<Column> columns = new ArrayList<>();
     for (String name :
-        Stream.concat(Stream.of(mapping.idColumn()), mapping.columns().stream()).toList()) {
+        Iterables.concat(
+            List.of(mapping.idColumn()),
+            mapping.columns(),
+            key == null ? List.of() : key.columns())) {
       Attribute attribute = attributes.get(name);
       if (attribute == null) {
         require(
@@ -377,8 +419,11 @@ final class Catalog {
     Attribute id = attributes.get(mapping.idColumn());
     if (id != null) {
       require(
-          id.unique(),
-          table.name() + "." + id.quoted() + " is not unique, or only at commit",
+          key != null || id.unique(),
+          table.name()
+              + "."
+              + id.quoted()
+              + " is not unique, or only at commit; if an item has several rows there, say `many: true`",
           (table.partitioned() ? "partition the table by that column alone, then: " : "")
               + "CREATE UNIQUE INDEX ON "
               + table.name()
@@ -389,15 +434,33 @@ final class Catalog {
           !id.isGenerated(),
           table.name() + "." + id.quoted() + " is generated, so the change log may leave it out",
           "name a plain column under id");
+      if (key != null && !key.findsChildren()) {
+        misfits.add(
+            new Source.Problem(
+                "no index finds an item's rows in %s, so each reading of them scans the table, and the audit leaves it out"
+                    .formatted(table.name()),
+                "CREATE INDEX ON " + table.name() + " (" + id.quoted() + ");"));
+      }
     }
-    checkIdentity(table.name(), attributes, mapping.idColumn());
     return columns;
   }
 
   /** The log must name a deleted row, in a way that does not stop the table's own writers. */
-  private void checkIdentity(String table, Map<String, Attribute> attributes, String idColumn) {
+  private void checkIdentity(
+      String table, Map<String, Attribute> attributes, String idColumn, @Nullable ChildKey key) {
     Attribute id = attributes.get(idColumn);
-    if (id != null) {
+    if (key != null) {
+      require(
+          key.identity(idColumn).stream()
+              .map(attributes::get)
+              .allMatch(one -> one == null || one.identifies()),
+          "the change log would not name a row deleted from " + table,
+          publication.takesWholeRows(attributes.values())
+              ? "give it a primary key that is not deferrable, or: ALTER TABLE "
+                  + table
+                  + " REPLICA IDENTITY FULL;"
+              : "give it a primary key that is not deferrable");
+    } else if (id != null) {
       require(
           id.identifies(),
           "the change log would not name the " + id.quoted() + " of a row deleted from " + table,

@@ -1,6 +1,8 @@
 package io.freshet.sources.postgres;
 
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.children.FirstFill;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /** Runs one session after another, and owns their connections, so that closing unblocks them. */
@@ -85,6 +88,7 @@ final class Connector implements Running {
     if (earlier != null) {
       LeftSlots.noteEarlier(context, activity.name(), earlier);
     }
+    closeForUnreadChildren(earlier);
     while (!closed) {
       Hurry hurry = new Hurry();
       try {
@@ -102,6 +106,35 @@ final class Connector implements Running {
         abortConnections();
       }
     }
+  }
+
+  /**
+   * The stream hides each item until its children are read. That is enough only if no item is
+   * served but by this source's stream, or after its snapshot.
+   */
+  private void closeForUnreadChildren(@Nullable Epoch earlier) throws InterruptedException {
+    int owner = context.configuration().owner();
+    boolean ownsItems = source.groups().stream().anyMatch(group -> group.id() == owner);
+    for (GroupSpec group : source.groups()) {
+      FirstFill fill = new FirstFill(context, activity.name(), group);
+      if (fill.isDue() && !(ownsItems && (hasBegunWith(earlier, group) || isEmpty()))) {
+        fill.openGap();
+      }
+    }
+  }
+
+  /** If a gap was needed then, it is open still. */
+  private static boolean hasBegunWith(@Nullable Epoch epoch, GroupSpec group) {
+    return epoch != null && epoch.storage().stream().anyMatch(table -> table.group() == group.id());
+  }
+
+  private boolean isEmpty() throws InterruptedException {
+    for (int shard = 0; shard < context.shards(); shard++) {
+      if (Task.await(context.staging().status(shard)).items() > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A new slot may rightly take hours, so only another connection can tell that it never will. */

@@ -156,9 +156,11 @@ record EarlyReleases(
       if (!row.isDeleted() && wasHidden) {
         for (Table table : tables) {
           Target other = new Target(release.id(), table.group().id());
-          if (other.group() != release.group()
-              && mayBeOutdated(table, row, oldValues.contains(other))
-              && coming.add(other)) {
+          // Any child may be missing, and a reading of them all lifts no takedown.
+          if (table.group().many()
+              || (other.group() != release.group()
+                  && mayBeOutdated(table, row, oldValues.contains(other))
+                  && coming.add(other))) {
             announcements.add(new Change.Announce(other.id(), other.group(), askingFor(release)));
           }
         }

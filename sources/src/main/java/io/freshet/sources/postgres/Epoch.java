@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import io.freshet.model.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,10 +137,10 @@ record Epoch(
    * Spares the snapshot the tables that are mapped and stored just as the last epoch left them.
    * That one must have missed nothing up to where this one's slot begins.
    */
-  Epoch keeping(Epoch last, List<Storage> now) {
+  Epoch keeping(Epoch last, List<Storage> now, IntPredicate mayKeep) {
     List<Truncation> floors = new ArrayList<>();
     for (Storage table : now) {
-      if (last.storage.contains(table)) {
+      if (last.storage.contains(table) && mayKeep.test(table.group())) {
         Version floor = last.floor(table.group());
         floors.add(new Truncation(table.group(), floor.part(1), floor.part(2), floor.part(0)));
       }

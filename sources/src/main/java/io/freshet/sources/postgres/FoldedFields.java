@@ -66,7 +66,7 @@ public final class FoldedFields {
   static Recorded in(List<Table> tables) {
     Map<String, CaseFolding> fields = new HashMap<>();
     for (Table table : tables) {
-      for (int i = 1; i < table.columns().size(); i++) {
+      for (int i = 1; i < table.endOfFields(); i++) {
         CaseFolding folding = table.columns().get(i).folding();
         if (folding != CaseFolding.NONE) {
           fields.put(

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param values as in {@link Table.Tuple}; null if the row is deleted
  * @param isNew whether it was inserted, or came from another id
  * @param lacksBase whether the values that it leaves out are not the ones that staging holds
+ * @param child in a child table, the row's key, or empty for all of the item's rows
  */
 record HeldChange(
     ItemId id,
@@ -22,7 +23,37 @@ record HeldChange(
     long ordinal,
     @Nullable Object @Nullable [] values,
     boolean isNew,
-    boolean lacksBase) {
+    boolean lacksBase,
+    @Nullable String child) {
+  HeldChange(
+      ItemId id,
+      int group,
+      long ordinal,
+      @Nullable Object @Nullable [] values,
+      boolean isNew,
+      boolean lacksBase) {
+    this(id, group, ordinal, values, isNew, lacksBase, null);
+  }
+
+  static HeldChange ofChild(
+      ItemId id,
+      int group,
+      long ordinal,
+      String key,
+      @Nullable Object @Nullable [] values,
+      boolean lacksBase) {
+    return new HeldChange(id, group, ordinal, values, false, lacksBase, key);
+  }
+
+  /** Has all of an item's rows in a child table read again. */
+  static HeldChange ofAllChildren(ItemId id, int group, long ordinal) {
+    return ofChild(id, group, ordinal, "", null, false);
+  }
+
+  boolean isOfAllChildren() {
+    return "".equals(child);
+  }
+
   static HeldChange deletion(ItemId id, int group, long ordinal) {
     return new HeldChange(id, group, ordinal, null, false, false);
   }
@@ -72,6 +103,10 @@ record HeldChange(
     }
     out.writeBoolean(isNew);
     out.writeBoolean(lacksBase);
+    out.writeBoolean(child != null);
+    if (child != null) {
+      out.writeUTF(child);
+    }
   }
 
   static HeldChange read(DataInputStream in) throws IOException {
@@ -89,6 +124,13 @@ record HeldChange(
             default -> new ServerText.Unreadable(in.readUTF(), "");
           };
     }
-    return new HeldChange(id, group, ordinal, values, in.readBoolean(), in.readBoolean());
+    return new HeldChange(
+        id,
+        group,
+        ordinal,
+        values,
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readBoolean() ? in.readUTF() : null);
   }
 }

@@ -25,6 +25,9 @@ import java.util.function.Supplier;
 final class HeldChanges implements AutoCloseable {
   private static final int FILES = 64;
 
+  /** Past so many changes, an item's children are read from their tables instead. */
+  private static final int MOST_OF_ONE_ID = 100_000;
+
   /**
    * @param isLinked whether a group's ids are those of parents
    * @param maxWeight of the changes in memory
@@ -55,11 +58,26 @@ final class HeldChanges implements AutoCloseable {
 
   void add(HeldChange change) throws IOException {
     List<HeldChange> changes = byId.computeIfAbsent(change.id(), _ -> new ArrayList<>(2));
+    if (change.child() == null) {
+      merge(change, changes);
+    } else {
+      append(change, changes);
+    }
+    if (weight > rules.maxWeight() && byId.size() > 1) {
+      spill();
+    }
+  }
+
+  /** The changes of children come last, so that these need not pass them. */
+  private void merge(HeldChange change, List<HeldChange> changes) {
     // A parent's last value decides whether a ban outlasts its row.
     boolean keepsValue = change.deletes() && rules.isLinked().test(change.group());
     HeldChange merged = change;
-    int place = changes.size();
-    for (int i = changes.size() - 1; i >= 0; i--) {
+    int place = 0;
+    while (place < changes.size() && changes.get(place).child() == null) {
+      place++;
+    }
+    for (int i = place - 1; i >= 0; i--) {
       HeldChange earlier = changes.get(i);
       if (earlier.group() == change.group() && (earlier.deletes() || !keepsValue)) {
         merged = merged.after(earlier);
@@ -69,8 +87,23 @@ final class HeldChanges implements AutoCloseable {
     }
     changes.add(place, merged);
     weight += merged.weight();
-    if (weight > rules.maxWeight() && byId.size() > 1) {
-      spill();
+  }
+
+  /** Staging takes a child's changes in one step, so only the last one shows. */
+  private void append(HeldChange child, List<HeldChange> changes) {
+    changes.add(child);
+    weight += child.weight();
+    if (changes.size() > MOST_OF_ONE_ID) {
+      Map<Integer, HeldChange> instead = new LinkedHashMap<>();
+      for (HeldChange each : changes) {
+        if (each.child() != null) {
+          weight -= each.weight();
+          instead.put(
+              each.group(), HeldChange.ofAllChildren(each.id(), each.group(), each.ordinal()));
+        }
+      }
+      changes.removeIf(each -> each.child() != null);
+      instead.values().forEach(all -> append(all, changes));
     }
   }
 
@@ -93,7 +126,7 @@ final class HeldChanges implements AutoCloseable {
       release(changes -> {
         List<HeldChange> going = new ArrayList<>();
         for (HeldChange change : changes) {
-          if (!change.deletes() && which.test(change)) {
+          if (change.child() != null || (!change.deletes() && which.test(change))) {
             going.add(change);
           } else {
             rest.add(change);

@@ -104,7 +104,7 @@ final class HotItems {
       settle(key, wait);
       return logged;
     }
-    if (logged.removal() != null || isTakedown(logged)) {
+    if (logged.given() != null || isTakedown(logged)) {
       release(key);
       return logged;
     }
@@ -225,10 +225,11 @@ final class HotItems {
   }
 
   private static boolean isTakedown(LoggedRow logged) {
-    Change removal = logged.removal();
     GroupSpec group = logged.row().table().group();
-    return removal != null
-        ? removal.deletes() || group.required()
-        : !group.serveStale() && logged.row().hides();
+    return switch (logged.given()) {
+      case null -> !group.serveStale() && logged.row().hides();
+      case Change.Remove _ -> group.required();
+      case Change other -> other.deletes() || group.canHide();
+    };
   }
 }

@@ -32,6 +32,6 @@ final class LastVerdicts {
     if (verdict != null && verdict.hides()) {
       rows.put(parent, change.completedBy(verdict));
     }
-    return change.removal() == null ? null : last;
+    return change.given() == null ? null : last;
   }
 }

@@ -32,7 +32,10 @@ record Layout(
     List<Column> columns = table.columns();
     int[] indexes =
         columns.stream().map(Column::name).mapToInt(relation.columns()::indexOf).toArray();
-    boolean namesRows = relation.identity().contains(columns.getFirst().name());
+    String id = columns.getFirst().name();
+    ChildKey key = table.childKey();
+    boolean namesRows =
+        relation.identity().containsAll(key == null ? List.of(id) : key.identity(id));
     String flaw = namesRows ? null : "the replica identity of " + table.name() + " lacks its id";
     boolean retyped = false;
     for (int i = 0; i < indexes.length; i++) {

@@ -1,10 +1,13 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
@@ -21,7 +24,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +39,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogReader implements AutoCloseable {
   private static final Duration BATCH = Duration.ofMillis(20);
+
+  /** A round that waits for staging is longer, if the log has so much, to share that wait. */
+  private static final Duration ROUND = Duration.ofMillis(100);
+
   private static final Duration LOOK_PERIOD = Duration.ofMillis(3);
 
   /** One of no more rows mostly fits one batch, and is not worth a wait for staging. */
@@ -59,6 +68,8 @@ final class LogReader implements AutoCloseable {
   private final HeldChanges items;
   private final HeldChanges parents;
   private final Relations relations;
+  private final ChildHomes homes;
+  private final LoggedChildren children;
   private final LastVerdicts verdicts = new LastVerdicts();
   private final TableNames names;
   private final Map<Integer, Epoch.Truncation> truncations = new HashMap<>();
@@ -91,6 +102,8 @@ final class LogReader implements AutoCloseable {
             session.activity);
     relations = new Relations(session.tables);
     names = new TableNames(session);
+    homes = new ChildHomes(session);
+    children = new LoggedChildren(session, homes);
     hot = new HotItems(sink);
     rows = new Lookahead(session, hot);
     HeldChanges.Rules rules =
@@ -102,16 +115,35 @@ final class LogReader implements AutoCloseable {
   /** Reads until something fails. It reads on while earlier changes are being staged. */
   void run(LogStream stream, ServerText text)
       throws SQLException, IOException, InterruptedException {
-    PgOutput log = new PgOutput(stream, text, relations::mappedColumns);
+    // A round that is read ahead is parsed before its relations have been applied.
+    Relations parsed = new Relations(session.tables);
+    PgOutput log = new PgOutput(stream, text, parsed::mappedColumns);
+    boolean readsAhead = session.tables.stream().anyMatch(ChildHomes::areNeeded);
     long handedOver = 0;
     while (true) {
       PgOutput.Message message = log.next(sent.isEmpty() && hot.isEmpty());
       boolean idle = message == null;
       long began = System.nanoTime();
+      long bytes = 0;
+      List<PgOutput.Message> round = new ArrayList<>();
       while (message != null) {
-        apply(message);
-        previous = message;
-        message = System.nanoTime() - began < BATCH.toNanos() ? log.next(false) : null;
+        if (message instanceof PgOutput.Relation relation) {
+          parsed.describe(relation);
+        }
+        if (readsAhead) {
+          round.add(message);
+          bytes += weightOf(message);
+        } else {
+          apply(message);
+        }
+        boolean isOver =
+            bytes > MAX_HELD_WEIGHT
+                || System.nanoTime() - began > (readsAhead ? ROUND : BATCH).toNanos();
+        message = isOver ? null : log.next(false);
+      }
+      homes.readAhead(round);
+      for (PgOutput.Message each : round) {
+        apply(each);
       }
       rows.drain();
       hot.reached(committed);
@@ -127,6 +159,14 @@ final class LogReader implements AutoCloseable {
     }
   }
 
+  private static long weightOf(PgOutput.Message message) {
+    return message instanceof PgOutput.RowChange change
+        ? Stream.concat(Stream.ofNullable(change.before()), Stream.ofNullable(change.after()))
+            .mapToLong(Table::weightOf)
+            .sum()
+        : 0;
+  }
+
   private void acknowledge() throws InterruptedException {
     while (!sent.isEmpty() && sent.element().staged().isDone()) {
       Sent oldest = sent.remove();
@@ -134,6 +174,7 @@ final class LogReader implements AutoCloseable {
       session.outbid();
       if (oldest.proven()) {
         session.advance(oldest.through());
+        homes.reached(oldest.through());
       }
     }
   }
@@ -177,6 +218,7 @@ final class LogReader implements AutoCloseable {
       }
       case PgOutput.RowChange _, PgOutput.Other _ -> {}
     }
+    previous = message;
   }
 
   /**
@@ -218,7 +260,12 @@ final class LogReader implements AutoCloseable {
       }
       TableNames.Standing standing =
           inherited ? names.standingOf(layout, transaction) : TableNames.Standing.LIVE;
-      if (layout.names(change) && standing != TableNames.Standing.IDLE) {
+      if (layout.table().childKey() != null) {
+        // The snapshot makes up for an inherited change that is in any doubt.
+        if (layout.isAsMapped() && layout.flaw() == null && standing == TableNames.Standing.LIVE) {
+          applyToChild(layout, change, version);
+        }
+      } else if (layout.names(change) && standing != TableNames.Standing.IDLE) {
         apply(layout, change, version, standing);
       }
     }
@@ -270,6 +317,38 @@ final class LogReader implements AutoCloseable {
       boolean isNew = moved || change.inserts();
       held.add(new HeldChange(id, group, ordinal, after.values(), isNew, lacksBase));
     }
+    makeRoomIn(held);
+  }
+
+  private void applyToChild(Layout layout, PgOutput.RowChange change, Version version)
+      throws IOException, InterruptedException {
+    firstEdit = Math.min(firstEdit, ordinal);
+    Table.Tuple before = layout.tuple(change.before(), null, version);
+    Table.Tuple after = layout.tuple(change.after(), before, version);
+    if (after != null && after.values()[0] != null) {
+      var _ = idOf(after);
+    }
+    boolean lacksBase =
+        !layout.isWhole() || epoch.inherits(transaction.commit()) || !session.holdsOnlyThisEpoch();
+    try {
+      for (HeldChange held : children.of(before, after, change.inserts(), ordinal, lacksBase)) {
+        items.add(held);
+      }
+    } catch (InvalidInputException e) {
+      Table.Tuple row = requireNonNull(after != null ? after : before);
+      String reason = layout.table().mapping().table() + ": " + e.getMessage();
+      sink.reject(
+          row.abridged(),
+          new Rejection(
+              row.item(),
+              layout.table().group().id(),
+              row.item() == null ? null : version,
+              reason));
+    }
+    makeRoomIn(items);
+  }
+
+  private void makeRoomIn(HeldChanges held) throws IOException, InterruptedException {
     if (held.crowdsTheDisk()) {
       parents.releaseRows(
           parents.crowdsTheDisk() ? _ -> true : this::precedesTheItems, this::handOn);
@@ -295,8 +374,18 @@ final class LogReader implements AutoCloseable {
 
   private void handOn(List<HeldChange> ofOneId) throws InterruptedException {
     List<LoggedRow> changes = new ArrayList<>();
-    ofOneId.forEach(held -> changes.add(toStage(held)));
+    Map<Integer, List<HeldChange>> ofChildren = new TreeMap<>();
+    for (HeldChange held : ofOneId) {
+      if (held.child() == null) {
+        changes.add(toStage(held));
+      } else {
+        ofChildren.computeIfAbsent(held.group(), _ -> new ArrayList<>()).add(held);
+      }
+    }
     changes.removeIf(this::isTruncatedAway);
+    ofChildren.forEach((group, held) ->
+        changes.addAll(children.toStage(held, transaction, truncations.get(group))));
+    awaitUnreadChildren(changes);
     // The other rows are for the item that the owner's row leaves.
     changes.sort(Comparator.comparing(change -> !change.row().table().mapping().owns()));
     List<LoggedRow> all = new ArrayList<>();
@@ -310,12 +399,25 @@ final class LogReader implements AutoCloseable {
     rows.add(all);
   }
 
+  /** While the snapshot lacks children that could hide the item, the item owes them. */
+  private void awaitUnreadChildren(List<LoggedRow> changes) {
+    if (changes.isEmpty() || changes.getFirst().row().table().group().link() != null) {
+      return;
+    }
+    Table.Tuple row = changes.getFirst().row();
+    for (int group : session.unfilled) {
+      Change debt = new Change.Announce(row.id(), group, ReusedIds.askingAfter(row.place()));
+      Table.Tuple named = session.tableOf(group).naming(row.id(), row.place());
+      changes.add(new LoggedRow(named, transaction.xid(), false, debt));
+    }
+  }
+
   /** A verdict is staged all the same, since the sweep goes by it. */
   private boolean isTruncatedAway(LoggedRow change) {
     Epoch.Truncation truncation = truncations.get(change.group());
     Table.Tuple row = change.row();
     return truncation != null
-        && change.removal() == null
+        && change.given() == null
         && row.place().part(Epoch.ORDINAL_PART) < truncation.ordinal()
         && (row.table().mapping().owns() ? !row.hides() : !row.table().group().canHide());
   }
@@ -325,10 +427,9 @@ final class LogReader implements AutoCloseable {
     Version version = epoch.versionOf(transaction, held.ordinal());
     @Nullable Object[] values = held.values();
     if (values == null) {
-      Object[] onlyId = {held.id().toString()};
       Change removal =
           Context.removal(session.context.configuration(), held.id(), held.group(), version);
-      Table.Tuple row = new Table.Tuple(table, version, onlyId, false);
+      Table.Tuple row = table.naming(held.id(), version);
       return new LoggedRow(row, transaction.xid(), false, removal);
     }
     boolean creates = held.isNew() && table.mapping().owns();

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param xid its transaction
  * @param mustBeRead whether the log and staging together cannot tell all its values
- * @param removal what to stage if the row is deleted, and so has only its id
+ * @param given what to stage if the row has only its id: its removal, or a change of children
  */
-record LoggedRow(Table.Tuple row, long xid, boolean mustBeRead, @Nullable Change removal) {
+record LoggedRow(Table.Tuple row, long xid, boolean mustBeRead, @Nullable Change given) {
   LoggedRow(Table.Tuple row, long xid, boolean mustBeRead) {
     this(row, xid, mustBeRead, null);
   }
@@ -61,8 +61,8 @@ record LoggedRow(Table.Tuple row, long xid, boolean mustBeRead, @Nullable Change
 
   /** Its values or, if they must still be read, the announcement of its version. */
   Reading reading() {
-    if (removal != null) {
-      return Reading.of(row, removal);
+    if (given != null) {
+      return Reading.of(row, given);
     }
     if (!mustBeRead) {
       return row.reading(row.place(), versionToRead());

@@ -121,7 +121,10 @@ public final class PostgresSource implements Source {
 
   @Override
   public Optional<Check> audit(Context context, GroupSpec group, Activity activity) {
-    return Optional.of(new TableCheck(this, context, group, activity));
+    return Optional.of(
+        group.many()
+            ? new ChildCheck(this, context, group, activity)
+            : new TableCheck(this, context, group, activity));
   }
 
   /**

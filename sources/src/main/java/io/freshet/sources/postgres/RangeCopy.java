@@ -90,7 +90,7 @@ record RangeCopy(
     }
   }
 
-  private static int nextLimit(List<Table.Tuple> rows) {
+  static int nextLimit(List<Table.Tuple> rows) {
     long weight = rows.stream().mapToLong(Table.Tuple::weight).sum();
     return Math.clamp(TableReader.RESULT_BYTES * rows.size() / weight, 1, LARGEST_PAGE);
   }

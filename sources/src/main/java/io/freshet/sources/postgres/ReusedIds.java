@@ -127,6 +127,10 @@ record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCre
   /** Null if the group needs nothing. */
   private @Nullable Change filling(Change.Versioned creation, Row row, int group) {
     Cell cell = row.cell(group);
+    if (requireNonNull(context.configuration().group(group)).many()) {
+      // A tombstone keeps its children current, and is swept too.
+      return null;
+    }
     if (!row.isDeleted() && (cell.changedAt() == 0 || cell.latest() != null)) {
       return null;
     }

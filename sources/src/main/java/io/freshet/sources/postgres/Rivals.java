@@ -57,6 +57,15 @@ final class Rivals implements WriteStep {
       if (!(changes.get(i) instanceof Change.Versioned change) || winner == null) {
         continue;
       }
+      if (requireNonNull(context.configuration().group(change.group())).many()) {
+        // Some children may lose while others apply, and the group's version tells of the highest.
+        if (result.outcome() != Outcome.DELETED
+            && winner.part(0) > epoch.number()
+            && winner.part(0) <= Slots.HIGHEST_RIVAL) {
+          highest.accumulateAndGet(winner, Version::max);
+        }
+        continue;
+      }
       if (result.outcome() == Outcome.CONFLICT && !change.version().isAfter(winner)) {
         ties.put(i, change);
       }

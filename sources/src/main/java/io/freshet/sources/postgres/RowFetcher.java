@@ -12,6 +12,7 @@ import io.freshet.sources.resolve.Endpoint;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
+import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -37,6 +38,12 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
    * @param firstCommit the position of the first that the log has delivered
    */
   private record Unshown(Set<Long> xids, long firstCommit) {
+    void requireShown(Version debt) {
+      if (holdsUp(debt)) {
+        throw new UnavailableException("its transaction is in the log, but does not show yet");
+      }
+    }
+
     /** A debt that names no transaction may be for the row of any commit up to its own. */
     boolean holdsUp(Version debt) {
       return debt.part(XID_PART) != 0
@@ -70,10 +77,13 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     debts.forEach(debt -> session.owedRows.note(table, debt.id()));
     Set<Long> writers = table.openWriters(connection);
     Unshown open = new Unshown(writers, session.recentCommits.firstAmong(writers));
+    TableReader reader = new TableReader(connection, table, session.epoch.snapshotVersion());
     List<Supplier<Change>> answers;
     try {
-      answers =
-          read(new TableReader(connection, table, session.epoch.snapshotVersion()), debts, open);
+      if (table.childKey() != null) {
+        return readChildren(reader, debts, open);
+      }
+      answers = read(reader, debts, open);
     } catch (SQLException e) {
       if (Database.isBadValue(e)) {
         throw new Endpoint.RefusedException(Activity.describe(e));
@@ -118,24 +128,52 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
       for (ItemId id : found.asked()) {
         try {
           Change answer = answer(debts.get(answers.size()), found.rows().get(id), open);
-          bytes += answer instanceof Change.Valued value ? value.fields().bytes().length : 0;
+          bytes += answer.valueBytes();
           answers.add(() -> answer);
         } catch (InvalidInputException | UnavailableException e) {
           answers.add(new Failing(e));
         }
       }
     }
-    while (answers.size() < ids.size()) {
+    return filledUp(answers, ids.size());
+  }
+
+  private static List<Supplier<Change>> filledUp(List<Supplier<Change>> answers, int size) {
+    while (answers.size() < size) {
       answers.add(
           new Failing(new UnavailableException("large rows before it are still being read")));
     }
     return answers;
   }
 
-  private Change answer(Staging.Debt debt, Table.@Nullable Tuple row, Unshown open) {
-    if (open.holdsUp(debt.version())) {
-      throw new UnavailableException("its transaction is in the log, but does not show yet");
+  private List<Supplier<Change>> readChildren(
+      TableReader reader, List<Staging.Debt> debts, Unshown open)
+      throws SQLException, InterruptedException {
+    ChildReader.Families families =
+        new ChildReader(reader).of(debts.stream().map(Staging.Debt::id).toList());
+    session.watermark.catchUp(reader.connection());
+    Origin origin = Origin.live(session.activity.name());
+    ReadChildren children =
+        new ReadChildren(session.plainContext(), session.activity, origin, table);
+    Map<ItemId, Version> payable = new HashMap<>();
+    Map<ItemId, Supplier<Change>> answers = new HashMap<>();
+    for (Staging.Debt debt : debts.subList(0, families.asked().size())) {
+      try {
+        open.requireShown(debt.version());
+        families.of(debt.id()).forEach(Table.Tuple::fields);
+        payable.put(debt.id(), debt.version());
+      } catch (InvalidInputException | UnavailableException e) {
+        answers.put(debt.id(), new Failing(e));
+      }
     }
+    children.paying(families, payable).forEach(paid -> answers.put(paid.id(), () -> paid));
+    List<Supplier<Change>> inOrder = new ArrayList<>();
+    families.asked().forEach(id -> inOrder.add(requireNonNull(answers.get(id))));
+    return filledUp(inOrder, debts.size());
+  }
+
+  private Change answer(Staging.Debt debt, Table.@Nullable Tuple row, Unshown open) {
+    open.requireShown(debt.version());
     int group = table.group().id();
     if (row != null) {
       return new Change.Put(debt.id(), group, debt.version(), row.fields());

@@ -32,7 +32,8 @@ record RowLives(List<Table> tables, @Nullable Life ofOtherTables) {
   }
 
   private Change named(Change change) {
-    if (!(change instanceof Change.Versioned)) {
+    if (!(change instanceof Change.Versioned)
+        || Table.feeding(change.group(), tables).group().many()) {
       return change;
     }
     TableMapping mapping = Table.feeding(change.group(), tables).mapping();

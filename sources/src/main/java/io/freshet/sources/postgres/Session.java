@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Version;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.children.FirstFill;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -16,6 +17,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,9 @@ final class Session {
   final Watermark watermark = new Watermark();
   final RecentCommits recentCommits = new RecentCommits();
   final OwedRows owedRows = new OwedRows();
+
+  /** The groups of children that can hide items, and that no snapshot has copied yet. */
+  final Set<Integer> unfilled = new CopyOnWriteArraySet<>();
 
   final Connector connector;
 
@@ -106,6 +112,16 @@ final class Session {
   /** Waits until the epoch may have left {@link Epoch.Phase#STREAM}. */
   void awaitOtherPhase() throws InterruptedException {
     phaseChanges.acquire();
+  }
+
+  /** Its writes take none of the steps that the changes of items take. */
+  Context plainContext() {
+    return connector.context;
+  }
+
+  /** No change at or below it will reach staging for the first time; null during a snapshot. */
+  @Nullable Version settled() {
+    return hasSwept() ? Version.of(epoch.number(), watermark.acknowledged(), 0) : null;
   }
 
   Table tableOf(int group) {
@@ -183,6 +199,11 @@ final class Session {
   void run(Connection replication) throws SQLException, IOException, InterruptedException {
     if (wasRewritten(catalog.storage())) {
       return;
+    }
+    for (Table table : tables) {
+      if (new FirstFill(context, activity.name(), table.group()).isDue()) {
+        unfilled.add(table.group().id());
+      }
     }
     recentCommits.begin(replication, tables);
     Lookout look = new Lookout(connect(), replication.unwrap(PGConnection.class).getBackendPID());

@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -274,7 +275,11 @@ final class Slots {
         unborn,
         epoch -> {
           Epoch started = epoch.startedAt(start, slotAt);
-          return copied && whole != null ? started.keeping(whole, catalog.storage()) : started;
+          // A child table's inherited changes count on a snapshot.
+          IntPredicate mayKeep = group -> Table.feeding(group, catalog.tables()).childKey() == null;
+          return copied && whole != null
+              ? started.keeping(whole, catalog.storage(), mayKeep)
+              : started;
         });
   }
 
@@ -353,5 +358,14 @@ final class Slots {
         "select pg_terminate_backend(active_pid, 2000) from pg_replication_slots"
             + " where slot_name = ? and active",
         slot);
+  }
+
+  /** The present epoch, if staging may be compared with the tables. */
+  Epoch streaming() throws InterruptedException {
+    Epoch epoch = current();
+    if (epoch == null || epoch.phase() != Epoch.Phase.STREAM) {
+      throw new UnavailableException("the source is taking a snapshot, or is paused");
+    }
+    return epoch;
   }
 }

@@ -2,13 +2,16 @@ package io.freshet.sources.postgres;
 
 import com.google.common.collect.Iterables;
 import io.freshet.model.Gap;
+import io.freshet.model.ItemId;
 import io.freshet.model.config.Names;
+import io.freshet.sources.children.FirstFill;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Backoff;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -87,20 +90,31 @@ final class Snapshot {
       String after = from.after();
       // No item is served before its owner's row, so none is served without its other rows.
       for (Table table :
-          session.tables.stream()
-              .sorted(Comparator.comparing(each -> each.mapping().owns()))
-              .toList()) {
+          session.tables.stream().sorted(Comparator.comparingInt(Snapshot::turnOf)).toList()) {
         if (!done.contains(table.group().id())) {
           awaitOpenWriters(connection, table);
           List<Integer> before = List.copyOf(done);
-          new TableCopy(session, connection, table, after)
-              .run(reached -> session.update(epoch -> epoch.at(new Epoch.Cursor(before, reached))));
+          TableCopy.Checkpoint checkpoint =
+              reached -> session.update(epoch -> epoch.at(new Epoch.Cursor(before, reached)));
+          if (table.childKey() == null) {
+            new TableCopy(session, connection, table, after).run(checkpoint);
+          } else {
+            new ChildCopy(session, connection, table).run(after, checkpoint);
+          }
+          if (session.unfilled.contains(table.group().id())) {
+            new FirstFill(session.context, session.activity.name(), table.group()).end();
+            session.unfilled.remove(table.group().id());
+          }
           done.add(table.group().id());
           after = null;
           session.update(epoch -> epoch.at(new Epoch.Cursor(List.copyOf(done), null)));
         }
       }
     }
+  }
+
+  private static int turnOf(Table table) {
+    return table.mapping().owns() ? 2 : table.group().many() && table.group().canHide() ? 0 : 1;
   }
 
   /**
@@ -122,6 +136,11 @@ final class Snapshot {
   private @Nullable String sweepTables(Epoch epoch) throws InterruptedException {
     standingTakedowns = 0;
     for (Table table : session.tables) {
+      if (table.childKey() != null) {
+        new ChildSweep(session, table.group(), epoch.floor(table.group().id()))
+            .run(epoch.phase() == Epoch.Phase.SWEEP_APPROVED, ids -> noteStanding(table, ids));
+        continue;
+      }
       LeftBehind rows =
           new LeftBehind(
               epoch.floor(table.group().id()), Sweep.mayHide(session.context, table.group()));
@@ -132,11 +151,7 @@ final class Snapshot {
                   .map(each -> rows.pardon(each.getKey(), each.getValue()))
                   .toList();
             }
-            standingTakedowns += takedowns.size();
-            example =
-                Names.quote(Iterables.getLast(takedowns.keySet()).toString())
-                    + " in "
-                    + table.name();
+            noteStanding(table, takedowns.keySet());
             return List.of();
           };
       var _ =
@@ -148,6 +163,11 @@ final class Snapshot {
         : ("%d takedowns, such as that of %s, have lost their rows without a DELETE. They stand,"
                 + " and live changes go on. Put the rows back, or resume the source to lift them")
             .formatted(standingTakedowns, example);
+  }
+
+  private void noteStanding(Table table, Collection<ItemId> takedowns) {
+    standingTakedowns += takedowns.size();
+    example = Names.quote(Iterables.getLast(takedowns).toString()) + " in " + table.name();
   }
 
   /** While it is paused it looks again now and then, since the rows may have come back. */

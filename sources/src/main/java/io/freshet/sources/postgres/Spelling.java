@@ -20,7 +20,7 @@ final class Spelling {
   static Table settle(Table table, List<Table> all) {
     List<Column> columns = new ArrayList<>(table.columns());
     columns.set(0, key(table).foldedBy(ofIds(table, all)));
-    for (int i = 1; i < columns.size(); i++) {
+    for (int i = 1; i < table.endOfFields(); i++) {
       FieldSpec field = table.group().fields().get(i - 1);
       FieldRef place = new FieldRef(table.group().id(), field.id());
       Column column = columns.get(i);

@@ -6,12 +6,14 @@ import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Child;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.ChildrenJson;
 import io.freshet.model.json.Conversions;
 import io.freshet.model.json.FieldsReader;
 import io.freshet.model.json.Json;
@@ -22,6 +24,7 @@ import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,7 +40,8 @@ import tools.jackson.databind.node.ObjectNode;
  * A mapped table as the server has it.
  *
  * @param name quoted for SQL
- * @param columns the id's, then one for each field
+ * @param columns the id's, then one for each field, then those of a child table's key
+ * @param childKey null unless an item has many rows in it
  */
 record Table(
     TableMapping mapping,
@@ -45,7 +49,8 @@ record Table(
     String name,
     Name plainName,
     ServerText text,
-    List<Column> columns) {
+    List<Column> columns,
+    @Nullable ChildKey childKey) {
   /** As the log names a table. */
   record Name(String schema, String table) {}
 
@@ -137,7 +142,7 @@ record Table(
     Fields fields() {
       GroupSpec group = table.group();
       @Nullable Object[] fields = new Object[group.fieldSlots()];
-      for (int i = 1; i < values.length; i++) {
+      for (int i = 1; i < Math.min(values.length, table.endOfFields()); i++) {
         FieldSpec field = group.fields().get(i - 1);
         if (values[i] instanceof ServerText.Unreadable value) {
           throw new InvalidInputException(field.name() + ": " + value.why());
@@ -147,7 +152,52 @@ record Table(
                 ? table.columns().get(i).read(text, field, group)
                 : values[i];
       }
-      return FieldsReader.encode(fields);
+      Fields encoded = FieldsReader.encode(fields);
+      return group.many() ? ChildrenJson.single(encoded, group) : encoded;
+    }
+
+    /** The texts of a child's key columns. */
+    List<String> keyTexts() {
+      List<String> texts = new ArrayList<>();
+      for (int i = table.endOfFields(); i < values.length; i++) {
+        if (!(values[i] instanceof String text)) {
+          throw new InvalidInputException(
+              "the key column " + table.columns().get(i).quoted() + " cannot be read as text");
+        }
+        texts.add(text);
+      }
+      return texts;
+    }
+
+    /** What tells a child from the others of its item. */
+    String childKey() {
+      List<String> texts = keyTexts();
+      List<String> parts = new ArrayList<>();
+      for (int i = 0; i < texts.size(); i++) {
+        Column column = table.columns().get(table.endOfFields() + i);
+        if (!column.name().equals(table.mapping().idColumn())) {
+          parts.add(column.id(texts.get(i)));
+        }
+      }
+      return Child.keyOf(parts);
+    }
+
+    /** It is owed if it does not fit. */
+    Child asChild(String key, Version version) {
+      try {
+        return Child.live(key, version, fields());
+      } catch (InvalidInputException unfit) {
+        return Child.owed(key, version);
+      }
+    }
+
+    /** Null if the child belongs to no item, or to an id that no item can have. */
+    @Nullable ItemId item() {
+      try {
+        return values[0] == null ? null : id();
+      } catch (InvalidInputException unusable) {
+        return null;
+      }
     }
 
     /** Hands the row to a sink as a put, a creation or an amendment, or as a dead letter. */
@@ -184,7 +234,12 @@ record Table(
           place.part(1),
           place.part(2),
           table.group().name(),
-          Hashing.farmHashFingerprint64().hashString(String.valueOf(idText()), UTF_8));
+          Hashing.farmHashFingerprint64().hashString(idText() + childSuffix(), UTF_8));
+    }
+
+    /** A snapshot gives all of an item's children one place. */
+    private String childSuffix() {
+      return table.childKey() == null ? "" : Arrays.toString(values);
     }
 
     @Override
@@ -213,7 +268,17 @@ record Table(
   }
 
   Table withColumns(List<Column> others) {
-    return new Table(mapping, oid, name, plainName, text, others);
+    return new Table(mapping, oid, name, plainName, text, others, childKey);
+  }
+
+  /** A row that has only an id. */
+  Tuple naming(ItemId id, Version place) {
+    return new Tuple(this, place, new Object[] {id.toString()}, false);
+  }
+
+  /** The place among its columns after the last that fills a field. */
+  int endOfFields() {
+    return 1 + mapping.columns().size();
   }
 
   GroupSpec group() {

@@ -12,7 +12,6 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
-import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.audit.Place;
 import io.freshet.sources.stream.Sink;
@@ -62,7 +61,7 @@ final class TableCheck implements Check {
 
   @Override
   public Page page(Place place, int rows, Mode mode) throws InterruptedException, SQLException {
-    Epoch epoch = streaming();
+    Epoch epoch = slots.streaming();
     try (Connection connection =
         source.database.connect(activity.secrets(), Connector.QUERY_PATIENCE)) {
       Table table = source.table(connection, epoch, group.id());
@@ -156,14 +155,6 @@ final class TableCheck implements Check {
 
   private boolean isOwner() {
     return group.id() == context.configuration().owner();
-  }
-
-  private Epoch streaming() throws InterruptedException {
-    Epoch epoch = slots.current();
-    if (epoch == null || epoch.phase() != Epoch.Phase.STREAM) {
-      throw new UnavailableException("the source is taking a snapshot, or is paused");
-    }
-    return epoch;
   }
 
   /** How many groups have no value to compare, and will get none until their rows are corrected. */

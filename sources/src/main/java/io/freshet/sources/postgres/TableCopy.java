@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class TableCopy {
   private static final Logger LOG = LoggerFactory.getLogger(TableCopy.class);
 
-  private static final int FIRST_PAGE = 100;
+  static final int FIRST_PAGE = 100;
 
   /** A range takes about one turn of a {@link RangeCopy}. */
   private static final int PAGES_A_RANGE = 25;
@@ -43,7 +43,7 @@ final class TableCopy {
   private static final int RANGES_AHEAD_A_READER = 4;
 
   private static final long REST_NANOS = Duration.ofSeconds(30).toNanos();
-  private static final long CHECKPOINT_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+  static final long CHECKPOINT_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Takes the cursor up to which the table is durable. */
   interface Checkpoint {

@@ -30,12 +30,18 @@ record TableMapping(
     List<FieldRef> links,
     @Nullable FieldSpec life) {
   static TableMapping read(Setting entry, Configuration configuration) {
-    entry.allowOnly("table", "group", "id", "columns", "life");
+    entry.allowOnly("table", "group", "id", "columns", "life", "many");
     GroupSpec group = Settings.writtenGroup(entry.get("group"), configuration);
     if (group.lookup() != null) {
       throw entry
           .get("group")
           .error("the change log numbers " + group.name() + ", so it cannot have a lookup too");
+    }
+    if (group.many() && entry.get("life").isGiven()) {
+      throw entry.get("life").error("children belong to whichever item has their id");
+    }
+    if (entry.get("many").flagOr(group.many()) != group.many()) {
+      throw entry.get("many").error("group " + group.name() + " holds children");
     }
     String[] fields = group.fields().stream().map(FieldSpec::name).toArray(String[]::new);
     Setting columns = Settings.optionalBlock(entry.get("columns"), fields);

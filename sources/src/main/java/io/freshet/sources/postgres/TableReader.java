@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,7 @@ record TableReader(Connection connection, Table table, Version place) {
   /**
    * @param matched how many rows the query would have given with no bound
    */
-  private record Line(Table.Tuple row, long writer, int matched) {}
+  record Line(Table.Tuple row, long writer, int matched) {}
 
   /**
    * @param cursor an earlier page's; null for the first
@@ -204,7 +205,7 @@ record TableReader(Connection connection, Table table, Version place) {
     return all;
   }
 
-  private String among() {
+  String among() {
     Column key = table.columns().getFirst();
     return key.quoted() + " " + key.operator("=") + " any(?)";
   }
@@ -233,8 +234,8 @@ record TableReader(Connection connection, Table table, Version place) {
   }
 
   /** Null if the server refuses a value: an id, or one of a row that it cannot compute or send. */
-  private @Nullable List<Line> selectUnlessRefused(
-      String condition, int limit, String... parameters) throws SQLException {
+  @Nullable List<Line> selectUnlessRefused(String condition, int limit, String... parameters)
+      throws SQLException {
     try {
       return select(condition, limit, parameters);
     } catch (SQLException e) {
@@ -271,16 +272,26 @@ record TableReader(Connection connection, Table table, Version place) {
   }
 
   /** A reader of the id and these columns. */
-  private TableReader only(Column... others) {
+  TableReader only(Column... others) {
     List<Column> columns = Lists.asList(table.columns().getFirst(), others);
     return new TableReader(connection, table.withColumns(columns), place);
   }
 
-  private static boolean isCut(List<Line> lines) {
+  static boolean isCut(List<Line> lines) {
     return !lines.isEmpty() && lines.size() < lines.getFirst().matched();
   }
 
   private List<Line> select(String condition, int limit, String... parameters) throws SQLException {
+    return select(List.of(0), RESULT_BYTES, condition, limit, parameters);
+  }
+
+  /**
+   * @param order the places of the columns to sort by
+   * @param bytes the result ends with the row that passes this
+   */
+  List<Line> select(
+      List<Integer> order, long bytes, String condition, int limit, String... parameters)
+      throws SQLException {
     StringJoiner inner = new StringJoiner(", ");
     StringJoiner sizes = new StringJoiner(" + ");
     StringJoiner outer = new StringJoiner(", ");
@@ -293,15 +304,28 @@ record TableReader(Connection connection, Table table, Version place) {
           .add(fits)
           .add("case when " + fits + " then " + table.text().select("c" + i) + " end as v" + i);
     }
+    String byName = order.stream().map(i -> "c" + i).collect(Collectors.joining(", "));
+    String byPlace =
+        order.stream().map(i -> Integer.toString(2 + 2 * i)).collect(Collectors.joining(", "));
     String sql =
         """
         select writer, matched, %s from (
           select *, count(*) over () as matched,
-            sum(%s) over (order by c0 rows between unbounded preceding and 1 preceding) as before
-          from (select xmin::text as writer, %s from %s where %s order by 2 limit %s) picked) summed
-        where coalesce(before, 0) < %s order by c0
+            sum(%s) over (order by %s rows between unbounded preceding and 1 preceding) as before
+          from (select xmin::text as writer, %s from %s where %s order by %s limit %s) picked) summed
+        where coalesce(before, 0) < %s order by %s
         """
-            .formatted(outer, sizes, inner, table.name(), condition, limit, RESULT_BYTES);
+            .formatted(
+                outer,
+                sizes,
+                byName,
+                inner,
+                table.name(),
+                condition,
+                byPlace,
+                limit,
+                bytes,
+                byName);
     return Database.query(connection, sql, this::line, parameters);
   }
 

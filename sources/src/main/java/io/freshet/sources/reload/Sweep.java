@@ -153,12 +153,15 @@ public record Sweep(
         && !(owns() && item.row().isDeleted());
   }
 
-  /** The ban for whose sake a withdrawal kept these fields may have ended since. */
+  /**
+   * The ban for whose sake a withdrawal kept these fields may have ended since. A withdrawn child's
+   * item may not have heard yet.
+   */
   private boolean wasKeptToHide(Cell cell) {
     return !owns()
         && cell.isWithdrawn()
         && cell.owed() == null
-        && !Fields.EMPTY.equals(cell.fields());
+        && !(Fields.EMPTY.equals(cell.fields()) && cell.marks().lineage().formerItems().isEmpty());
   }
 
   private void withdraw(Map<ItemId, Cell> gone) throws InterruptedException {

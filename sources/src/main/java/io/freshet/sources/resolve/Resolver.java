@@ -274,7 +274,7 @@ public final class Resolver implements Running {
   }
 
   private CompletableFuture<WriteResult> stage(Change answer) {
-    int bytes = answer instanceof Change.Valued valued ? valued.fields().bytes().length : 0;
+    int bytes = answer.valueBytes();
     CompletableFuture<WriteResult> written =
         unstagedBytes.addAndGet(bytes) > MAX_UNSTAGED_BYTES
             ? failedFuture(new UnavailableException("staging is behind with the answers"))

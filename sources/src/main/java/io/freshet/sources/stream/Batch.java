@@ -3,6 +3,7 @@ package io.freshet.sources.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Change;
+import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.LogEvent;
@@ -121,7 +122,7 @@ final class Batch {
   private void add(Change change, Event event, int wave) {
     events++;
     eventBytes += event.bytes();
-    bytes += bytesOf(change);
+    bytes += change.valueBytes();
     if (change instanceof Change.Versioned named) {
       Change first = statements.putIfAbsent(Statement.of(named), change);
       if (first != null && !first.equals(change)) {
@@ -278,10 +279,6 @@ final class Batch {
     return true;
   }
 
-  static int bytesOf(Change change) {
-    return change instanceof Change.Valued value ? value.fields().bytes().length : 0;
-  }
-
   private static boolean endsOrStartsItem(Change change) {
     return change instanceof Change.Create
         || change instanceof Change.AnnounceCreation
@@ -373,6 +370,17 @@ final class Batch {
     }
     ItemId id = next.id();
     int group = next.group();
+    if (first instanceof Change.Children some && next instanceof Change.Children more) {
+      return some.extent() == Extent.SOME && more.extent() == Extent.SOME
+          ? new Change.Children(
+              id,
+              group,
+              more.version(),
+              Stream.concat(some.children().stream(), more.children().stream()).toList(),
+              Extent.SOME,
+              more.settled())
+          : null;
+    }
     if (!(next instanceof Change.Put || next instanceof Change.Amend)) {
       boolean replaces = first instanceof Change.Put || first instanceof Change.Announce;
       return replaces && next instanceof Change.Announce ? next : null;

@@ -107,7 +107,7 @@ public final class Sink implements AutoCloseable {
       Change change = refusal == null ? reading.change() : refusal.announcement(reading.event());
       if (change != null) {
         entries.add(new Batch.Entry(change, reading.event()));
-        bytes += Batch.bytesOf(change);
+        bytes += change.valueBytes();
       }
     }
     boolean isTooLarge = bytes > MAX_BYTES_TOGETHER;
@@ -124,7 +124,7 @@ public final class Sink implements AutoCloseable {
   }
 
   private static Batch.Entry announced(Batch.Entry entry) {
-    return entry.change() instanceof Change.Versioned value && Batch.bytesOf(value) > 0
+    return entry.change() instanceof Change.Versioned value && value.valueBytes() > 0
         ? new Batch.Entry(value.asAnnouncement(), entry.event())
         : entry;
   }

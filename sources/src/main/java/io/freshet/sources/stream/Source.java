@@ -39,6 +39,11 @@ public interface Source {
    */
   default void requireSoundAfter(JsonNode earlier) {}
 
+  /** The context in which the ids of its events and its letters are written and read. */
+  default Context viewOf(Context cluster, Activity activity) {
+    return cluster;
+  }
+
   /** Starts the connector, which keeps trying until it is closed. */
   Running start(Context context, Activity activity, Errands errands);
 

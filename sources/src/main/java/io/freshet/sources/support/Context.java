@@ -92,6 +92,19 @@ public record Context(
         configuration, clusterId, shardCount, staging, metadata, other, wakeUps, scratch);
   }
 
+  /** The context in which a group's ids are the keys of its children's own rows. */
+  public Context ofChildRows(GroupSpec many) {
+    return new Context(
+        configuration.ofChildRows(many),
+        clusterId,
+        shardCount,
+        staging,
+        metadata,
+        writer,
+        wakeUps,
+        scratch);
+  }
+
   public int shards() {
     return shardCount.getAsInt();
   }

@@ -71,13 +71,17 @@ public record JsonMapping(
     if (byField) {
       fields.allowOnly(group.fields().stream().map(FieldSpec::name).toArray(String[]::new));
     }
-    Map<FieldSpec, JsonPath> places = new LinkedHashMap<>();
-    for (FieldSpec field : group.fields()) {
-      places.put(field, JsonPath.read(fields.get(field.name()), field.name()));
-    }
     JsonPath id = JsonPath.read(paths.get("id"), usualId);
     JsonPath version = JsonPath.read(paths.get("version"), "version");
     JsonPath container = byField ? JsonPath.of(".") : JsonPath.read(fields, usualContainer);
+    Map<FieldSpec, JsonPath> places = new LinkedHashMap<>();
+    for (FieldSpec field : group.fields()) {
+      places.put(
+          field,
+          field.name().equals(GroupSpec.ITEM)
+              ? within(container, id, paths.get("id"))
+              : JsonPath.read(fields.get(field.name()), field.name()));
+    }
     List<JsonPointer> ofFields =
         places.values().stream().map(place -> container.pointer().append(place.pointer())).toList();
     JsonPath deleted = flag(paths, "deleted", ofFields);
@@ -100,6 +104,16 @@ public record JsonMapping(
         places,
         group,
         drift);
+  }
+
+  /** A child's own row has its item's id as a field. */
+  private static JsonPath within(JsonPath container, JsonPath id, Setting place) {
+    String prefix = container.text().equals(".") ? "" : container.text() + ".";
+    if (!place.isGiven() || !id.text().startsWith(prefix)) {
+      throw place.error(
+          "name the column that has the child's item, such as " + prefix + "video_id");
+    }
+    return JsonPath.of(id.text().substring(prefix.length()));
   }
 
   /**

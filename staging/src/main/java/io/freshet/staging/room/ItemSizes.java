@@ -2,8 +2,10 @@ package io.freshet.staging.room;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Child;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.json.FieldsReader;
 import io.freshet.staging.rules.FieldEdits;
 import io.freshet.staging.shard.LargeCopies;
 import io.freshet.staging.shard.Rows;
@@ -55,7 +57,10 @@ final class ItemSizes {
   /** One that adds nothing always fits. */
   Fit check(Change change, Rows rows) {
     last = null;
-    int sent = ItemSlots.valuesOf(change).bytes().length;
+    int sent =
+        change instanceof Change.Children some
+            ? some.valueBytes()
+            : ItemSlots.valuesOf(change).bytes().length;
     long ordinary = LargeCopies.ordinaryBytes(limit);
     boolean isLarge =
         sent > ordinary
@@ -119,6 +124,8 @@ final class ItemSizes {
   private static boolean merges(Change change) {
     return switch (change.unplaced()) {
       case Change.Patch _, Change.Amend _ -> true;
+      case Change.Children some ->
+          some.children().stream().anyMatch(child -> child.state() == Child.State.LIVE);
       case Change.Replay replay -> merges(replay.change());
       default -> false;
     };
@@ -131,6 +138,11 @@ final class ItemSizes {
       return sent.bytes().length;
     }
     Fields stored = held.row.cell(change.group()).valueOrEmpty(held);
+    if (change instanceof Change.Children some) {
+      // Only the rules know which children are new. A group's own limit bounds the error.
+      int kept = some.extent() == Change.Children.Extent.SOME ? stored.bytes().length : 0;
+      return Math.min(kept + some.valueBytes(), FieldsReader.MAX_GROUP_BYTES);
+    }
     return (change.unplaced() instanceof Change.Patch
             ? FieldEdits.patch(stored, sent)
             : FieldEdits.amend(stored, sent))

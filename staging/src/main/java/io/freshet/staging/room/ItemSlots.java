@@ -65,6 +65,8 @@ public final class ItemSlots {
   static Fields valuesOf(Change change) {
     return switch (change.unplaced()) {
       case Change.Valued valued -> valued.fields();
+      case Change.Children some when !some.children().isEmpty() ->
+          some.children().getFirst().fields();
       case Change.Expect expect -> expect.fields();
       case Change.Add add -> add.amounts();
       case Change.Patch patch -> patch.fields();

@@ -8,6 +8,8 @@ import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
+import io.freshet.model.Change.Children.Extent;
+import io.freshet.model.Child;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
@@ -20,6 +22,7 @@ import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes as they travel and stand in the log, and the decisions that come back. */
@@ -51,8 +54,12 @@ public final class ChangeCodec {
 
   private static final int LOGGED = 24;
   private static final int OF_LIFE = 25;
+  private static final int CHILDREN = 30;
+  private static final int FORMER_ITEMS = 31;
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+  private static final List<Child.State> STATES = List.of(Child.State.values());
+  private static final List<Extent> EXTENTS = List.of(Extent.values());
 
   private ChangeCodec() {}
 
@@ -125,6 +132,20 @@ public final class ChangeCodec {
               saved.deletedAt());
       case Change.Rederive _ -> out.varint(REDERIVE);
       case Change.Seen _ -> out.varint(SEEN);
+      case Change.FormerItems former -> {
+        former.examined().writeTo(out.varint(FORMER_ITEMS));
+        out.varint(former.items().size());
+        former.items().forEach(item -> out.sized(item.utf8()));
+      }
+      case Change.Children some -> {
+        some.version().writeTo(out.varint(CHILDREN));
+        out.varint(some.children().size());
+        for (Child child : some.children()) {
+          child.version().writeTo(out.string(child.key()));
+          out.varint(STATES.indexOf(child.state())).sized(child.fields().bytes());
+        }
+        writeOptional(out.varint(EXTENTS.indexOf(some.extent())), some.settled());
+      }
     }
   }
 
@@ -203,6 +224,20 @@ public final class ChangeCodec {
       case RESTORE_CELL ->
           new Change.RestoreCell(id, Row.wrap(in.sized()).cell(group), optionalVersion(in));
       case REDERIVE -> new Change.Rederive(id, group);
+      case FORMER_ITEMS ->
+          new Change.FormerItems(
+              id,
+              group,
+              Version.readFrom(in),
+              Stream.generate(() -> ItemId.fromUtf8(in.sized())).limit(in.varint32()).toList());
+      case CHILDREN ->
+          new Change.Children(
+              id,
+              group,
+              Version.readFrom(in),
+              Stream.generate(() -> child(in)).limit(in.varint32()).toList(),
+              EXTENTS.get(in.varint32()),
+              optionalVersion(in));
       case SEEN -> new Change.Seen(id, group);
       default -> throw new IllegalStateException("unknown kind of change " + kind);
     };
@@ -259,6 +294,10 @@ public final class ChangeCodec {
 
   private static @Nullable Version optionalVersion(ByteReader in) {
     return in.varint() == 1 ? Version.readFrom(in) : null;
+  }
+
+  private static Child child(ByteReader in) {
+    return new Child(in.string(), Version.readFrom(in), STATES.get(in.varint32()), fields(in));
   }
 
   private static Fields fields(ByteReader in) {

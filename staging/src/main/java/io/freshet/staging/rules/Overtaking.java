@@ -56,6 +56,8 @@ public final class Overtaking<R> {
             && switch (change.unplaced()) {
               case Change.Announce _, Change.Withhold _ -> true;
               case Change.Valued valued -> group.hides(valued.fields());
+              case Change.Children some ->
+                  some.children().stream().anyMatch(child -> ChildRules.mayHide(group, child));
               case Change.Expect expect -> group.hides(expect.fields());
               case Change.Patch patch -> group.hides(patch.fields());
               default -> false;

@@ -3,7 +3,6 @@ package io.freshet.staging.rules;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Bytes;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -12,7 +11,6 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * UTF-8 has, so it cannot clash with an item, and is never served as one.
  */
 public final class Parents {
-  private static final byte MARK = (byte) 0xFF;
 
   /**
    * A token names a parent's home shard plus this, to say that the change must also have spread.
@@ -34,8 +31,7 @@ public final class Parents {
   private Parents() {}
 
   public static ItemId id(int group, byte[] name) {
-    return ItemId.fromUtf8(
-        Bytes.concat(new byte[] {MARK, (byte) (group >>> 8), (byte) group}, name));
+    return ItemId.apart(group, name);
   }
 
   /**
@@ -52,11 +48,11 @@ public final class Parents {
   }
 
   public static boolean isParent(ItemId id) {
-    return id.utf8()[0] == MARK;
+    return id.isApart();
   }
 
   public static ItemId nameOf(ItemId parent) {
-    return ItemId.fromUtf8(Arrays.copyOfRange(parent.utf8(), 3, parent.utf8().length));
+    return parent.name();
   }
 
   public static int groupOf(ItemId parent) {
@@ -112,6 +108,8 @@ public final class Parents {
       case Change.Remove remove ->
           new Change.Remove(parent, remove.group(), remove.version(), remove.pardons());
       case Change.Release release -> new Change.Release(parent, release.group(), release.stamp());
+      case Change.FormerItems former ->
+          new Change.FormerItems(parent, former.group(), former.examined(), former.items());
       case Change.Seen seen -> new Change.Seen(parent, seen.group());
       case Change.RestoreCell saved -> new Change.RestoreCell(parent, saved.cell(), null);
       default -> change;

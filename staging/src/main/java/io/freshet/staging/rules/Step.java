@@ -59,6 +59,10 @@ record Step(
     return new Step(configuration, changed, largeValues, bulk, sequence, edition, sender, place);
   }
 
+  Step under(Configuration other) {
+    return new Step(other, row, largeValues, bulk, sequence, edition, sender, place);
+  }
+
   Step sentWith(@Nullable KnownFields known) {
     return new Step(configuration, row, largeValues, bulk, sequence, edition, known, place);
   }

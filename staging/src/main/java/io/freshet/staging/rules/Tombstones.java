@@ -21,8 +21,14 @@ import org.jspecify.annotations.Nullable;
  * even if it misses one step.
  */
 record Tombstones(Step step) {
-  /** Whether a group's value outlives its item. Copies and derived values are made anew. */
+  /**
+   * Whether a group's value outlives its item. Copies and derived values are made anew. A source's
+   * children stay until it deletes them, as its table's rows do.
+   */
   boolean outlives(@Nullable GroupSpec group) {
+    if (group != null && group.many() && step.configuration().connectorOf(group) != null) {
+      return true;
+    }
     return group != null
         && step.configuration().indexes().stream()
             .map(index -> index.group(group.id()))

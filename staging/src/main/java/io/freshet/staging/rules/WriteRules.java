@@ -93,6 +93,15 @@ public final class WriteRules {
 
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
+    GroupSpec group = step.configuration().group(change.group());
+    if (group != null && group.many()) {
+      if (change.id().isApart()) {
+        return ChildRows.decide(step, group, change);
+      }
+      if (!(change instanceof Change.RestoreCell)) {
+        return decide(change, new ChildRules(step, group)::decide);
+      }
+    }
     return step.edition().isSince05()
         ? decide(change, new Lives(step)::decide)
         : decideInOneLife(change);
@@ -265,6 +274,7 @@ public final class WriteRules {
               : Decision.unchanged(Outcome.SUPERSEDED, cell.version());
       case Change.RestoreCell saved -> new Restores(step, group).restore(saved);
       case Change.Rederive _ -> rederive(group, cell);
+      case Change.Children _, Change.FormerItems _ -> throw new AssertionError("of the wrong kind");
     };
   }
 
@@ -279,6 +289,7 @@ public final class WriteRules {
           derived || group.link() != null ? null : "is neither derived nor linked";
       case Change.Remove _ when group.id() == step.configuration().owner() ->
           "owns items, so its rows are deleted and not removed";
+      case Change.Children _, Change.FormerItems _ -> "holds no children";
       case Change.Placed _, Change.OfLife _ -> null;
       case Change.Put _ when derived -> null;
       case Change _ when derived -> "is derived, so it takes only a put at its pending version";

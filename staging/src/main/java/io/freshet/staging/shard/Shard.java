@@ -520,6 +520,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   private void indexLinks(Rows.Held before, Row after, boolean bulk, Edition edition) {
     if (Parents.isParent(before.id)) {
+      GroupSpec group = requireNonNull(configuration).group(Parents.groupOf(before.id));
+      if (group != null && group.many()) {
+        // A child's own row is spread by its connector.
+        return;
+      }
       GroupSpec linked = edition.isSince05() ? linkedGroup(Parents.groupOf(before.id)) : null;
       ParentChange change =
           linked == null

@@ -136,8 +136,10 @@ public final class FaultsCommand implements Subcommand {
     if (rate < 1 || items < 1 || seconds < 1) {
       throw new InvalidInputException("--rate, --items and --seconds must be at least 1");
     }
-    if (workload == Workload.SWEEPS && (!urls.isEmpty() || leftOut.contains(Feature.CONNECTORS))) {
-      throw new InvalidInputException("--workload sweeps needs the connectors, and so no --url");
+    boolean needsTables = workload == Workload.SWEEPS || workload == Workload.CHILDREN;
+    if (needsTables && (!urls.isEmpty() || leftOut.contains(Feature.CONNECTORS))) {
+      throw new InvalidInputException(
+          "--workload " + workload + " needs the connectors, and so no --url");
     }
     Files.createDirectories(dir);
     if (!urls.isEmpty()) {
@@ -171,6 +173,8 @@ public final class FaultsCommand implements Subcommand {
       return "--upgrade-from";
     }
     if ((fault.needsMainLoad() && workload == Workload.SWEEPS)
+        // A snapshot copies one table after another, and so shows no transaction whole.
+        || (fault == Fault.LOSE_SLOT && workload == Workload.CHILDREN)
         || (fault == Fault.UPGRADE && workload != Workload.USUAL)) {
       return "the usual workload";
     }

@@ -18,6 +18,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.staging.LetterStore;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.WriteRules;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +56,14 @@ public class MemoryStaging implements Staging {
   @Override
   public synchronized CompletableFuture<List<WriteResult>> write(
       Configuration checkedAgainst, Origin origin, List<? extends Change> changes) {
-    return completedFuture(changes.stream().map(change -> apply(origin, change)).toList());
+    return completedFuture(
+        changes.stream()
+            .map(change ->
+                checkedAgainst.groups().stream().anyMatch(group -> group.id() == change.group() && group.isOfChildRows())
+                    ? Parents.address(change)
+                    : change)
+            .map(change -> apply(origin, change))
+            .toList());
   }
 
   private WriteResult apply(Origin origin, Change change) {
@@ -75,7 +83,7 @@ public class MemoryStaging implements Staging {
         ring.add(
             new Notice(sequence, change.id(), cell.group(), requireNonNull(decision.version())));
       }
-      if (row.isDeleted() || row.owedCells().isEmpty()) {
+      if (row.isDeleted() || change.id().isApart() || row.owedCells().isEmpty()) {
         owing.remove(change.id());
       } else {
         owing.add(change.id());
@@ -123,7 +131,8 @@ public class MemoryStaging implements Staging {
 
   @Override
   public CompletableFuture<Row> readParent(int group, ItemId name) {
-    return read(name);
+    GroupSpec spec = configuration.get().group(group);
+    return read(spec != null && spec.many() ? Parents.id(group, name.utf8()) : name);
   }
 
   @Override

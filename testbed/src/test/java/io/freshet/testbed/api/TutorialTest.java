@@ -45,7 +45,9 @@ class TutorialTest {
               found -> {
                 assertThat(hits(found)).containsExactlyInAnyOrder("a", "c");
                 assertThat(found).contains("name=Ada Bakes", "views=120", "score=0.9");
+                assertThat(found).contains("tag=baking,starter", "price=9.0,3.0");
               },
+              found -> assertThat(hits(found)).containsExactlyInAnyOrder("a", "b", "c", "d"),
               found -> assertThat(hits(found)).containsExactlyInAnyOrder("b", "d", "e"),
               found -> assertThat(hits(found)).hasSize(5),
               found -> {

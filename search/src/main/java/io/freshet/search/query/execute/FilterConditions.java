@@ -1,6 +1,7 @@
 package io.freshet.search.query.execute;
 
 import com.google.common.collect.Lists;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
@@ -8,9 +9,11 @@ import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Filter;
+import io.freshet.search.query.wire.Filters;
 import io.freshet.search.query.wire.KeywordBound;
 import io.freshet.search.query.wire.KeywordRange;
 import io.freshet.search.query.wire.NumberRange;
+import io.freshet.search.query.wire.SomeChild;
 import io.freshet.search.query.wire.Words;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,7 +68,7 @@ final class FilterConditions {
         yield segment -> DocSets.all(Lists.transform(parts, part -> part.in(segment)));
       }
       case NOT -> not(of(filter.getNot(), holds.underNegation()));
-      case ANY, NUMBERS, KEYWORDS, KEYWORD_RANGE, IDS -> {
+      case ANY, NUMBERS, KEYWORDS, KEYWORD_RANGE, IDS, SOME_CHILD -> {
         Set<Condition> ways = new LinkedHashSet<>();
         addWays(filter, holds, ways);
         yield any(ways);
@@ -78,6 +81,13 @@ final class FilterConditions {
     switch (filter.getKindCase()) {
       case KIND_NOT_SET, ALL, NOT -> ways.add(of(filter, holds));
       case ANY -> filter.getAny().getFiltersList().forEach(part -> addWays(part, holds, ways));
+      case SOME_CHILD -> {
+        ways.add(someChild(filter.getSomeChild()));
+        if (holds == Holds.POSSIBLY) {
+          ways.add(
+              pending(FieldId.newBuilder().setGroup(filter.getSomeChild().getGroup()).build()));
+        }
+      }
       case IDS ->
           ways.add(
               passing(
@@ -116,6 +126,45 @@ final class FilterConditions {
             ways);
       }
     }
+  }
+
+  /** The index finds the items whose lists have the values. Their records say which child has. */
+  private Condition someChild(SomeChild some) {
+    Condition listed = of(withoutNegations(some.getFilter()), Holds.SURELY);
+    if (isOneValue(some.getFilter())) {
+      return listed;
+    }
+    return segment -> {
+      DocSet candidates = listed.in(segment);
+      DocSet checked =
+          DocSets.passing(doc -> {
+            if (!segment.contents().docs().contains(doc) || !candidates.contains(doc)) {
+              return false;
+            }
+            deadline.check();
+            Fields children = segment.view().value(segment.ordinal(doc), some.getGroup());
+            return children != null && RecordFilter.hasChild(children, some.getFilter());
+          });
+      return DocSets.all(List.of(listed.in(segment), checked));
+    };
+  }
+
+  private static boolean isOneValue(Filter filter) {
+    return filter.hasAny()
+        ? filter.getAny().getFiltersList().stream().allMatch(FilterConditions::isOneValue)
+        : filter.hasNumbers() || filter.hasKeywords() || filter.hasKeywordRange();
+  }
+
+  /** One child may lack a value that its item's list has. */
+  private static Filter withoutNegations(Filter filter) {
+    Filter.Builder wider = filter.toBuilder();
+    if (filter.hasAll() || filter.hasAny()) {
+      Filters.Builder parts = filter.hasAll() ? wider.getAllBuilder() : wider.getAnyBuilder();
+      for (int i = 0; i < parts.getFiltersCount(); i++) {
+        parts.setFilters(i, withoutNegations(parts.getFilters(i)));
+      }
+    }
+    return filter.hasNot() ? Filter.getDefaultInstance() : wider.build();
   }
 
   private void addField(

@@ -5,17 +5,22 @@ import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.Numbers;
 import io.freshet.search.index.docs.DocBits;
+import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Counts the numbers below, between and from some edges. */
 final class RangeTally implements Counts.Tally {
   private final FieldRef field;
   private final long[] edges;
   private final long[] counts;
+  private final List<ItemFilter> buckets = new ArrayList<>();
+  private final Map<Integer, List<DocSet[]>> inBucketsByShard = new HashMap<>();
   private final BitTally byBits;
   private final Deadline deadline;
   private final int[] ordinals = new int[MatchCollector.BATCH];
@@ -27,7 +32,6 @@ final class RangeTally implements Counts.Tally {
     field = Segment.ref(facet.getField());
     edges = Longs.toArray(facet.getEdgesList());
     counts = new long[edges.length + 1];
-    List<ItemFilter> buckets = new ArrayList<>();
     long from = Long.MIN_VALUE;
     for (long edge : edges) {
       buckets.add(
@@ -42,7 +46,9 @@ final class RangeTally implements Counts.Tally {
 
   @Override
   public void add(Segment segment, DocBits matches) {
-    if (!byBits.count(segment, matches)) {
+    if (segment.view().storedKeywords(field) != null) {
+      countLists(segment, matches);
+    } else if (!byBits.count(segment, matches)) {
       Numbers values = segment.view().numbers(field);
       matches.forEach(doc -> {
         ordinals[waiting++] = segment.ordinal(doc);
@@ -51,6 +57,23 @@ final class RangeTally implements Counts.Tally {
         }
       });
       count(values);
+    }
+  }
+
+  /** An item counts once in each range that has one of its numbers. */
+  private void countLists(Segment segment, DocBits matches) {
+    List<DocSet[]> inBuckets =
+        inBucketsByShard.computeIfAbsent(
+            segment.shard(),
+            _ ->
+                buckets.stream()
+                    .map(each -> segment.view().passing(each, deadline::check))
+                    .toList());
+    for (int i = 0; i < counts.length; i++) {
+      int bucket = i;
+      DocSet within = inBuckets.get(i)[segment.leaf()];
+      deadline.check();
+      matches.forEach(doc -> counts[bucket] += within.contains(doc) ? 1 : 0);
     }
   }
 

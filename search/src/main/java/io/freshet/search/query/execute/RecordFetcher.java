@@ -165,7 +165,8 @@ public final class RecordFetcher {
     }
     @Nullable Object[] values = fields.toArray(0);
     for (int field = 0; field < values.length; field++) {
-      if (!wanted.get(field)) {
+      // The ledger of children says which value of each list is whose.
+      if (!wanted.get(field) && !(values[field] instanceof byte[])) {
         values[field] = null;
       }
     }

@@ -2,6 +2,8 @@ package io.freshet.search.query.execute;
 
 import com.google.protobuf.ByteString;
 import io.freshet.model.Cell;
+import io.freshet.model.Child;
+import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
 import io.freshet.search.index.IndexFields;
@@ -11,6 +13,7 @@ import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.KeywordRange;
 import io.freshet.search.query.wire.NumberRange;
+import io.freshet.search.query.wire.SomeChild;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -22,7 +25,23 @@ public final class RecordFilter {
    * @param record with the values of every group that the filter names
    */
   public static boolean passes(ItemRecord record, Filter filter) {
-    return holds(record, filter, Holds.SURELY);
+    return holds(new Item(record), filter, Holds.SURELY);
+  }
+
+  /** Whether one child in a group's value passes a filter on that group's fields. */
+  static boolean hasChild(Fields children, Filter filter) {
+    ChildList.Cursor child = new ChildList.Cursor(children);
+    Subject one =
+        (field, _, wanted) -> {
+          Object value = child.get(field.getField());
+          return value != null && wanted.test(value);
+        };
+    while (child.next()) {
+      if (child.state() == Child.State.LIVE && holds(one, filter, Holds.SURELY)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static ItemRecord hiddenUnless(ItemRecord record, Filter filter) {
@@ -31,18 +50,18 @@ public final class RecordFilter {
         : new ItemRecord(record.id(), ItemRecord.Visibility.HIDDEN, record.row());
   }
 
-  private static boolean holds(ItemRecord record, Filter filter, Holds how) {
+  private static boolean holds(Subject record, Filter filter, Holds how) {
     return switch (filter.getKindCase()) {
       case KIND_NOT_SET, ALL ->
           filter.getAll().getFiltersList().stream().allMatch(part -> holds(record, part, how));
       case ANY ->
           filter.getAny().getFiltersList().stream().anyMatch(part -> holds(record, part, how));
       case NOT -> !holds(record, filter.getNot(), how.underNegation());
-      case IDS -> filter.getIds().getIdsList().contains(ByteString.copyFrom(record.id().utf8()));
+      case IDS -> record instanceof Item item && item.isAmong(filter.getIds().getIdsList());
+      case SOME_CHILD -> record instanceof Item item && item.hasChild(filter.getSomeChild(), how);
       case NUMBERS -> {
         NumberRange range = filter.getNumbers();
-        yield hasValue(
-            record,
+        yield record.hasValue(
             range.getField(),
             how,
             value ->
@@ -50,15 +69,13 @@ public final class RecordFilter {
                     && IndexFields.toLong(value) <= range.getMax());
       }
       case KEYWORDS ->
-          hasValue(
-              record,
+          record.hasValue(
               filter.getKeywords().getField(),
               how,
               value -> filter.getKeywords().getValuesList().contains((String) value));
       case KEYWORD_RANGE -> {
         KeywordRange range = filter.getKeywordRange();
-        yield hasValue(
-            record,
+        yield record.hasValue(
             range.getField(),
             how,
             value ->
@@ -70,16 +87,37 @@ public final class RecordFilter {
     };
   }
 
-  private static boolean hasValue(
-      ItemRecord record, FieldId field, Holds how, Predicate<Object> wanted) {
-    Cell cell = record.row().cell(field.getGroup());
-    Fields fields = cell.fields();
-    if (fields == null) {
-      return cell.owed() != null && how == Holds.POSSIBLY;
+  /** An item, or one of its children. */
+  private interface Subject {
+    boolean hasValue(FieldId field, Holds how, Predicate<Object> wanted);
+  }
+
+  private record Item(ItemRecord record) implements Subject {
+    @Override
+    public boolean hasValue(FieldId field, Holds how, Predicate<Object> wanted) {
+      return inGroup(
+          field.getGroup(),
+          how,
+          fields -> {
+            Object value = fields.get(field.getField());
+            return value instanceof List<?> list
+                ? list.stream().anyMatch(wanted)
+                : value != null && wanted.test(value);
+          });
     }
-    Object value = fields.get(field.getField());
-    return value instanceof List<?> list
-        ? list.stream().anyMatch(wanted)
-        : value != null && wanted.test(value);
+
+    boolean isAmong(List<ByteString> ids) {
+      return ids.contains(ByteString.copyFrom(record.id().utf8()));
+    }
+
+    boolean hasChild(SomeChild some, Holds how) {
+      return inGroup(some.getGroup(), how, value -> RecordFilter.hasChild(value, some.getFilter()));
+    }
+
+    private boolean inGroup(int group, Holds how, Predicate<Fields> test) {
+      Cell cell = record.row().cell(group);
+      Fields fields = cell.fields();
+      return fields == null ? cell.owed() != null && how == Holds.POSSIBLY : test.test(fields);
+    }
   }
 }

@@ -76,6 +76,7 @@ final class FacetParser {
       case NUMBERS -> filter.getNumbers().getField().equals(field);
       case KEYWORDS -> filter.getKeywords().getField().equals(field);
       case KEYWORD_RANGE -> filter.getKeywordRange().getField().equals(field);
+      case SOME_CHILD -> isOnlyAbout(field, filter.getSomeChild().getFilter());
       case IDS, KIND_NOT_SET -> false;
     };
   }

@@ -2,6 +2,7 @@ package io.freshet.search.query.request;
 
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldType;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.Filters;
@@ -10,9 +11,12 @@ import io.freshet.search.query.wire.KeywordBound;
 import io.freshet.search.query.wire.KeywordRange;
 import io.freshet.search.query.wire.KeywordSet;
 import io.freshet.search.query.wire.NumberRange;
+import io.freshet.search.query.wire.SomeChild;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,9 @@ final class FilterParser {
   private int conditions;
   private int values;
   private int nesting;
+
+  /** Those that the conditions under a {@code some} have named; null outside one. */
+  private @Nullable Set<GroupSpec> groupsInSome;
 
   FilterParser(Configuration configuration, Times times) {
     this.times = times;
@@ -55,13 +62,40 @@ final class FilterParser {
       case "any" ->
           any(value.elements(Limits.FILTER_CONDITIONS).stream().map(this::parse).toList(), value);
       case "not" -> not(parse(value), value);
+      case "some" -> someChild(value);
       case "id" -> ids(value);
-      default ->
-          condition(NamedField.indexed(configuration, key, NamedField.COMPARABLE, parent), value);
+      default -> condition(field(key, parent), value);
     };
   }
 
+  private NamedField field(String name, Input at) {
+    NamedField field = NamedField.indexed(configuration, name, NamedField.COMPARABLE, at);
+    if (groupsInSome != null) {
+      groupsInSome.add(field.group());
+    }
+    return field;
+  }
+
+  private Filter someChild(Input given) {
+    if (groupsInSome != null) {
+      throw given.refuse("a child has no children, so 'some' cannot stand in 'some'");
+    }
+    Set<GroupSpec> groups = new HashSet<>();
+    groupsInSome = groups;
+    Filter inner = parse(given);
+    groupsInSome = null;
+    GroupSpec group = groups.size() == 1 ? groups.iterator().next() : null;
+    if (group == null || !group.many()) {
+      throw given.refuse("'some' needs conditions on the fields of one group that holds children");
+    }
+    SomeChild.Builder some = SomeChild.newBuilder().setGroup(group.id()).setFilter(inner);
+    return counted(Filter.newBuilder().setSomeChild(some), given);
+  }
+
   private Filter ids(Input given) {
+    if (groupsInSome != null) {
+      throw given.refuse("an id is the item's, so it stands outside 'some'");
+    }
     IdSet.Builder ids = IdSet.newBuilder();
     values(given).forEach(id -> ids.addIds(id.id()));
     return counted(Filter.newBuilder().setIds(ids), given);

@@ -1,10 +1,12 @@
 package io.freshet.search.query.request;
 
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
+import io.freshet.search.index.NumberLists;
 import io.freshet.search.query.wire.FieldId;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -69,7 +71,24 @@ public record NamedField(GroupSpec group, FieldSpec spec) {
     if (!field.spec.indexed()) {
       throw at.refuse(name + " is only stored; it has index: false in the configuration");
     }
-    return field;
+    return types.equals(NUMBERS) ? field.requireOneNumber(at) : field;
+  }
+
+  private boolean isListOfNumbers() {
+    return group.many() && spec.type() != FieldType.KEYWORD;
+  }
+
+  NamedField requireOneNumber(Input at) {
+    if (isListOfNumbers()) {
+      throw at.refuse(name() + " has a value for each child, but this needs one for each item");
+    }
+    return this;
+  }
+
+  /** A list of numbers sorts by the one that comes first in the given direction. */
+  FieldId sortedBy(boolean descending) {
+    FieldRef end = NumberLists.end(new FieldRef(group.id(), spec.id()), descending);
+    return isListOfNumbers() ? id().toBuilder().setField(end.field()).build() : id();
   }
 
   NamedField requireType(Set<FieldType> types, Input at) {

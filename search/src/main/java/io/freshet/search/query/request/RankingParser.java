@@ -112,7 +112,9 @@ final class RankingParser {
 
   Collapse collapse(Input collapse) {
     Input name = collapse.withKeys(List.of("field", "limit")).required("field");
-    NamedField field = NamedField.indexed(configuration, name.text(), NamedField.COMPARABLE, name);
+    NamedField field =
+        NamedField.indexed(configuration, name.text(), NamedField.COMPARABLE, name)
+            .requireOneNumber(name);
     return Collapse.newBuilder()
         .setField(field.id())
         .setIsKeyword(field.spec().type() == FieldType.KEYWORD)
@@ -152,7 +154,9 @@ final class RankingParser {
       parsed.setIsDouble(field.spec().type() == FieldType.DOUBLE);
       parsed.setIsTimestamp(field.spec().type() == FieldType.TIMESTAMP);
       boolean keyword = field.spec().type() == FieldType.KEYWORD;
-      parsed.setField(field.id()).setKind(keyword ? SortKey.Kind.KEYWORD : SortKey.Kind.NUMBER);
+      parsed
+          .setField(field.sortedBy(parsed.getDescending()))
+          .setKind(keyword ? SortKey.Kind.KEYWORD : SortKey.Kind.NUMBER);
     }
     return parsed.build();
   }

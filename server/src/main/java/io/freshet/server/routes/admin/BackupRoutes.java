@@ -209,7 +209,8 @@ public final class BackupRoutes {
     for (Cell cell : cells) {
       GroupSpec group = configuration.group(cell.group());
       if (group != null && group.derive() == null && (group.link() == null || parent != null)) {
-        Change.RestoreCell saved = new Change.RestoreCell(id, cell, deletedAt);
+        Change.RestoreCell saved =
+            new Change.RestoreCell(group.many() ? item.id() : id, cell, deletedAt);
         lines.add(new String(SavedCells.write(configuration, group, saved), UTF_8));
       }
     }

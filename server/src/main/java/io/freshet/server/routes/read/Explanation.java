@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.assembly.RecordBuilder;
 import io.freshet.model.Cell;
+import io.freshet.model.ChildList;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.ChildrenJson;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.search.query.DueItems;
 import io.freshet.search.query.ItemLookup;
@@ -76,6 +78,9 @@ record Explanation(
     Instant time = times.get(group.id());
     if (time != null) {
       out.writeStringProperty("changed_at", time.toString());
+    }
+    if (group.many() && cell.fields() != null) {
+      ChildrenJson.writeEach(out.writeName("children"), group, ChildList.read(cell.fields()));
     }
     if (cell.owed() != null) {
       out.writeStringProperty("waits_for", creditor(group, cell));

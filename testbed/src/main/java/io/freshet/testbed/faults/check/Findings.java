@@ -20,6 +20,7 @@ public final class Findings {
     LIVES("a withdrawn item keeps its groups, and a reused id only its takedown"),
     CORRECTIONS("a correction replaces only what it names, and is served at a higher version"),
     SWEEPS("a sweep withdraws just the rows that are gone, and they return with their groups"),
+    TOGETHER("an item shows its groups and its children as one transaction left them"),
     LINKS("an item shows its own creator, and is hidden by a ban"),
     WAIT_FOR("a read with a token sees that write"),
     LINEARIZABLE("expect is linearizable"),

@@ -3,6 +3,7 @@ package io.freshet.testbed.faults.check;
 import io.freshet.testbed.faults.check.Findings.Promise;
 import io.freshet.testbed.faults.history.Correction;
 import io.freshet.testbed.faults.history.Event;
+import io.freshet.testbed.faults.history.Family;
 import io.freshet.testbed.faults.history.Listing;
 import io.freshet.testbed.faults.history.Script;
 import java.util.Collections;
@@ -88,6 +89,7 @@ final class ScriptCheck {
   private static Promise promiseOf(Script script) {
     return switch (script) {
       case Correction _ -> Promise.CORRECTIONS;
+      case Family _ -> Promise.TOGETHER;
       case Listing _ -> Promise.SWEEPS;
       default -> Promise.LIVES;
     };

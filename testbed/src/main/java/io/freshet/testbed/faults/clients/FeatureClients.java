@@ -48,6 +48,7 @@ public record FeatureClients(
           List.of(
               new Corrector(scripted(), run),
               new IdReuser(scripted(), outside.services(), run, wordOfRun()));
+      case CHILDREN -> List.of(new FamilyKeeper(scripted(), outside.servers().families, run));
       case SWEEPS -> List.of(new TableKeeper(scripted(), outside.servers().listings, rate, items));
     };
   }

@@ -12,6 +12,9 @@ public interface Script {
   String ABSENT = "nothing";
 
   static Script of(String id) {
+    if (id.startsWith(Family.PREFIX)) {
+      return Family.SCRIPT;
+    }
     if (id.startsWith(Listing.PREFIX)) {
       return Listing.SCRIPT;
     }

@@ -11,6 +11,9 @@ public enum Workload {
    * short.
    */
   CORRECTIONS,
+  /** Adds {@link Family}s, which have child tables and atomic writes. */
+  CHILDREN,
+
   /** A {@link Listing} in place of the usual load, whose owner group no table can fill. */
   SWEEPS;
 

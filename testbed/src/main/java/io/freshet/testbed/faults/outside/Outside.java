@@ -3,6 +3,7 @@ package io.freshet.testbed.faults.outside;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
+import io.freshet.testbed.faults.history.Family;
 import io.freshet.testbed.faults.history.Group;
 import io.freshet.testbed.faults.history.Workload;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public final class Outside implements AutoCloseable {
 
   public String configuration(Workload workload) {
     return (workload == Workload.SWEEPS ? ListingTable.GROUPS : Group.configuration(services.url()))
+        + (workload == Workload.CHILDREN ? Family.GROUPS : "")
         + (servers == null ? "" : servers.configuration(workload));
   }
 

@@ -19,6 +19,7 @@ public final class SourceServers implements AutoCloseable {
   public static final String DATABASE_SOURCE = "database";
   public static final String BROKER_SOURCE = "broker";
   public static final int PARTITIONS = 3;
+  private static final String RANKS = "{table: ranks, group: table}";
   private static final String TOPIC = "events";
 
   public final PostgresServer postgres = PostgresServer.start("max_connections=300");
@@ -26,6 +27,7 @@ public final class SourceServers implements AutoCloseable {
 
   private final SqlClient sql = new SqlClient(postgres);
   public final ListingTable listings = new ListingTable(postgres, sql);
+  public final FamilyTables families = new FamilyTables(postgres, sql);
   private final KafkaProducer<String, String> producer;
 
   public SourceServers() throws IOException {
@@ -51,7 +53,11 @@ public final class SourceServers implements AutoCloseable {
         .formatted(
             DATABASE_SOURCE,
             postgres.url(PostgresServer.DATABASE),
-            workload == Workload.SWEEPS ? ListingTable.MAPPING : "{table: ranks, group: table}",
+            switch (workload) {
+              case SWEEPS -> ListingTable.MAPPING;
+              case CHILDREN -> RANKS + ", " + FamilyTables.MAPPING;
+              case USUAL, CORRECTIONS -> RANKS;
+            },
             BROKER_SOURCE,
             kafka.address(),
             TOPIC);

@@ -1,0 +1,133 @@
+package io.freshet.model.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.model.Child;
+import io.freshet.model.ChildList;
+import io.freshet.model.Fields;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.Version;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** The children of an item as they are served, written by a client, explained and saved. */
+public final class ChildrenJson {
+  private ChildrenJson() {}
+
+  /** A list for each field that some child has. All are in one order, with null for no value. */
+  static void writeLists(JsonGenerator out, GroupSpec group, Fields value) {
+    Fields.Slices lists = value.slices(group.fieldSlots());
+    out.writeStartObject();
+    for (FieldSpec field : group.fields()) {
+      if (lists.has(field.id())) {
+        out.writeArrayPropertyStart(field.name());
+        for (ChildList.Cursor child = new ChildList.Cursor(value); child.next(); ) {
+          Object element = child.get(field.id());
+          if (element != null) {
+            RecordWriter.writeValue(out, field, element);
+          } else if (child.state() == Child.State.LIVE) {
+            out.writeNull();
+          }
+        }
+        out.writeEndArray();
+      }
+    }
+    out.writeEndObject();
+  }
+
+  /** Each child by its key, with its version and, if it has them, its fields. */
+  public static void writeEach(JsonGenerator out, GroupSpec group, List<Child> children) {
+    out.writeStartObject();
+    for (Child child : children) {
+      out.writeObjectPropertyStart(child.key());
+      RecordWriter.writeVersion(out, "version", child.version());
+      switch (child.state()) {
+        case LIVE -> RecordWriter.writeSingleValues(out.writeName("fields"), group, child.fields());
+        case REMOVED -> out.writeBooleanProperty("removed", true);
+        case OWED -> out.writeBooleanProperty("owed", true);
+      }
+      out.writeEndObject();
+    }
+    out.writeEndObject();
+  }
+
+  /** Reads what {@link #writeEach} wrote, in the order of the keys. */
+  static List<Child> readEach(JsonParser in, GroupSpec group) {
+    List<Child> children = new ArrayList<>();
+    for (String key = firstKey(in); key != null; key = in.nextName()) {
+      if (in.nextToken() != JsonToken.START_OBJECT || !"version".equals(in.nextName())) {
+        throw new InvalidInputException("a saved child begins with its version");
+      }
+      in.nextToken();
+      Version version = VersionJson.read(in);
+      String state = in.nextName();
+      in.nextToken();
+      children.add(
+          switch (state) {
+            case "fields" ->
+                Child.live(key, version, single(FieldsReader.readStored(in, group), group));
+            case "removed" -> Child.removed(key, version);
+            case "owed" -> Child.owed(key, version);
+            case null, default -> throw new InvalidInputException("a saved child has no state");
+          });
+      if (in.nextToken() != JsonToken.END_OBJECT) {
+        throw new InvalidInputException("a saved child ends with its state");
+      }
+    }
+    children.sort(
+        Comparator.comparing(child -> child.key().getBytes(UTF_8), ChildList::compareKeys));
+    return children;
+  }
+
+  /** Reads a line's children: by key their fields, or nothing for one that is removed. */
+  static Map<String, Optional<Fields>> readSent(JsonParser in, GroupSpec group) {
+    Map<String, Optional<Fields>> children = new LinkedHashMap<>();
+    for (String key = firstKey(in); key != null; key = in.nextName()) {
+      if (ValueReader.wellFormed(key, "a child's key", Child.MAX_KEY_BYTES).isEmpty()) {
+        throw new InvalidInputException("a child's key cannot be empty");
+      }
+      Optional<Fields> fields =
+          in.nextToken() == JsonToken.VALUE_NULL
+              ? Optional.empty()
+              : Optional.of(single(FieldsReader.read(in, group), group));
+      if (children.put(key, fields) != null) {
+        throw new InvalidInputException("the child " + Names.quote(key) + " is given twice");
+      }
+    }
+    return children;
+  }
+
+  private static @Nullable String firstKey(JsonParser in) {
+    if (!in.hasToken(JsonToken.START_OBJECT)) {
+      throw Json.at("\"children\"", Json.expected("an object", in));
+    }
+    return in.nextName();
+  }
+
+  /**
+   * Gives one child's fields back.
+   *
+   * @throws InvalidInputException if one is a list
+   */
+  public static Fields single(Fields fields, GroupSpec group) {
+    for (FieldSpec field : group.fields()) {
+      if (fields.get(field.id()) instanceof List<?>) {
+        throw new InvalidInputException(
+            "%s.%s: a child has one value for each field, and no list"
+                .formatted(group.name(), field.name()));
+      }
+    }
+    return fields;
+  }
+}

@@ -1,0 +1,76 @@
+package io.freshet.sources.postgres;
+
+import com.google.common.collect.Lists;
+import io.freshet.model.Change;
+import io.freshet.model.Change.Children.Extent;
+import io.freshet.model.ItemId;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Task;
+import io.freshet.staging.Origin;
+import io.freshet.staging.Staging;
+import io.freshet.staging.rules.ChildRules;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Removes the children that have lost their rows. Each cell knows its oldest child's version, so
+ * only the items that have such a child are written.
+ *
+ * @param floor the version of the table's last snapshot or truncation
+ */
+record ChildSweep(Session session, GroupSpec group, Version floor) {
+  private static final int ROWS_PER_PAGE = 10_000;
+  private static final int ITEMS_AT_ONCE = 1000;
+
+  /**
+   * @param pardons whether an operator has said that those which hide their items go too
+   * @param standing hears of the items that keep such a child
+   */
+  void run(boolean pardons, Consumer<List<ItemId>> standing) throws InterruptedException {
+    Context context = session.context;
+    for (int shard = 0; context.hasShard(shard); shard++) {
+      ItemId from = null;
+      do {
+        Staging.Page page =
+            Task.await(context.staging().scanMarks(shard, group.id(), from, ROWS_PER_PAGE));
+        List<ItemId> items =
+            page.items().stream()
+                .filter(item -> item.parentName() == null && hasOlderChild(item.row()))
+                .map(Staging.Item::id)
+                .toList();
+        for (List<ItemId> some : Lists.partition(items, ITEMS_AT_ONCE)) {
+          List<ItemId> kept = sweep(some, pardons ? Extent.ALL : Extent.ALL_FOUND);
+          if (!kept.isEmpty()) {
+            standing.accept(kept);
+          }
+        }
+        from = page.next();
+      } while (from != null);
+    }
+  }
+
+  private boolean hasOlderChild(Row row) {
+    Version oldest = ChildRules.oldestIn(row.cell(group.id()));
+    return oldest != null && floor.isAfter(oldest);
+  }
+
+  private List<ItemId> sweep(List<ItemId> items, Extent extent) throws InterruptedException {
+    Context context = session.context;
+    List<Change.Children> changes =
+        items.stream()
+            .map(item -> new Change.Children(item, group.id(), floor, List.of(), extent, null))
+            .toList();
+    var _ = context.deliver(Origin.bulk(session.activity.name()), changes, session.activity);
+    if (!context.configuration().decidesWhatIsServed(group)) {
+      return List.of();
+    }
+    return Target.read(context, changes.stream().map(Target::of).toList()).entrySet().stream()
+        .filter(read -> hasOlderChild(read.getValue()))
+        .map(read -> read.getKey().id())
+        .toList();
+  }
+}

@@ -1,0 +1,121 @@
+package io.freshet.sources.postgres;
+
+import java.util.Optional;
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Change;
+import io.freshet.model.Change.Children.Extent;
+import io.freshet.model.Child;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.json.FieldsReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the log's changes of a child table into changes of the items that they concern. */
+record LoggedChildren(Session session, ChildHomes homes) {
+  /**
+   * What one change does to each item.
+   *
+   * @param lacksBase whether staging may hold other values than those that it leaves out
+   */
+  List<HeldChange> of(
+      Table.@Nullable Tuple before,
+      Table.@Nullable Tuple after,
+      boolean inserts,
+      long ordinal,
+      boolean lacksBase) {
+    Table.Tuple old = requireNonNull(before != null ? before : after);
+    ChildKey key = requireNonNull(old.table().childKey());
+    int group = old.table().group().id();
+    ItemId item = after == null ? null : after.item();
+    List<HeldChange> changes = new ArrayList<>();
+    if (key.isMissing()) {
+      Stream.concat(Stream.ofNullable(old.item()), Stream.ofNullable(item))
+          .distinct()
+          .forEach(id -> changes.add(HeldChange.ofAllChildren(id, group, ordinal)));
+      return changes;
+    }
+    String oldKey = old.childKey();
+    String newKey = after == null ? null : after.childKey();
+    List<ItemId> former =
+        inserts
+            ? List.of()
+            : key.needsOwnRows() ? homes.of(group, oldKey) : Optional.ofNullable(old.item()).stream().toList();
+    boolean keepsKey = oldKey.equals(newKey);
+    for (ItemId home : former) {
+      if (!keepsKey || !home.equals(item)) {
+        changes.add(HeldChange.ofChild(home, group, ordinal, oldKey, null, false));
+      }
+    }
+    if (key.needsOwnRows()) {
+      homes.moved(group, oldKey, null);
+      if (newKey != null) {
+        homes.moved(group, newKey, item);
+      }
+    }
+    if (after != null && item != null && newKey != null) {
+      changes.add(
+          HeldChange.ofChild(item, group, ordinal, newKey, after.values(), lacksBase || !keepsKey));
+    }
+    return changes;
+  }
+
+  /**
+   * What to stage for all that one transaction did to one item's children in one table.
+   *
+   * @param truncation the transaction's last of the table, if it has one
+   */
+  List<LoggedRow> toStage(
+      List<HeldChange> held, PgOutput.Begin transaction, Epoch.@Nullable Truncation truncation) {
+    ItemId item = held.getFirst().id();
+    Table table = session.tableOf(held.getFirst().group());
+    int group = table.group().id();
+    Version last = session.epoch.versionOf(transaction, held.getLast().ordinal());
+    List<Child> children = new ArrayList<>();
+    List<LoggedRow> unfit = new ArrayList<>();
+    boolean mustBeRead = false;
+    for (HeldChange change : held) {
+      String key = requireNonNull(change.child());
+      Version version = session.epoch.versionOf(transaction, change.ordinal());
+      if (change.isOfAllChildren()) {
+        mustBeRead = true;
+      } else if (change.values() == null) {
+        children.add(Child.removed(key, version));
+      } else {
+        LoggedRow row =
+            new LoggedRow(
+                new Table.Tuple(table, version, change.values(), false), transaction.xid(), false);
+        Child child = row.row().asChild(key, version);
+        if (child.state() == Child.State.OWED) {
+          unfit.add(row);
+        }
+        children.add(
+            child.state() == Child.State.OWED || (child.isPartial() && change.lacksBase())
+                ? Child.owed(key, row.versionToRead())
+                : child.isPartial() ? Child.live(key, row.versionToRead(), child.fields()) : child);
+      }
+    }
+    List<Change> changes = new ArrayList<>();
+    if (!children.isEmpty()) {
+      Change.Children some = Change.Children.some(item, group, children);
+      boolean fits = some.valueBytes() <= 2 * FieldsReader.MAX_GROUP_BYTES;
+      mustBeRead |= !fits;
+      changes.addAll(fits ? List.of(some.settledUpTo(session.settled())) : List.of());
+    }
+    if (truncation != null) {
+      Version floor = session.epoch.versionOf(transaction, truncation.ordinal());
+      changes.add(new Change.Children(item, group, floor, List.of(), Extent.ALL_FOUND, null));
+    }
+    if (mustBeRead) {
+      changes.add(new Change.Announce(item, group, ReusedIds.askingAfter(last)));
+    }
+    List<LoggedRow> rows = new ArrayList<>();
+    changes.forEach(change ->
+        rows.add(new LoggedRow(table.naming(item, last), transaction.xid(), false, change)));
+    rows.addAll(unfit);
+    return rows;
+  }
+}

@@ -1,0 +1,290 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.ChildList;
+import io.freshet.model.config.Configuration;
+import io.freshet.sources.Finding;
+import io.freshet.sources.Sources;
+import io.freshet.sources.audit.SourceAudits;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tables in which an item has many rows. */
+class PostgresChildrenTest extends PostgresFixture {
+  private static final String SERIAL =
+      "(id serial primary key, video_id text, tag text, note text)";
+
+  private String yamlWithTags(String table) {
+    sql("create table tags " + table + "; alter table tags alter note set storage external");
+    sql("insert into videos values ('a', 'A'), ('b', 'B')");
+    String group = "  tags: {fields: {tag: keyword, note: text}, hide_when: {tag: [blocked]}}\n";
+    return yaml().replace("sources:", group + "sources:")
+        + "      - {table: tags, group: tags, id: video_id, many: true}\n";
+  }
+
+  private void tag(String item, String tag) {
+    sql("insert into tags (video_id, tag) values ('%s', '%s')".formatted(item, tag));
+  }
+
+  private void expectTags(String item, String... tags) {
+    rig.expect(
+        item, "tags", tags.length == 0 ? "{}" : "{'tag':['" + String.join("','", tags) + "']}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        SERIAL,
+        SERIAL + "; alter table tags replica identity full",
+        "(video_id text, tag text, note text, primary key (video_id, tag))",
+        "(video_id text, tag varchar(20), note text, primary key (tag, video_id))",
+        "(kind int default 1, id serial, video_id text, tag text, note text, primary key (kind, id))",
+        "(video_id text, tag text, note text); alter table tags replica identity full",
+        SERIAL
+            + " partition by hash (id);"
+            + " create table even partition of tags for values with (modulus 2, remainder 0);"
+            + " create table odd partition of tags for values with (modulus 2, remainder 1)"
+      })
+  void childrenAreCopiedEditedMovedAndDeletedWhateverTheKey(String table) {
+    String yaml = yamlWithTags(table);
+    tag("a", "t1");
+    tag("a", "t2");
+    sql(
+        "insert into tags (video_id, tag) select 'c', 'many' || n from generate_series(1000, 1500) n");
+    startWithoutAudit(yaml);
+    expectTags("a", "t1", "t2");
+    assertThat(rig.shown("c", "tags").split("many")).hasSize(502);
+
+    tag("a", "t3");
+    sql("update tags set tag = 't2x' where tag = 't2'");
+    expectTags("a", "t1", "t2x", "t3");
+    sql("update tags set video_id = 'b' where tag = 't1'");
+    expectTags("a", "t2x", "t3");
+    expectTags("b", "t1");
+    sql("delete from tags where tag in ('t1', 't3')");
+    expectTags("a", "t2x");
+    expectTags("b");
+
+    sql("truncate tags; insert into tags (video_id, tag) values ('a', 't4')");
+    expectTags("a", "t4");
+    expectTags("c");
+    assertThat(rig.letters("db")).isEmpty();
+  }
+
+  @Test
+  void equalRowsOfATableWithoutAKeyCountOneByOne() {
+    startWithoutAudit(
+        yamlWithTags(
+            "(video_id text, tag text, note text); alter table tags replica identity full"));
+    tag("a", "same");
+    tag("a", "same");
+    expectTags("a", "same", "same");
+    sql("delete from tags where ctid = (select min(ctid) from tags)");
+    expectTags("a", "same");
+  }
+
+  @Test
+  void childWithoutAnItemIsNoLetterAndAChangeOfKeyLeavesOneChild() {
+    startWithoutAudit(yamlWithTags(SERIAL));
+    sql("insert into tags (tag) values ('loose')");
+    sql("update tags set video_id = 'a'");
+    sql("update tags set id = 70, tag = 'renumbered'");
+    expectTags("a", "renumbered");
+    sql("update tags set video_id = null");
+    expectTags("a");
+    assertThat(rig.letters("db")).isEmpty();
+  }
+
+  @Test
+  void unchangedLargeValueIsKeptAndFollowsItsChild() {
+    startWithoutAudit(yamlWithTags(SERIAL));
+    sql("insert into tags (video_id, tag, note) values ('a', 'one', '" + LONG_TEXT + "')");
+    sql("update tags set tag = 'two'");
+    String shown = "{'tag':['two'],'note':['" + LONG_TEXT + "']}";
+    rig.expect("a", "tags", shown);
+    sql("update tags set video_id = 'b'");
+    rig.expect("b", "tags", shown);
+    expectTags("a");
+  }
+
+  @Test
+  void replacedChildrenAndTheirItemsRowShowTogether() {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "A");
+    startWithoutAudit(yaml);
+    Set<String> served = rig.watchServed("catalog", "tags");
+    for (int i = 0; i < 200; i++) {
+      sql(
+          """
+          delete from tags; update videos set name = 'n%1$d' where id = 'a';
+          insert into tags (video_id, tag) values ('a', 'n%1$d')
+          """
+              .formatted(i));
+    }
+    expectTags("a", "n199");
+
+    assertThat(served)
+        .filteredOn(shown -> shown.startsWith("a "))
+        .isNotEmpty()
+        .allMatch(shown -> shown.matches("a \\{'title':'(\\w+)'} \\{'tag':\\['\\1']}"));
+    awaitSlot();
+    tag("a", "last");
+    expectTags("a", "n199", "last");
+    assertThat(ChildList.read(rig.cell("a", "tags").fields()))
+        .as("no tombstone is left")
+        .hasSize(2);
+  }
+
+  @Test
+  void childThatMovedTwiceBeforeACrashIsLeftWithItsLastItemAlone() {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "moving");
+    startWithoutAudit(yaml);
+    var _ = rig.holdBack(Change.Children.class::isInstance);
+    sql("update tags set video_id = 'b'");
+    sql("update tags set video_id = 'c'");
+    Rig.eventually(() ->
+        assertThat(List.copyOf(rig.applied))
+            .anyMatch(
+                change -> change instanceof Change.Put put && "c".equals(put.fields().get(0))));
+    rig.stop();
+    rig.holdBack(_ -> false).complete(null);
+    rig.start();
+
+    expectTags("c", "moving");
+    catchUp();
+    expectTags("a");
+    assertThat(rig.shown("b", "tags")).isIn("{}", "absent");
+  }
+
+  @Test
+  void childThatIsDeletedWhileTheSnapshotHoldsItStaysDeleted() {
+    String yaml = yamlWithTags(SERIAL).replace(", hide_when: {tag: [blocked]}", "");
+    tag("a", "deleted");
+    tag("a", "moved");
+    tag("a", "kept");
+    rig.node.apply(yaml.replace("type: postgres", "type: postgres\n    audit_per_second: 0"));
+    startWithSnapshotHeld();
+    sql(
+        "delete from tags where tag = 'deleted'; update tags set video_id = 'b' where tag = 'moved'");
+    expectTags("b", "moved");
+    releaseSnapshot();
+
+    expectTags("a", "kept");
+  }
+
+  @Test
+  void editedItemIsHiddenUntilItsUncopiedBlocksAreRead() throws InterruptedException {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "blocked");
+    rig.node.apply(yaml);
+    Set<String> served = rig.watchServed("catalog");
+    startWithSnapshotHeld();
+    sql("update videos set name = 'edited'");
+
+    expectTags("a", "blocked");
+    Rig.eventually(() -> assertThat(served).containsExactly("b {'title':'edited'}"));
+    assertThat(rig.gaps()).isEmpty();
+  }
+
+  @Test
+  void blocksThatAreAddedToServedItemsCloseSearchesUntilTheyAreCopied()
+      throws InterruptedException {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "blocked");
+    startStreaming();
+    expectTitle("a", "A");
+    CompletableFuture<Void> gate = rig.holdBack(Change.Children.class::isInstance);
+    rig.node.apply(yaml);
+
+    Configuration now = rig.node.configuration();
+    Rig.eventually(() -> assertThat(rig.gaps()).anyMatch(gap -> gap.closes(now)));
+    gate.complete(null);
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+    assertThat(rig.shown("a", "tags")).isEqualTo("{'tag':['blocked']}");
+  }
+
+  @Test
+  void truncatedBlockStandsUntilAnOperatorLiftsIt() {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "blocked");
+    tag("a", "harmless");
+    startWithoutAudit(yaml);
+    sql("truncate tags");
+    rig.expectState("db", "paused", "1 takedowns");
+    expectTags("a", "blocked");
+
+    rig.sources.resume("db").join();
+    expectTags("a");
+  }
+
+  @Test
+  void newEpochSweepsChildrenThatWentUnseen() {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "gone");
+    tag("a", "moved");
+    startWithoutAudit(yaml);
+    loseSlot();
+    sql("delete from tags where tag = 'gone'; update tags set video_id = 'b'");
+    rig.start();
+
+    expectTags("a");
+    expectTags("b", "moved");
+  }
+
+  @Test
+  void childThatDoesNotFitLeavesItsGroupPendingUntilItIsMended() {
+    startWithoutAudit(yamlWithTags(SERIAL));
+    tag("a", "x".repeat(9000));
+    tag("a", "fine");
+    rig.expect("a", "tags", "pending");
+    Rig.eventually(() -> assertThat(rig.letters("db")).hasSize(1));
+
+    sql("update tags set tag = 'short' where id = 1");
+    expectTags("a", "short", "fine");
+  }
+
+  @Test
+  void auditRepairsChildrenThatChangedWithNoEvent() {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "gone");
+    tag("a", "old");
+    startWithoutAudit(yaml);
+    sql(
+        """
+        begin;
+        update pg_publication_rel set prrelid = 'other'::regclass where prrelid = 'tags'::regclass;
+        delete from tags where tag = 'gone'; update tags set tag = 'new';
+        insert into tags (video_id, tag) values ('b', 'unseen');
+        update pg_publication_rel set prrelid = 'tags'::regclass where prrelid = 'other'::regclass;
+        commit
+        """);
+    String cursor = null;
+    do {
+      SourceAudits.Answer page = rig.sources.audit(cursor).join();
+      cursor = page.cursor();
+    } while (cursor != null);
+
+    expectTags("a", "new");
+    expectTags("b", "unseen");
+    sql("delete from tags where tag = 'unseen'");
+    expectTags("b");
+  }
+
+  @Test
+  void checkNamesATableWhoseDeletesTheLogCannotName() {
+    String yaml = yamlWithTags("(video_id text, tag text[], note text)");
+
+    List<Finding> findings = Sources.check(Configuration.parse(yaml));
+    assertThat(findings.toString())
+        .contains("would not name a row deleted", "REPLICA IDENTITY FULL", "is an array");
+    assertThat(Sources.check(Configuration.parse(yaml.replace(", many: true", ""))).toString())
+        .contains("say `many: true`");
+  }
+}
