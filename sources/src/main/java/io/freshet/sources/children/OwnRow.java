@@ -1,6 +1,5 @@
 package io.freshet.sources.children;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -14,6 +13,7 @@ import io.freshet.staging.rules.ChildRows;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.freshet.sources.postgres;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Change;
@@ -11,6 +10,7 @@ import io.freshet.model.Version;
 import io.freshet.model.json.FieldsReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,9 @@ record LoggedChildren(Session session, ChildHomes homes) {
     List<ItemId> former =
         inserts
             ? List.of()
-            : key.needsOwnRows() ? homes.of(group, oldKey) : Optional.ofNullable(old.item()).stream().toList();
+            : key.needsOwnRows()
+                ? homes.of(group, oldKey)
+                : Optional.ofNullable(old.item()).stream().toList();
     boolean keepsKey = oldKey.equals(newKey);
     for (ItemId home : former) {
       if (!keepsKey || !home.equals(item)) {

@@ -552,10 +552,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
     Configuration current = requireNonNull(configuration);
     int group = is.group();
     if (was.owed() != null || is.owed() != null) {
-      if (Parents.isParent(id)) {
-        debts.updateParent(id, is, now);
-      } else {
+      if (!Parents.isParent(id)) {
         debts.update(id, was, is, specOf(group), bulk, now);
+      } else if (Parents.groupOf(id) == group) {
+        // A first hop's parent has a cell of the second hop too, which nobody pays.
+        debts.updateParent(id, is, now);
       }
     }
     oversized.note(id, is);

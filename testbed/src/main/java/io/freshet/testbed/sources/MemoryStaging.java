@@ -59,7 +59,8 @@ public class MemoryStaging implements Staging {
     return completedFuture(
         changes.stream()
             .map(change ->
-                checkedAgainst.groups().stream().anyMatch(group -> group.id() == change.group() && group.isOfChildRows())
+                checkedAgainst.groups().stream()
+                        .anyMatch(group -> group.id() == change.group() && group.isOfChildRows())
                     ? Parents.address(change)
                     : change)
             .map(change -> apply(origin, change))
