@@ -100,6 +100,7 @@ public final class ChildList {
     private int entryAt;
     private int keyAt;
     private int keyEnd;
+    private int versionEnd;
     private Version version = Version.of(0);
     private Child.State state = Child.State.REMOVED;
 
@@ -151,8 +152,7 @@ public final class ChildList {
       int keyBytes = ledger.varint32();
       keyAt = ledger.position();
       ledger.skip(keyBytes);
-      keyEnd = ledger.position();
-      version = Version.readFrom(ledger);
+      readVersion();
       state = STATES.get(ledger.varint32());
       for (int field = 1, last = ledger.varint32(); field <= last; field++) {
         int length = ledger.varint32();
@@ -161,6 +161,21 @@ public final class ChildList {
         }
       }
       return true;
+    }
+
+    /** Neighbours mostly come from one snapshot or transaction, and then share the object. */
+    private void readVersion() {
+      int at = ledger.position();
+      int length = versionEnd - keyEnd;
+      if (length > 0
+          && at + length <= end
+          && Arrays.equals(bytes, keyEnd, versionEnd, bytes, at, at + length)) {
+        ledger.skip(length);
+      } else {
+        version = Version.readFrom(ledger);
+      }
+      keyEnd = at;
+      versionEnd = ledger.position();
     }
 
     /** As {@link #compareKeys}, with this entry's key first. */
@@ -203,12 +218,22 @@ public final class ChildList {
       int count;
       int tag;
       boolean isText;
+
+      /** Its share of the run. */
+      int from;
+
+      int to;
     }
 
     private final GroupSpec group;
     private final Cursor old;
     private final ByteWriter entries;
     private final Column[] columns;
+
+    /** The run of old entries that have been taken, but whose bytes are not copied yet. */
+    private int runFrom;
+
+    private int runTo;
 
     /**
      * @param old the cursor whose entries are copied
@@ -230,18 +255,33 @@ public final class ChildList {
 
     /** Copies the entry on which the old cursor stands. */
     public void copy() {
-      entries.raw(old.bytes, old.entryAt, old.ledger.position());
-      for (int field = 1; field < old.lengths.length; field++) {
-        if (old.lengths[field] > 0) {
-          int from = old.starts[field];
-          columns[field].elements.raw(old.bytes, from, from + old.lengths[field]);
-          columns[field].count++;
+      if (old.entryAt != runTo) {
+        endRun();
+        runFrom = old.entryAt;
+        for (int field = 1; field < old.lengths.length; field++) {
+          columns[field].from = old.starts[field];
         }
+      }
+      runTo = old.ledger.position();
+      for (int field = 1; field < old.lengths.length; field++) {
+        columns[field].to = old.starts[field] + old.lengths[field];
+        columns[field].count += old.lengths[field] > 0 ? 1 : 0;
+      }
+    }
+
+    private void endRun() {
+      if (runTo > 0) {
+        entries.raw(old.bytes, runFrom, runTo);
+        for (int field = 1; field < old.lengths.length; field++) {
+          columns[field].elements.raw(old.bytes, columns[field].from, columns[field].to);
+        }
+        runTo = 0;
       }
     }
 
     /** It drops a value of any field that the group lacks. */
     public void add(Child child) {
+      endRun();
       child.version().writeTo(entries.string(child.key()));
       entries.varint(STATES.indexOf(child.state()));
       @Nullable Object[] values = child.fields().toArray(columns.length);
@@ -275,6 +315,7 @@ public final class ChildList {
     }
 
     public Fields build(Header header) {
+      endRun();
       ByteWriter head = new ByteWriter(32);
       for (Version version : new @Nullable Version[] {header.floor(), header.debt()}) {
         head.varint(version == null ? 0 : 1);

@@ -94,6 +94,9 @@ public final class Version implements Comparable<Version> {
 
   @Override
   public int compareTo(Version other) {
+    if (parts == other.parts) {
+      return 0;
+    }
     for (int i = 0; i < Math.max(parts.length, other.parts.length); i++) {
       if (part(i) != other.part(i)) {
         return Long.compare(part(i), other.part(i));
