@@ -49,3 +49,24 @@ For any others the source opens a gap. Hiding every item by a flag would answer 
 
 Only a list's lowest and highest fit a column. They answer sorts and open ranges. Any other range, and equality, use keywords that order as the numbers do.
 `some` takes its candidates from the lists and checks them in their records, so it needs no index of its own.
+
+## Figures
+
+One node on three cores of a busy machine, with five children for each item. Each is one run, and gives the node's CPU time without its compiler's, until the change is searchable.
+
+| | 20,000 items | 200,000 items |
+|---|---|---|
+| A snapshot's child, with the item in its key | 22 µs, 37,000 a second | 17 µs, 54,000 a second |
+| A snapshot's child with a serial key, in scattered order (this includes reading the first table again) | 75 µs | 60 µs |
+| A transaction of one row: the owner's | 45 µs | 46 µs |
+| A child's, with the item in its key | 59 µs | 58 µs |
+| A child's, with a serial key | 93 µs | 64 µs |
+| Counting two plain conditions, with 1,600 and 19,600 matches | 6 ms | 6 ms |
+| Counting `some` among the same | 9 ms | 64 ms |
+| The first ten of `some` | 5 ms | 6 ms |
+
+| The item's children | 10 | 100 | 1,000 | 10,000 |
+|---|---|---|---|---|
+| One child's change over HTTP, 100 lines a request | 118 µs | 93 µs | 235 µs | 1,270 µs |
+
+The last was 2,190 µs before neighbours were copied in runs. It is about 0.12 µs for each child that stays. To end that, the value would have to be stored and indexed in pieces.

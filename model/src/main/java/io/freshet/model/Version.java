@@ -93,6 +93,7 @@ public final class Version implements Comparable<Version> {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // Only a short cut.
   public int compareTo(Version other) {
     if (parts == other.parts) {
       return 0;

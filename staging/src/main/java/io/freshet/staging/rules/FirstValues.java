@@ -61,6 +61,7 @@ public final class FirstValues {
     if (group == null
         || !new Tombstones(step).isStated(group)
         || group.numberedByStaging()
+        || group.many()
         || configuration.isReshaped(group)) {
       return false;
     }

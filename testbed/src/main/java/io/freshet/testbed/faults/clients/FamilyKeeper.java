@@ -37,8 +37,11 @@ final class FamilyKeeper implements Client {
     recorder = requests.recorder();
     writers =
         IntStream.range(0, FAMILIES)
-            .mapToObj(
-                n -> new Writer(Family.name(run, n), Family.Way.values()[n % 2], new AtomicLong()))
+            .mapToObj(n ->
+                new Writer(
+                    Family.name(run, n),
+                    n % 2 == 0 ? Family.Way.TABLES : Family.Way.REQUESTS,
+                    new AtomicLong()))
             .toList();
     ids = writers.stream().flatMap(writer -> Family.ids(writer.name()).stream()).toList();
   }
