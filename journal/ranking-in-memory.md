@@ -83,7 +83,32 @@ A page of 1,000 after 40,000 hits, among 700,000 items of real text, in ms:
 
 Without words, a page's cost no longer grows with its depth. **With words it still does,** since a code bounds a score only from above, and so every earlier hit is scored again.
 
+## Every kind, and a cliff
+
+Mean ms on one thread, with parsing and records, in three shards and under a second of each kind. The small two have real text, and the large one the benchmark's. Its heap was 2 GB.
+
+| | 70,000 | 700,000 | 7.1 million |
+|---|---|---|---|
+| Viewers' words | 0.12 | 0.19 | 0.79 |
+| A filtered vector | 0.94 | 0.66 | 0.83 |
+| Any of three words | 0.29 | 0.54 | 2.8 |
+| Words with a vector | 3.3 | 4.7 | 23 |
+| Everything, sorted | 0.05 | 0.09 | 2.9 |
+| A count and two facets; the same with `match: any` | 0.46; 1.7 | 2.0; 6.0 | 14; 30 |
+| A facet on tags, over everything | 6.9 | 31 | 205 |
+| One letter as a prefix, mostly uncached; within the title | 0.56; 0.92 | 11; 50 | 232; 1,839 |
+| Sorted by a keyword | 0.36 | 1.4 | 358, **now 8.3** |
+| A results page that collapses and has a facet on tags | 3.7 | 7.2 | 1,682, **now 29** |
+
+The tables of two keyword fields did not fit their share of the heap together, so the facet walked every posting. Two thirds of a table's charge was for pairs that it needed only while it was made. It now reads the postings twice instead.
+A table also read a record for one doc in 32 before it was made whole, which is now one in 256. That was the sort's cost, and it passed once the tables were whole.
+
+## On real machines
+
+With the packed lists, huge pages and the smaller heap, a full machine's process held 2.9 GB, and took 0 to 1,000 major faults a second.
+
 ## Not mended
 
+- A first short prefix merges all its postings in every segment, whatever the filter.
 - A vector among vectors without topics, and words with a vector, must read every sketch of the wanted section, each in a cache line of its own. Runs that are sorted by section first would read them in order, and make a search without that filter visit twenty times as many places.
 - A facet on tags over all 700,000 items takes 30 to 44 ms. A word with typos takes 4 to 8 ms, a third of it in seeking dictionaries from their start and in making the automaton.

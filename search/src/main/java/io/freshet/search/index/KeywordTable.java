@@ -2,6 +2,7 @@ package io.freshet.search.index;
 
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermCursor;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,6 @@ import java.util.function.Supplier;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
-import org.apache.lucene.util.IntsRefBuilder;
 
 /**
  * Numbers one keyword field's values, and lists each doc's rare ones by number, for facets and
@@ -17,8 +17,11 @@ import org.apache.lucene.util.IntsRefBuilder;
  * here can be stale. Whoever uses it holds its monitor.
  */
 final class KeywordTable {
-  /** Reading one record costs about as much as turning the postings of so many docs around. */
-  private static final int DOCS_PER_RECORD = 32;
+  /**
+   * Reading one record costs as much as turning the postings of 32 docs around, or of over 1,000 if
+   * it is on the disk.
+   */
+  private static final int DOCS_PER_RECORD = 256;
 
   private static final int SPARE_VALUES = 1024;
 
@@ -64,35 +67,33 @@ final class KeywordTable {
       }
     }
 
+    /** It reads the postings twice, and so takes no more heap than its result. */
     private void invert(SegmentView segment) {
       isInverted = true;
-      IntsRefBuilder pairs = new IntsRefBuilder();
-      int[] ends = new int[segment.maxDoc()];
+      int[] edges = starts;
+      Arrays.fill(edges, 0);
       TermCursor terms = segment.dictionary().terms();
-      for (BytesRef term = terms.next(); term != null; term = terms.next()) {
-        int number = add(term);
-        terms
-            .postings()
-            .forEachDoc(doc -> {
-              pairs.append(doc);
-              pairs.append(number);
-              ends[doc]++;
-            });
+      while (terms.next() != null) {
+        terms.postings().forEachDoc(doc -> edges[doc]++);
       }
       used = 1;
-      for (int doc = 0; doc < ends.length; doc++) {
-        used += ends[doc];
-        ends[doc] = used;
+      for (int doc = 0; doc < segment.maxDoc(); doc++) {
+        used += edges[doc];
+        edges[doc] = used;
       }
       // Each list is filled from its end, which leaves its start behind.
-      starts = ends.clone();
-      numbers = new int[used];
-      for (int i = 0; i < pairs.length(); i += 2) {
-        int doc = pairs.intAt(i);
-        int number = pairs.intAt(i + 1);
-        int at = --starts[doc];
-        numbers[at] = at + 1 == ends[doc] ? ~number : number;
+      int[] filled = new int[used];
+      terms = segment.dictionary().terms();
+      for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+        int number = add(term);
+        terms.postings().forEachDoc(doc -> filled[--edges[doc]] = number);
       }
+      for (int doc = segment.maxDoc() - 1, end = used; doc >= 0; end = edges[doc--]) {
+        if (edges[doc] < end) {
+          filled[end - 1] = ~filled[end - 1];
+        }
+      }
+      numbers = filled;
     }
   }
 

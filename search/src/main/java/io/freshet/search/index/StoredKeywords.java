@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class StoredKeywords {
   private static final int TERMS_BETWEEN_CHECKS = 1024;
 
-  // What a table takes beside the values' own bytes, while it is being made.
+  // What a table takes beside the values' own bytes, with room to grow.
   private static final int TABLE_BYTES_PER_VALUE = 48;
-  private static final int TABLE_BYTES_PER_POSTING = 12;
-  private static final int TABLE_BYTES_PER_DOC = 12;
+  private static final int TABLE_BYTES_PER_POSTING = 5;
+  private static final int TABLE_BYTES_PER_DOC = 5;
 
   /** How many items have a value. */
   public record Count(BytesRef value, long items) {}
