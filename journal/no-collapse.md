@@ -71,6 +71,18 @@ Nodes that were still compiling missed the 1 s in all four runs, with 1.2 to 1.6
 - **A first limit of 4 at a hub** refused 445 searches when 600 a second began at once, where 16 refused 166.
 - **Shutting a shard at twice its window** refused writes after 2,000 changes while the cut stood still. An outage of search must not stop writes so soon, so 10,000 stays.
 
+- **A small start at every gateway, and turns that are held through a stall.** A new cluster's first searches wait 1.5 to 3 s, probably for the table of words, and that turned the pause into refusals.
+  So only hubs and a fleet's gateways hold their turns, and a few gateways begin at 32 as before. A new `cluster start` cluster got 4,444 changes and 300 searches a second, at a load of 90 to 160:
+
+| | Searches refused, of 3,600 | Worst freshness, s |
+|---|---|---|
+| Before | 48; 27; 170 | 4.6; 4.0; 4.9 |
+| A first limit of 16, and turns held | 475; 847 | 2.5; 3.6 |
+| 16, and turns freed | 154; 120 | 1.9; 1.4 |
+| **32, and turns freed** | 0; 75 | 3.3; 3.5 |
+
+The machine was too busy to say whether 32 costs freshness. The target of 2 s needs a quiet one.
+
 ## What is left
 
 - The four ways round a cut link (`Bypass`, two `Detours` and the control group's `Detour`) are still four. Only the first pays for its search for a carrier.

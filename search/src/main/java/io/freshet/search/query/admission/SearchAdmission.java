@@ -133,13 +133,17 @@ public final class SearchAdmission {
       turn.complete(true);
     }
 
-    /** It gives its turn up only on proof that the nodes answer others of its kind promptly. */
+    /**
+     * In a fleet it gives its turn up only on proof that others of its kind are answered promptly.
+     * A few gateways cannot bury their nodes, and would only turn a pause into refusals.
+     */
     private void isOverdue() {
       boolean holdsTurn;
       synchronized (SearchAdmission.this) {
         long now = loop.nanoTime();
         boolean stalled = now - kind.promptAnswerNanos >= PROMPT.toNanos();
-        holdsTurn = !awaitsAWrite && (stalled || limit.isQueueing());
+        holdsTurn =
+            !awaitsAWrite && (limit.isQueueing() || (stalled && (isHub || limit.isOneOfMany())));
         if (holdsTurn && stalled) {
           kind.charge(PROMPT.toNanos(), now);
           met(now - startedNanos);
@@ -155,6 +159,7 @@ public final class SearchAdmission {
   }
 
   private final Loop loop;
+  private final boolean isHub;
   private final Counter refusals;
   private final SearchLimit limit;
   private final Map<Integer, Kind> kinds = new HashMap<>();
@@ -168,19 +173,26 @@ public final class SearchAdmission {
 
   /** For all of a gateway's searches. */
   public static SearchAdmission ofGateway(Environment environment) {
-    return new SearchAdmission(environment, "freshet.query.limit", Duration.ofMillis(40));
+    return new SearchAdmission(environment, /* isHub= */ false);
   }
 
   /** For searches of many nodes. Their wait is the longest of many, so it may be longer. */
   public static SearchAdmission ofHub(Environment environment) {
-    return new SearchAdmission(environment, "freshet.query.hub.limit", Duration.ofMillis(100));
+    return new SearchAdmission(environment, /* isHub= */ true);
   }
 
-  private SearchAdmission(Environment environment, String gauge, Duration targetWait) {
-    limit = new SearchLimit(targetWait);
+  private SearchAdmission(Environment environment, boolean isHub) {
+    this.isHub = isHub;
+    limit =
+        isHub
+            ? new SearchLimit(Duration.ofMillis(100), 16)
+            : new SearchLimit(Duration.ofMillis(40), 32);
     loop = environment.loop();
     refusals = environment.meters().counter("freshet.query.throttled");
-    environment.meters().gauge(gauge, limit, SearchLimit::value);
+    environment
+        .meters()
+        .gauge(
+            isHub ? "freshet.query.hub.limit" : "freshet.query.limit", limit, SearchLimit::value);
   }
 
   /** Says how many like this one send searches to the same nodes. */

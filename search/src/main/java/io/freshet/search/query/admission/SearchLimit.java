@@ -32,13 +32,13 @@ final class SearchLimit {
   private static final double LEAST_IN_ALL = 24;
   private static final double LEAST_FOR_FEW = 8;
 
-  private static final double AT_FIRST = 16;
   private static final double MOST = 1024;
 
   private final long targetNanos;
+  private final double atFirst;
   private double atRest = MOST_AT_REST;
   private double least = LEAST_FOR_FEW;
-  private double limit = AT_FIRST;
+  private double limit;
   private int longWaits;
   private long firstLongWaitNanos;
   private long lastLongWaitNanos;
@@ -46,7 +46,9 @@ final class SearchLimit {
   /**
    * @param targetWait long enough to keep the nodes busy, and short beside a viewer's patience
    */
-  SearchLimit(Duration targetWait) {
+  SearchLimit(Duration targetWait, double atFirst) {
+    this.atFirst = atFirst;
+    limit = atFirst;
     targetNanos = targetWait.toNanos();
   }
 
@@ -55,10 +57,15 @@ final class SearchLimit {
   }
 
   void shareAmong(int peers) {
-    boolean unproved = limit == Math.min(AT_FIRST, atRest);
+    boolean unproved = limit == Math.min(atFirst, atRest);
     atRest = Math.clamp(AT_REST_IN_ALL / Math.max(1, peers), LEAST_AT_REST, MOST_AT_REST);
     least = Math.clamp(LEAST_IN_ALL / Math.max(1, peers), 1, LEAST_FOR_FEW);
-    limit = unproved ? Math.min(AT_FIRST, atRest) : limit;
+    limit = unproved ? Math.min(atFirst, atRest) : limit;
+  }
+
+  /** Whether it shares the nodes with so many that it rests lower than a lone one. */
+  boolean isOneOfMany() {
+    return atRest < MOST_AT_REST;
   }
 
   /** Whether the nodes seem to have a queue. */

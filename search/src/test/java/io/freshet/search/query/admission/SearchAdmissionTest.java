@@ -125,6 +125,28 @@ class SearchAdmissionTest {
     assertThat(answered.get()).as("of 250").isGreaterThan(200);
   }
 
+  /** As when reads by id, which go first, keep the query threads waiting for the disk. */
+  @Test
+  void aWaitThatSearchesDoNotCauseStopsNeitherAFloodNorTheCheapSearchesBesideIt() {
+    start(1);
+    Duration wait = Duration.ofMillis(50);
+    AtomicInteger answered = new AtomicInteger();
+    loop.execute(() -> {
+      for (int i = 0; i < 20_000; i++) {
+        JsonNode search = i % 40 == 0 ? RARE : COMMON;
+        int workMillis = i % 40 == 0 ? 1 : 10;
+        loop.schedule(Duration.ofMillis(i), () -> arriveAt(wait, workMillis, search, answered));
+      }
+    });
+    world.runFor(Duration.ofSeconds(10));
+    answered.set(0);
+    rareRefused = 0;
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(rareRefused).as("of 250").isZero();
+    assertThat(answered.get()).as("eight at a time, for 60 ms each").isGreaterThan(1200);
+  }
+
   @Test
   void nodesThatAnswerNothingYetGetNoMoreThanTheGatewaysFirstTurns() {
     start(96);
