@@ -14,6 +14,7 @@ replica whose checkpoint was older than staging's store then needed a scan of ev
 | The store lists the item of each of the last million changes, in a ring of 1,024 keys | A catch-up reads the rows that changed. A write-back of over a quarter of the rows lists nothing, so an early load pays nothing |
 | A batch's records are asked of the kernel together, where the writer has no note of them yet | After a start it has none |
 | Saved cells and ids are replayed in batches whose cache misses overlap | They were half of opening an index |
+| A scan reads large values in ranges once it needs one for each eight rows | It did so only for an empty replica. On real machines, a replica that fell behind in a first load spent half of the workers' CPU on reading them one by one. The gain was not timed |
 | Copies go at 32 and 64 MiB a second, where they went at 24 and 48 | At 7.1 million items the rates alone took 3.5 to 4.5 minutes. Now they take 2.5 to 3.5 |
 | A list of work that the store lacks is not looked for again, and a long list of debts is read on a worker first | A leader polled those lists on the loop at every step |
 

@@ -33,6 +33,9 @@ public final class RowFetcher {
 
   private static final int MAX_ROWS_SEEN_BY_A_PAGE = 100_000;
 
+  /** Reading one value by its key costs about as much as passing over those of so many rows. */
+  private static final int ROWS_SCANNED_PER_VALUE = 8;
+
   /** Each holds the loop for some microseconds. */
   private static final int MAX_STORE_READS = 2000;
 
@@ -298,6 +301,7 @@ public final class RowFetcher {
     private @Nullable IntPredicate onlyGroups;
     private int room;
     private int seen;
+    private int valuesRead;
 
     Page(StoredValues values, long after, Extent extent, int[] sentWhole, int limit) {
       this.values = values;
@@ -316,13 +320,18 @@ public final class RowFetcher {
             extent == Extent.CHANGED_VALUES || extent == Extent.FOR_A_CHILD
                 ? RowKeys.pastLastRow()
                 : new SplitState(state.getLineage()).pastOwnRows();
+        ScannedValues ranges = new ScannedValues(snapshot);
         UnaryOperator<byte[]> stored =
-            after == 0
-                ? new ScannedValues(snapshot)::get
-                : key -> requireNonNull(snapshot.get(key));
+            key -> needsManyValues() ? ranges.get(key) : requireNonNull(snapshot.get(key));
         snapshot.scan(first, end, (key, value) -> visit(stored, key, Row.wrap(value)));
         return reply.setAsOf(state.getSequence()).setRows(out.toByteString());
       }
+    }
+
+    /** Counts one more, and says whether the page's values are cheaper to read in ranges. */
+    private boolean needsManyValues() {
+      valuesRead++;
+      return after == 0 || valuesRead > ROWS_SCANNED_PER_VALUE + seen / ROWS_SCANNED_PER_VALUE;
     }
 
     private boolean visit(UnaryOperator<byte[]> stored, byte[] key, Row row) {

@@ -9,8 +9,8 @@ import java.util.Arrays;
 import java.util.Deque;
 
 /**
- * The large values for a scan that needs nearly all of them. It asks in about the order of their
- * keys, so they are read in ranges, which the disk reads ahead.
+ * The large values for a scan that needs many of them. It asks in about the order of their keys, so
+ * they are read in ranges, which the disk reads ahead.
  */
 final class ScannedValues {
   private static final int FIRST_RANGE_BYTES = 8 << 10;

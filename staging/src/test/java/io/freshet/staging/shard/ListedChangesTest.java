@@ -3,6 +3,7 @@ package io.freshet.staging.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -74,16 +75,42 @@ class ListedChangesTest {
     for (long after = from; after < lone.shard.sequence(); ) {
       FetchReply reply = catchUp(after);
       assertThat(reply.getTooOld()).isFalse();
-      for (ByteReader in = new ByteReader(reply.getRows()); in.hasMore(); ) {
-        given.put(ItemId.fromUtf8(in.sized()), Row.wrap(in.sized()).cell(0).fields());
-      }
+      addTitles(reply, given);
       after = reply.getThrough();
     }
 
-    assertThat(given)
-        .isEqualTo(
-            Maps.transformValues(
-                Maps.filterValues(changedAt, at -> at > from), ListedChangesTest::titleOf));
+    assertThat(given).isEqualTo(titlesChangedAfter(from));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 100})
+  void aScanGivesTheSameWhetherFewOrManyRowsHaveChanged(int oneIn) {
+    long from = lone.shard.sequence();
+    put(IntStream.range(0, ITEMS).filter(item -> item % oneIn == 0));
+    RowFetcher fetcher = new RowFetcher(lone.node.environment());
+
+    Map<ItemId, Fields> given = new HashMap<>();
+    ByteString next = ByteString.EMPTY;
+    do {
+      FetchReply page =
+          lone.world.await(
+              fetcher.scan(lone.shard, from, next, 3000, RowFetcher.Extent.CHANGED_VALUES));
+      addTitles(page, given);
+      next = page.getNext();
+    } while (!next.isEmpty());
+
+    assertThat(given).isEqualTo(titlesChangedAfter(from));
+  }
+
+  private static void addTitles(FetchReply reply, Map<ItemId, Fields> titles) {
+    for (ByteReader in = new ByteReader(reply.getRows()); in.hasMore(); ) {
+      titles.put(ItemId.fromUtf8(in.sized()), Row.wrap(in.sized()).cell(0).fields());
+    }
+  }
+
+  private Map<ItemId, Fields> titlesChangedAfter(long from) {
+    return Maps.transformValues(
+        Maps.filterValues(changedAt, at -> at > from), ListedChangesTest::titleOf);
   }
 
   @Test
