@@ -38,7 +38,7 @@ The other two changes were not timed by themselves. With all three and [fewer de
 
 The machine's load decides more here than the build does. Nodes of two cores have no slack at this rate.
 
-## One list for all fields stays
+## One list for all fields stayed, at first
 
 | Design | An edit | A search | Verdict |
 |---|---|---|---|
@@ -50,10 +50,68 @@ A shard of a full fleet gets 5,000 searches a second and about 100 edits of text
 it 1.6 cores or more, to save at most 0.09. A cluster that mostly writes would choose otherwise.
 The trial is in the commit "Time the least join that indexing long texts apart would need".
 
-The most promising way on is the first design with a cache. If a change of a long text also gives its item a new short doc, then a
+The most promising way on was the first design with a cache. If a change of a long text also gives its item a new short doc, then a
 stored segment's joined postings never change for the docs that count. They could be kept, for views no older than the one that joined them.
+
+## Long texts apart
+
+That design is now built (`TextIndex`). An item with long fields has a *short part* and a *long part*, each in an index of its own, and every other item
+stays whole in the old index. Searches see only the segments of whole items and of short parts. `JoinedTerms` gives the latter the long parts' terms, so no query code knows of parts.
+
+| Choice | Why |
+|---|---|
+| Three indexes, not two | With the short parts among the whole items, one transcript in a segment of millions would have its common words copied to the heap, and lose their bits and tiers |
+| A table of partners that belongs to the dictionary, not to a view | What is joined then holds for every view that has the dictionary, and can be cached. The table is made again only when its long parts move |
+| Only docs and codes are joined. Positions are read from both parts for the docs that are scored | A joined list takes 4 bytes a doc, and keeps no file or overlay alive |
+| Codes are added, after scaling between yardsticks, and the three indexes share the latest yardstick | A short part's segment would otherwise guess 20 words for a transcript, and its bounds would be 150 times too loose |
+| Long is 2 KB of coded text, and a third of the longest field | At first it was 1 KB. Then a description was long too, and its edit indexed the transcript again |
+| No borrowing from the old doc | Each borrowed posting would need its positions read, to tell the old title's words from the transcript's. That was estimated at 50 to 100 ns, against 2. It was not built |
+
+Coded sizes differ between replicas, so a doc's fields may lie in another order on each. Two ties and the order of an explanation followed that order, and now follow the fields' keys.
+
+Three nodes without a rehearsal held 3,000 items with a transcript of 3,000 words and 3,000 without. One client edited each title several times.
+This is the nodes' CPU without the compiler, in µs an edit, in one run of each build on a busy machine. The first turns, in which the nodes were still cold, are left out.
+
+| Batches of | Before: without; with | Ratio | After: without; with | Ratio |
+|---|---|---|---|---|
+| 100 | 384; 1,062 | 2.8 | 392; 312 | 0.8 |
+| 1,000 | 129; 594 and 129; 527 | 4.6 and 4.1 | 67; 59 and 62; 68 | 0.9 and 1.1 |
+
+**So the ratio is 1 within the noise, and the goal of 1.2 is met.** The new build's very first turn, right after the load, gave 2.1, and the old one's 1.4.
+
+On a quiet machine the same client ran against release 0.4.0 and this build side by side, three times. Searches asked for ids, with three edits after each twenty searches,
+and were the nodes' first, so their CPU is mostly that of cold code.
+
+| µs of the nodes' CPU | 0.4.0 | Now |
+|---|---|---|
+| An edit in batches of 100, without a transcript | 352; 316; 304 | 281; 349; 290 |
+| The same, with one | 1,249; 1,243; 1,265 | 237; 263; 222 |
+| In batches of 1,000, without | 184; 174; 168 | 63; 64; 70 |
+| The same, with one | 849; 842; 983 | 76; 69; 74 |
+| A search for two words | 6,228; 5,996; 7,230 | 7,447; 6,863; 8,460 |
+| A prefix of three letters | 3,481; 2,357; 3,841 | 4,376; 3,764; 4,614 |
+| A prefix of one letter | 22,349; 11,444; 14,302 | 21,881; 11,842; 12,873 |
+| Two words with typos | 5,653; 4,489; 6,616 | 7,618; 6,014; 7,635 |
+
+The items without a transcript were edited right after those with one, so in 0.4.0 they probably bore some of the merges that those had caused.
+
+**Searches of long texts pay for it.** `bench-index --mix long --items 24000 --rate 500 --queries 400` ran both builds side by side. Ranking took 0.21 times as many samples as
+fetching the hits before, and 0.59 times afterwards, and a whole ranked search went from 1,222 to 1,612 µs. A third of the ranking is the join, mostly for rare words and for overlays, whose dictionaries
+last for one view. Fetching was over half of such a search, and nearly all of that was waiting for the vocabulary's memory. Asking for 128 words together took expanding from 39 to 29 ns a word, by itself.
+That search was not timed again.
+
+Counting words for statistics first walked every long dictionary once for each segment of short parts, which was 7% of that run. It now walks each once, and counts a word twice
+if both parts of an item have it. Small segments are still counted exactly.
+
+| Left | |
+|---|---|
+| A prefix or a typo | An overlay of short parts walks the long parts' dictionaries, and its cache lasts only until the next edit |
+| A frequent word | Its joined list has no bits and no tiers |
+| `bench --mix long` on a cluster | It is no faster. Its catalog changes replace the description, and a transcript's change costs what it did. Cold nodes took 1,243 and 1,263 µs a change at 4,444 a second, and release 0.4.0 took 1,270, with 5.6 of 6 cores busy, the compiler included |
 
 ## Wrong guesses
 
+- Long items seemed to load slowly because `LargeBacklog` admits 1 MB a shard. With 4 MB they loaded at 873 a second, where 0.4.0 loaded 1,022 and 1 MB loaded 694 in a round that ran
+  a third slower throughout. Cold nodes are short of CPU, so the window was left alone.
 - `bench-index --mix long` first showed nothing wrong, because it made short texts. It now makes long ones.
 - Posting each term once was expected to save much of the applying, and saved an eighth. Each distinct term still misses the cache.

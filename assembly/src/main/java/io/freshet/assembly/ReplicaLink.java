@@ -198,7 +198,8 @@ final class ReplicaLink {
     FetchRequest.Builder request =
         FetchRequest.newBuilder().setAfter(after).setFence(Math.max(front, known.getNewest()));
     if (running != null) {
-      // What changes meanwhile comes after the scan in any case, so a page need not reach the front.
+      // What changes meanwhile comes after the scan in any case, so a page need not reach the
+      // front.
       request
           .setFence(Math.max(known.getNewest(), running.fence()))
           .setScan(true)

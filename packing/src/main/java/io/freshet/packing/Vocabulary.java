@@ -219,7 +219,8 @@ public final class Vocabulary {
   /** Writes the first so many words, each with a space after it, and returns where they end. */
   int spell(int[] numbers, int count, byte[] into, int at) {
     long[] held = keys;
-    // Where a word goes depends on all before it, so the misses overlap only in a loop of their own.
+    // Where a word goes depends on all before it, so the misses overlap only in a loop of their
+    // own.
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += held[numbers[i] * KEY_LONGS] + held[numbers[i] * KEY_LONGS + KEY_LONGS - 1];
