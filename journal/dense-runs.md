@@ -64,3 +64,8 @@ A small program confirmed it, with 300 MB that were not cached and a collection 
 
 `MappedFiles.mapPages` now takes pieces. The later runs had no safepoint over 200 ms, but they lasted only 11 minutes and may have had no large merge. No test holds this, since it would be a timed one.
 The wrong guesses were the collector itself, write-back, huge pages, and discards when files are deleted.
+
+## Do packed postings fit, and does the brief's size hold?
+
+Posting lists are packed now, and a full node gives spare heap back. Whether searches then stay in the page cache takes real small machines again. The brief's size, 50 million items on 24 machines,
+is eight such columns, and also shows whether a first load grows with the shards. Both run side by side.
