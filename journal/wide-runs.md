@@ -5,3 +5,29 @@
 The [fixed tree](search-tree.md) was only simulated. Its target is 130 µs of machines' CPU for each shard, with the kernel and the network. One large machine cannot say that:
 its loopback is far cheaper than a network, and its processes share caches and cores. So this needs real machines, and enough of them for relays, which begin at 25 shards.
 The first run has 32 shards on 96 machines, to see where the time goes.
+
+One run of `b4f1c275`, with 1.5 million items, 20,000 changes a second, and 5,000 searches that all fetched. The hosts took a tenth of the CPU. Every check of the answers passed, and no search failed after the warm-up.
+
+| Beside the changes | Freshness p99 | Search p99 | Cores busy of 192; of those, in the nodes | Messages a second |
+|---|---|---|---|---|
+| Nothing | 164 ms | | 23.6; 12.3 | 20,500 |
+| 5,000 searches, a minute after the load | 192 ms | 99 ms | 65.2; 45.1 | 91,500 |
+| The same, three minutes later | 298 ms | 135 ms | 65.7; 44.2 | 88,500 |
+
+The latencies are those of one of the two load machines. So **a search cost 263 µs for each shard, where the target is 130,** and a change 1,180 µs, where it is 600.
+
+| Of the 263 µs | About | |
+|---|---|---|
+| Query threads | 113 | A third is vectors, at 400 µs for a search of 47,000 items. Words are as much. The profile is flat, and looks like misses of the processor's caches |
+| The network, outside the nodes | 63 | |
+| The loop | 31 | With the line above, some 200 µs a message |
+| The compiler | 30 | Five minutes after the start |
+| HTTP | 20 | This does not grow with the shards |
+
+**No relay was used, and so no bar.** Both went by the node with the most shards, and one node was copying a second shard, probably to stand in for a slow machine. That also halved the batches. They now go by the median node.
+At 128 shards, arithmetic gives about 150 µs once the compiler is done. That has not been run.
+
+Fetches are nearly half of a batch's messages. They could ride on the next batch's calls, which would save some 20 µs and add a tick to every search. That is not built.
+
+A change's messages were, for each round of a shard: 5.8 for Raft, 5.3 for the cut, 4.4 for publications, 4 for writes and 1.4 for the control group. An idle machine's own agents take about 6% of a core, which at this rate is 290 µs of the 600.
+So fewer messages in a round cannot reach the target alone. It also takes fewer rounds.
