@@ -15,6 +15,7 @@ import io.freshet.search.replica.RecordBatch;
 import io.freshet.search.replica.wire.Generation;
 import io.freshet.staging.wire.FetchReply;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -78,6 +79,16 @@ final class IndexLinks {
   boolean isAboutToServe(long front) {
     return index == configuration().index()
         && stream().anyMatch(link -> link.keepsUp(front) && !link.hasApplied(front));
+  }
+
+  /** Whether bulk rows should wait for a replica that takes searches. */
+  boolean hasStraggler(long front) {
+    ClusterMap map = requireNonNull(cluster.map());
+    boolean has = false;
+    for (Map.Entry<NodeId, ReplicaLink> link : links.entrySet()) {
+      has |= link.getValue().straggles(front) && map.isAlive(link.getKey());
+    }
+    return has && index == configuration().index();
   }
 
   /** Whether the staging replica knew of this index, and so sent and checked what it needs. */

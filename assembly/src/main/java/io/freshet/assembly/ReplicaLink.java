@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An assembler's dealings with one search replica. A replica that is in step takes the shared
  * generations. One that is not is brought up on its own, by notices if staging still has them and
- * else by a scan, and nobody waits for it.
+ * else by a scan, and only bulk rows wait for it, and only at first.
  */
 final class ReplicaLink {
   /**
@@ -73,6 +73,7 @@ final class ReplicaLink {
   private final Supplier<Publication.Builder> publications;
   private final Runnable changed;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
+  private final Straggling straggling = new Straggling();
   private @Nullable ReplicaState state;
   private @Nullable Scan scan;
 
@@ -130,6 +131,11 @@ final class ReplicaLink {
   /** Whether it is so close behind that a short wait would keep it at the cut. */
   boolean keepsUp(long front) {
     return follows(front) && answersWithin(TRAILING);
+  }
+
+  /** See {@link Straggling}. A scan is too long to wait for. */
+  boolean straggles(long front) {
+    return straggling.isWorthWaitingFor(isPrompt(front), env.loop().nanoTime()) && scan == null;
   }
 
   private boolean answersWithin(Duration time) {

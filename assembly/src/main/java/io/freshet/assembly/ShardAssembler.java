@@ -79,6 +79,7 @@ final class ShardAssembler {
   private long toldAtNanos;
   private long wakeAtNanos;
   private Loop.@Nullable Timer wake;
+  private boolean hasStraggler;
   private boolean stopped;
 
   /**
@@ -135,6 +136,9 @@ final class ShardAssembler {
     pace.tick(noticed > cut ? env.loop().nanoTime() - waitingSinceNanos : 0);
     followPlacement();
     step();
+    if (hasStraggler && !stopped) {
+      tellLeader();
+    }
     return !stopped;
   }
 
@@ -195,6 +199,7 @@ final class ShardAssembler {
               StagingMethods.INDEXED,
               Released.newBuilder().setShard(shard).setSequence(front).build());
     }
+    watchForStragglers();
     boolean awaitsTheRest = frontIsApplied && awaitsTheRest();
     release(awaitsTheRest ? front - 1 : Long.MAX_VALUE);
     if (frontIsApplied && !awaitsTheRest) {
@@ -203,6 +208,15 @@ final class ShardAssembler {
 
     for (IndexLinks index : indexes) {
       index.stream().forEach(link -> link.step(front, index.isBulkWork(link, front) ? pace : null));
+    }
+  }
+
+  private void watchForStragglers() {
+    boolean had = hasStraggler;
+    hasStraggler = false;
+    indexes.forEach(index -> hasStraggler |= index.hasStraggler(front));
+    if (had != hasStraggler) {
+      tellLeader();
     }
   }
 
@@ -346,6 +360,10 @@ final class ShardAssembler {
         .send(
             leader,
             StagingMethods.RELEASED,
-            Released.newBuilder().setShard(shard).setSequence(cut).build());
+            Released.newBuilder()
+                .setShard(shard)
+                .setSequence(cut)
+                .setHasStraggler(hasStraggler)
+                .build());
   }
 }

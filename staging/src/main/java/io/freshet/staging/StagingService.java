@@ -104,7 +104,9 @@ public final class StagingService {
     bypass.listen(
         StagingMethods.RELEASED,
         (_, released) ->
-            stepLeader(released.getShard(), leader -> leader.released(released.getSequence())));
+            stepLeader(
+                released.getShard(),
+                leader -> leader.released(released.getSequence(), released.getHasStraggler())));
     bypass.listen(
         StagingMethods.INDEXED,
         (_, indexed) -> {

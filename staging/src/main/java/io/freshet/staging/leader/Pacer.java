@@ -44,16 +44,21 @@ final class Pacer {
 
   private static final Duration MAX_LAG = Duration.ofSeconds(2);
 
+  /** An assembler that has stopped no longer says that its straggler has caught up. */
+  private static final Duration STRAGGLER_MEMORY = Duration.ofSeconds(1);
+
   private record Admitted(long sequence, long rows, long atNanos) {}
 
   private final Deque<Admitted> unreleased = new ArrayDeque<>();
   private long unreleasedBulkRows;
   private double bulkWindow = MIN_BULK_WINDOW;
   private long lastLiveNanos;
+  private long stragglerUntilNanos;
   private long shortestNanos = MAX_LAG.toNanos();
 
   Pacer(long nowNanos) {
     this.lastLiveNanos = nowNanos;
+    this.stragglerUntilNanos = nowNanos;
   }
 
   /**
@@ -73,6 +78,18 @@ final class Pacer {
   long fanOutRoom() {
     boolean fits = (double) unreleasedBulkRows < bulkWindow + MODEST_BULK_WINDOW;
     return Math.max(bulkRoom(), fits ? 1 : 0);
+  }
+
+  /** Says whether that ends a wait. */
+  boolean noteStraggler(boolean hasOne, long nowNanos) {
+    boolean waited = awaitsStraggler(nowNanos);
+    stragglerUntilNanos = nowNanos + (hasOne ? STRAGGLER_MEMORY.toNanos() : 0);
+    return waited && !hasOne;
+  }
+
+  /** Whether bulk rows wait for a search replica that has just fallen behind. */
+  boolean awaitsStraggler(long nowNanos) {
+    return stragglerUntilNanos - nowNanos > 0;
   }
 
   boolean isBesideLive(long nowNanos) {

@@ -182,12 +182,16 @@ public final class ShardLeader {
     return through;
   }
 
-  public void released(long cut) {
+  public void released(long cut, boolean hasStraggler) {
+    boolean resumesBulk = pacer.noteStraggler(hasStraggler, env.loop().nanoTime());
     assemblerChoice.heard(cut > released);
     released = Math.max(released, cut);
     lateCopies.released(released);
     cutProofs.prove();
     indexed(cut);
+    if (resumesBulk) {
+      proposeNext();
+    }
   }
 
   /**
@@ -373,7 +377,8 @@ public final class ShardLeader {
     if (admission.hasFanOutWaiting()) {
       return pacer.fanOutRoom();
     }
-    return Math.min(pacer.bulkRoom(), bulkRate.room(env.loop().nanoTime()));
+    long now = env.loop().nanoTime();
+    return pacer.awaitsStraggler(now) ? 0 : Math.min(pacer.bulkRoom(), bulkRate.room(now));
   }
 
   private boolean waitsForTick(long bulkRoom) {

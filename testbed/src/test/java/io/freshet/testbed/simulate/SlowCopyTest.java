@@ -3,10 +3,18 @@ package io.freshet.testbed.simulate;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
 import io.freshet.search.IndexView;
 import io.freshet.server.Node;
 import io.freshet.simulation.SimulatedNode;
+import io.freshet.staging.Origin;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** One shard under traffic, with one of its three search copies slower than the others. */
@@ -25,6 +33,48 @@ class SlowCopyTest {
   void aVerySlowOneIsLeftBehindAndCostsNoFreshness() {
     assertThat(shareAtTheCut(Duration.ofMillis(500))).isLessThan(0.5);
     assertThat(simulation.clients.slowest()).isLessThan(Duration.ofMillis(400));
+  }
+
+  @Test
+  void bulkRowsWaitForACopyThatHasJustFallenBehind() {
+    stallTheCopy(Duration.ofSeconds(5));
+    assertThat(timeToLoadARow()).isBetween(Duration.ofSeconds(3), Duration.ofSeconds(5));
+    assertThat(simulation.clients.slowest()).isLessThan(Duration.ofMillis(400));
+  }
+
+  @Test
+  void bulkRowsGiveUpOneThatStaysBehind() {
+    stallTheCopy(Duration.ofSeconds(60));
+    simulation.world.runFor(Duration.ofSeconds(30));
+    assertThat(timeToLoadARow()).isLessThan(Duration.ofMillis(400));
+  }
+
+  private void stallTheCopy(Duration time) {
+    simulation.boot();
+    // A new leader's assembler does not know which copies were in step.
+    simulation.world.runFor(Duration.ofSeconds(5));
+    simulation.clients.expectFreshness(true);
+    simulation.cluster.slowIndexDown(slow, time);
+    simulation.world.runFor(Duration.ofMillis(1500));
+    simulation.cluster.slowIndexDown(slow, Duration.ZERO);
+  }
+
+  private Duration timeToLoadARow() {
+    Duration began = simulation.world.now();
+    Node node = requireNonNull(simulation.cluster.nodeOn(simulation.cluster.machines().getFirst()));
+    ItemId id = ItemId.of("loaded");
+    Version version = Version.of(1);
+    Change row =
+        new Change.Put(
+            id, Schema.QUALITY, version, Schema.value(id, Schema.QUALITY, version, false));
+    Configuration configuration =
+        requireNonNull(requireNonNull(simulation.cluster.map()).configuration());
+    assertThat(
+            simulation.world.await(
+                node.staging().write(configuration, Origin.bulk("load"), List.of(row))))
+        .singleElement()
+        .returns(Outcome.APPLIED, WriteResult::outcome);
+    return simulation.world.now().minus(began);
   }
 
   private double shareAtTheCut(Duration eachGeneration) {
