@@ -70,6 +70,8 @@ The rows were measured 15 minutes apart, so compare only within one. By the prof
 - Exact scoring is 3% of a search now, so it is not where a plain search became 20% dearer. That cause was not found.
 - Set-up is still about a quarter of a search: dictionaries, filters, and objects for each segment.
 
+At the end, at a load of 53, the three shards ranked the whole mix in 236 µs, viewers' words in 189 and a filtered vector in 350. That is one run, for one of 128 nodes' few hits, with no bar.
+
 ## Deep pages
 
 A page after a cursor made a key for every earlier hit, and then dropped it. Those now lose by their lead, a batch at a time. Browsing also raises its bar after each 512 hopeful items, and reads neighbouring items of a column together.
