@@ -1,5 +1,7 @@
 package io.freshet.staging.rules;
 
+import io.freshet.model.ChildList;
+import io.freshet.model.Child;
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -42,7 +44,7 @@ public final class Erasures {
       }
       Set<Integer> deciding = decidingFields(cell.group());
       Fields value = cell.valueOrEmpty(step.largeValues());
-      Fields kept = FieldEdits.only(value, deciding);
+      Fields kept = isParent ? FieldEdits.only(value, deciding) : only(cell, value, deciding);
       if (kept.equals(value)
           || !(wholly || isParent || (!deciding.isEmpty() && precedesDelete(cell)))) {
         continue;
@@ -54,6 +56,25 @@ public final class Erasures {
                   : step.carriedOver(cell).withFields(kept));
     }
     return row;
+  }
+
+  /** Children that can hide keep their keys and versions, by which they are lifted. */
+  private Fields only(Cell cell, Fields value, Set<Integer> deciding) {
+    GroupSpec group = step.configuration().group(cell.group());
+    if (group == null || !group.many() || deciding.isEmpty()) {
+      return FieldEdits.only(value, deciding);
+    }
+    return ChildList.write(
+        group,
+        new ChildList.Cursor(value).header(),
+        ChildList.read(value).stream()
+            .map(child ->
+                new Child(
+                    child.key(),
+                    child.version(),
+                    child.state(),
+                    FieldEdits.only(child.fields(), deciding)))
+            .toList());
   }
 
   private boolean precedesDelete(Cell cell) {

@@ -43,7 +43,7 @@ class ChildRulesTest {
             parts:
               many: true
               fields: {name: keyword, note: text, count: long, price: double, sold: boolean, at: timestamp}
-            blocks: {fields: {state: keyword}, hide_when: {state: [down]}}
+            blocks: {fields: {state: keyword, reason: keyword}, hide_when: {state: [down]}}
             tags: {fields: {tag: keyword}}
           sources:
             db: {type: postgres, tables: [{group: blocks, many: true}]}
@@ -251,6 +251,19 @@ class ChildRulesTest {
     assertThat(item.live(some(PARTS, live("1", 1, "old")))).isEqualTo(SUPERSEDED);
     assertThat(served(PARTS)).isEqualTo("{}");
     assertThat(served(TAGS)).isEqualTo("{'tag':['stays','early']}");
+  }
+
+  @Test
+  void erasedItemKeepsItsBlocksApartButNotTheirOtherValues() {
+    item.live(new Change.Put(A, 0, Version.of(1), Fields.of("title")));
+    item.live(some(BLOCKS, live("1", 1, "down", "secret"), live("2", 1, "down", "secret")));
+    item.live(new Change.Delete(A, 0, Version.of(2)));
+
+    item.row =
+        new Erasures(CONFIGURATION, item.row, _ -> Fields.EMPTY, item.row.sequence(), true).erased(A);
+    item.live(some(BLOCKS, removed("1", 3)));
+
+    assertThat(stored(BLOCKS)).containsExactly(removed("1", 3), live("2", 1, "down"));
   }
 
   @Test
