@@ -94,6 +94,8 @@ record ChildCheck(PostgresSource source, Context context, GroupSpec group, Activ
     fence.awaitTable(table);
     ChildReader.Families families = reader.of(suspects);
     fence.awaitStaging();
+    // The children of a table that was truncated meanwhile are left to its sweep.
+    var _ = slots.streaming();
     Map<ItemId, Cell> cells = cells(families.asked());
     cells.values().removeIf(cell -> !mark.isAfter(cell.sourceVersion()));
     List<ItemId> wrong = differing(table, families, cells);

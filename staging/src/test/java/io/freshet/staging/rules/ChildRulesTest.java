@@ -260,7 +260,8 @@ class ChildRulesTest {
     item.live(new Change.Delete(A, 0, Version.of(2)));
 
     item.row =
-        new Erasures(CONFIGURATION, item.row, _ -> Fields.EMPTY, item.row.sequence(), true).erased(A);
+        new Erasures(CONFIGURATION, item.row, _ -> Fields.EMPTY, item.row.sequence(), true)
+            .erased(A);
     item.live(some(BLOCKS, removed("1", 3)));
 
     assertThat(stored(BLOCKS)).containsExactly(removed("1", 3), live("2", 1, "down"));
