@@ -39,6 +39,19 @@ That machine gave the old code half of the 35,000 that a quiet one gave, so trus
   The deserializer now counts bytes, and a source that passes 16 MB in a poll goes back to 16.
 - One partition is still bound by its one thread, which fetches, waits for the decoders and then fills batches. Fetching during the decoding is the next step.
 
+Later, at a load of about 42 and on 12 cores, one run each gave 95,700 of Debezium's events a second from one partition, 232,800 from twelve, and 279,900 rows of a snapshot.
+The old code was not run again then. No run had real staging behind these rates, or several machines.
+
+## Freshness through the connectors
+
+`bench-sources --rate 4444 --queries 300 --items 20000`, on three nodes of three cores, for 40 to 45 seconds. Both runs ended with the index equal to the sources.
+
+| p99 from the source until searchable | At a load of 85, falling to 46 | At a load of 100 to 140 |
+|---|---|---|
+| An `UPDATE` in PostgreSQL | 96 ms | 3,436 ms |
+| A takedown through Kafka and its lookup | 134 ms | 1,722 ms |
+| A file, of about 40 | 252 ms | 4,898 ms |
+
 ## What failed
 
 - Nothing was lent at first while a backlog held a snapshot's end. The lender waited for "deletes without an id", whose flag was raised by every chore, and the chore waited for the backlog. The flag now has its own counter.
