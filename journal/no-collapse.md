@@ -56,7 +56,8 @@ Three nodes of two cores, on a machine with a load of 50 to 130 whose other work
 
 | | Before | After |
 |---|---|---|
-| 200,000 text changes a second offered to new nodes, which took 18,000 to 26,000: worst freshness from the acknowledgement | 8.7 s | 4.4 s |
+| 200,000 text changes a second offered to new nodes, which took 18,000 to 26,000: worst freshness from the acknowledgement | 8.7 s | 4.4 s; 6.3 s in a second run |
+| 250,000 offered to nodes that had run for 25 s, and took 62,000: the same | | 3.2 s |
 | A flood of searches 25 s after a load: answered a second; freshness p99 | 2,549; 0.81 s | 2,546; 1.6 s |
 | The same on nodes that had run for 50 s | | 4,224; 0.59 s |
 | One of three frozen for 8 s, two runs: worst freshness; slowest search | | 0.76, 0.69 s; 0.27, 0.26 s |
@@ -80,6 +81,7 @@ Nodes that were still compiling missed the 1 s in all four runs, with 1.2 to 1.6
 | A first limit of 16, and turns held | 475; 847 | 2.5; 3.6 |
 | 16, and turns freed | 154; 120 | 1.9; 1.4 |
 | **32, and turns freed** | 0; 75 | 3.3; 3.5 |
+| The same at a load of 50 | 0; 34 | 2.7; 2.1 |
 
 The machine was too busy to say whether 32 costs freshness. The target of 2 s needs a quiet one.
 
