@@ -77,6 +77,18 @@ class TwoHopsTest {
   }
 
   @Test
+  void aVideosTokenWaitsForASecondHopThatIsFarSlowerThanTheFirst() {
+    StagingCluster cluster =
+        new StagingCluster(1, TWO_HOPS.replace("banned: boolean", "banned: boolean, about: text"));
+    String about = "x".repeat(30_000);
+    cluster.settle(
+        cluster.write(
+            List.of(put("ada", CREATOR, 1, "Ada", "east"), put("east", NETWORK, 1, false, about))));
+
+    assertSettled(cluster, videos(500), Fields.of(false, about));
+  }
+
+  @Test
   void aNetworksBanOutlastsTheCreator() {
     StagingCluster cluster = new StagingCluster(1, TWO_HOPS);
     cluster.write(List.of(put("ada", CREATOR, 1, "Ada", "west"), put("west", NETWORK, 1, true)));
