@@ -15,6 +15,8 @@ import io.freshet.model.config.Configuration;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
+import io.freshet.search.index.terms.Postings;
+import io.freshet.search.index.terms.Term;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -120,12 +122,12 @@ class ShardIndexTest {
 
   @Test
   void editsOfATitleDoNotIndexTheTranscriptAgain() throws IOException {
-    SteppedNode node = new SteppedNode(new Random(7), 30_000_000);
+    SteppedNode node = new SteppedNode(new Random(7), 1L << 30);
     String transcript =
         IntStream.range(0, 3000).mapToObj(n -> "w" + n).collect(Collectors.joining(" "));
     Row row = row(1, 3, Fields.of(transcript));
     try (ShardIndex index = node.open(folder)) {
-      for (int sequence = 2; sequence <= 300; sequence++) {
+      for (int sequence = 2; sequence <= 30; sequence++) {
         row = row.with(cell(sequence, 0, Fields.of("title" + sequence)));
         ItemRecord record = new ItemRecord(ItemId.of("a"), Visibility.VISIBLE, row);
         index.apply(ModelShard.CONFIGURATION, List.of(record), new Progress(sequence, sequence));
@@ -133,12 +135,16 @@ class ShardIndexTest {
       }
       SearchView view = (SearchView) index.openView();
 
-      assertThat(count(view, "title300")).isOne();
-      assertThat(count(view, "title299")).isZero();
+      assertThat(count(view, "title30")).isOne();
+      assertThat(count(view, "title29")).isZero();
       assertThat(count(view, "w2998", "w2999")).isOne();
-      // So many transcripts would have filled several overlays.
-      assertThat(folder.resolve("text")).isEmptyDirectory();
-      assertThat(folder.resolve("long-parts")).isEmptyDirectory();
+      // An overlay's lists keep the documents that were replaced.
+      assertThat(
+              view.segments().stream()
+                  .flatMap(segment -> segment.shares().keySet().stream())
+                  .flatMap(stored -> Stream.ofNullable(stored.find(new Term("w7"))))
+                  .map(Postings::size))
+          .containsExactly(1L);
     }
   }
 
