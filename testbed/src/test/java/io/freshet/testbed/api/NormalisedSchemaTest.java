@@ -99,6 +99,8 @@ class NormalisedSchemaTest {
     String yaml =
         init.out()
             .replace("${env:PGPASSWORD}", postgres.password())
+            // It would mend a lost change.
+            .replace("type: postgres\n", "type: postgres\n    audit_per_second: 0\n")
             .replace("\n  blocks:\n", "\n  blocks:\n    hide_when: {region: world}\n")
             .replace("\n  network:\n", "\n  network:\n    hide_when: {banned: true}\n");
     Path file = Files.writeString(folder.resolve("freshet.yaml"), yaml);
