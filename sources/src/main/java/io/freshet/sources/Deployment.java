@@ -26,6 +26,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -83,6 +84,7 @@ final class Deployment implements Running {
     connectors = beforeSplit == null ? new ConcurrentHashMap<>() : beforeSplit.handOverConnectors();
     meters = environment.meters();
     blocks = new Blocks(context.configuration());
+    blocks.sources.keySet().forEach(this::errandsRun);
     Function<LookupSettings, Budget> budgets =
         Budget.byPrimary(blocks.lookups.values(), this::share);
     blocks.lookups.forEach((group, settings) ->
@@ -186,10 +188,14 @@ final class Deployment implements Running {
     return new Connector(activity, source.start(context, activity, errands));
   }
 
+  private Counter errandsRun(String source) {
+    return meters.counter("freshet.source.errands", "source", source);
+  }
+
   /** The sender counts the changes, so they are not counted here. */
   Object runErrand(String name, ByteString order, Errands.Sender sender) {
     Source source = blocks.source(name);
-    meters.counter("freshet.source.errands", "source", name).increment();
+    errandsRun(name).increment();
     Activity activity = new Activity(name, source.kind(), new SimpleMeterRegistry());
     try {
       return source.runErrand(context, activity, order, sender);

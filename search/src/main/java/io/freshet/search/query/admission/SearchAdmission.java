@@ -184,9 +184,7 @@ public final class SearchAdmission {
   private SearchAdmission(Environment environment, boolean isHub) {
     this.isHub = isHub;
     limit =
-        isHub
-            ? new SearchLimit(Duration.ofMillis(100), 16)
-            : new SearchLimit(Duration.ofMillis(40), 32);
+new SearchLimit(Duration.ofMillis(isHub ? 100 : 40));
     loop = environment.loop();
     refusals = environment.meters().counter("freshet.query.throttled");
     environment

@@ -35,10 +35,9 @@ final class SearchLimit {
   private static final double MOST = 1024;
 
   private final long targetNanos;
-  private final double atFirst;
   private double atRest = MOST_AT_REST;
   private double least = LEAST_FOR_FEW;
-  private double limit;
+  private double limit = MOST_AT_REST;
   private int longWaits;
   private long firstLongWaitNanos;
   private long lastLongWaitNanos;
@@ -46,9 +45,7 @@ final class SearchLimit {
   /**
    * @param targetWait long enough to keep the nodes busy, and short beside a viewer's patience
    */
-  SearchLimit(Duration targetWait, double atFirst) {
-    this.atFirst = atFirst;
-    limit = atFirst;
+  SearchLimit(Duration targetWait) {
     targetNanos = targetWait.toNanos();
   }
 
@@ -57,10 +54,10 @@ final class SearchLimit {
   }
 
   void shareAmong(int peers) {
-    boolean unproved = limit == Math.min(atFirst, atRest);
+    boolean unproved = limit == atRest;
     atRest = Math.clamp(AT_REST_IN_ALL / Math.max(1, peers), LEAST_AT_REST, MOST_AT_REST);
     least = Math.clamp(LEAST_IN_ALL / Math.max(1, peers), 1, LEAST_FOR_FEW);
-    limit = unproved ? Math.min(atFirst, atRest) : limit;
+    limit = unproved ? atRest : limit;
   }
 
   /** Whether it shares the nodes with so many that it rests lower than a lone one. */
