@@ -69,7 +69,7 @@ Nodes that were still compiling missed the 1 s in all four runs, with 1.2 to 1.6
 
 - **A search's whole delay as the signal,** to see the queues of busy loops, and then that with a target of 10 ms (`f48f0a97`). The limit fell from 40 to 90 searches to about 45, and then to 20.
   Freshness p99 on half-warm nodes stayed at 1.2 to 1.5 s, and warm ones gave 0.81 s and 3,419 a second. So the searches that are let in are not what delays a change there.
-- **A first limit of 4 at a hub** refused 445 searches when 600 a second began at once, where 16 refused 166.
+- **A first limit of 4 at a hub** refused 445 searches when 600 a second began at once, where 16 refused 166. That still split a burst of twenty in two, so a hub now starts at 32. The figures above are for 16.
 - **Shutting a shard at twice its window** refused writes after 2,000 changes while the cut stood still. An outage of search must not stop writes so soon, so 10,000 stays.
 
 - **A small start at every gateway, and turns that are held through a stall.** A new cluster's first searches wait 1.5 to 3 s, probably for the table of words, and that turned the pause into refusals.

@@ -3,12 +3,19 @@
 One file for each bug: who found it, how it showed, its cause, its fix or attempt, its test and its cost.
 Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordinary fault. Rank 2 is any other loss, wrong answer, crash or hang. Rank 3 is a late answer, a false alarm or a narrow refusal.
 
+## Open
+
+| Rank | Bug | What happened |
+|---|---|---|
+| 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Unless both tables name a `life`, a new item can show the old item's row of another table around a Debezium snapshot or after compaction, until that row's own delete is read. |
+| 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | After a repeated snapshot of Debezium's, its last few rows can be withdrawn for a moment, if their partition is written over ten seconds after the last row's. |
+| 2 | [truncation-overtakes-insert](truncation-overtakes-insert.md) | A row that was inserted just before a truncation stays served, if its event reaches its partition over ten seconds late, or is late while the connector restarts. |
+
 ## Limits
 
 | Rank | Bug | What happened |
 |---|---|---|
 | 2 | [joined-csv-header-among-word-ids](joined-csv-header-among-word-ids.md) | In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread. |
-| 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Unless both tables name a `life`, a new item can show the old item's row of another table around a Debezium snapshot or after compaction, until that row's own delete is read. |
 
 ## Fixed
 
@@ -522,6 +529,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [restore-trips-over-its-own-index-build](restore-trips-over-its-own-index-build.md) | `restore` failed with "another change is under way", and that change was its own. |
 | 3 | [restore-waits-for-owed-parent-that-hides-nothing](restore-waits-for-owed-parent-that-hides-nothing.md) | `restore` never opened the cluster if over half of the items were owed a newer value of a `required` parent, though that debt hides nothing. |
 | 3 | [resumed-snapshot-false-letters](resumed-snapshot-false-letters.md) | A snapshot that resumed after a crash made dead letters of sound rows. |
+| 3 | [second-copy-from-one-peer-scans](second-copy-from-one-peer-scans.md) | An emptied node with more shards than peers built some of their indexes from staging, which takes many times as long as copying them. |
 | 3 | [settled-debt-shows-source-retrying](settled-debt-shows-source-retrying.md) | If a takedown and the `DELETE` of its row waited behind a large transaction, the source said `retrying` for 5 s, with "its row is gone without a DELETE", though nothing was wrong. |
 | 3 | [shared-topic-pauses-at-each-truncation](shared-topic-pauses-at-each-truncation.md) | If tables shared a topic, each truncation of one paused the source again about an idle other, even one that was known to be another table. |
 | 3 | [silent-replica-ignores-timeout](silent-replica-ignores-timeout.md) | When a SQL lookup's replica went silent, items stayed hidden for 10 s whatever `timeout_ms` said. |

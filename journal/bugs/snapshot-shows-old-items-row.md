@@ -1,6 +1,6 @@
 # snapshot-shows-old-items-row
 
-Status: a limit
+Status: open
 Rank: 2
 
 Unless both tables name a `life`, a new item can show the old item's row of another table around a Debezium snapshot or after compaction, until that row's own delete is read.

@@ -1,9 +1,9 @@
 # truncation-overtakes-insert
 
-Status: fixed
+Status: open
 Rank: 2
 
-A row that was inserted just before a truncation stayed served, if its event reached its partition only after the truncation's sweep.
+A row that was inserted just before a truncation stays served, if its event reaches its partition over ten seconds late, or is late while the connector restarts.
 
 ## Who found it, and how it showed
 
@@ -15,7 +15,7 @@ The sweep waited for what the other partitions held when the truncation was read
 
 ## The fix
 
-A truncation in a topic with several partitions is swept again after ten seconds. That is kept in memory only, so a connector that restarts in those seconds, or a producer that stalls for longer, can still leave the row.
+It is only narrowed. A truncation in a topic with several partitions is swept again after ten seconds. That is kept in memory only, so a connector that restarts in those seconds, or a producer that stalls for longer, can still leave the row.
 A floor for each table that staging checks with every event would close both holes.
 
 ## The test

@@ -183,8 +183,7 @@ public final class SearchAdmission {
 
   private SearchAdmission(Environment environment, boolean isHub) {
     this.isHub = isHub;
-    limit =
-new SearchLimit(Duration.ofMillis(isHub ? 100 : 40));
+    limit = new SearchLimit(Duration.ofMillis(isHub ? 100 : 40));
     loop = environment.loop();
     refusals = environment.meters().counter("freshet.query.throttled");
     environment
