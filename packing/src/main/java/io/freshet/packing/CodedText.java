@@ -19,6 +19,8 @@ public final class CodedText {
   private static final int LAST_IN_ONE_BYTE = (1 << (Byte.SIZE - KIND_BITS)) - 1;
   private static final int LAST_IN_TWO_BYTES = (1 << (Short.SIZE - KIND_BITS)) - 1;
 
+  private static final int EXPANDED_TOGETHER = 128;
+
   private final byte[] bytes;
   private final int end;
   private int at;
@@ -100,16 +102,21 @@ public final class CodedText {
    * @param into has {@link Vocabulary#KEY_BYTES} to spare
    */
   int expand(Vocabulary vocabulary, byte[] into) {
+    int[] words = new int[Math.min(end - at, EXPANDED_TOGETHER)];
     int used = 0;
     while (hasMore()) {
-      int number = next();
-      if (number != Vocabulary.NONE) {
-        used += vocabulary.spell(number, into, used);
-      } else {
+      int count = 0;
+      int number;
+      do {
+        number = next();
+        words[count++] = number;
+      } while (number != Vocabulary.NONE && count < words.length && hasMore());
+      used = vocabulary.spell(words, number == Vocabulary.NONE ? count - 1 : count, into, used);
+      if (number == Vocabulary.NONE) {
         System.arraycopy(bytes, spelledFrom, into, used, at - spelledFrom);
         used += at - spelledFrom;
+        into[used++] = ' ';
       }
-      into[used++] = ' ';
     }
     return used - 1;
   }

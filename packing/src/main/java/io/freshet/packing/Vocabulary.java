@@ -216,6 +216,25 @@ public final class Vocabulary {
     return (int) (held[from + 3] >>> LENGTH_SHIFT);
   }
 
+  /** Writes the first so many words, each with a space after it, and returns where they end. */
+  int spell(int[] numbers, int count, byte[] into, int at) {
+    long[] held = keys;
+    // Where a word goes depends on all before it, so the misses overlap only in a loop of their own.
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += held[numbers[i] * KEY_LONGS] + held[numbers[i] * KEY_LONGS + KEY_LONGS - 1];
+    }
+    if (sum == 1) { // hardly ever, since the readers would fight over the field
+      touched = sum;
+    }
+    int next = at;
+    for (int i = 0; i < count; i++) {
+      next += spell(numbers[i], into, next);
+      into[next++] = ' ';
+    }
+    return next;
+  }
+
   /** The word's UTF-8. */
   public byte[] spell(int number) {
     byte[] key = new byte[KEY_BYTES];
