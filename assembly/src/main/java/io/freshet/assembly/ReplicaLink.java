@@ -198,8 +198,9 @@ final class ReplicaLink {
     FetchRequest.Builder request =
         FetchRequest.newBuilder().setAfter(after).setFence(Math.max(front, known.getNewest()));
     if (running != null) {
+      // What changes meanwhile comes after the scan in any case, so a page need not reach the front.
       request
-          .setFence(Math.max(request.getFence(), running.fence()))
+          .setFence(Math.max(known.getNewest(), running.fence()))
           .setScan(true)
           .setFrom(running.next());
     }

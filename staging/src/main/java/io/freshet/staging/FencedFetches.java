@@ -81,12 +81,12 @@ final class FencedFetches {
   private CompletableFuture<FetchReply> read(Shard shard, FetchRequest request, boolean catchesUp) {
     int limit = request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit();
     return request.getScan()
-        ? fetcher.scan(
+        ? fetcher.scanChanges(
             shard,
             request.getAfter(),
             request.getFrom(),
             Math.min(limit, ROWS_PER_CATCH_UP_PAGE),
-            RowFetcher.Extent.CHANGED_VALUES)
+            Math.max(request.getFence(), request.getAfter()))
         : catchesUp
             ? fetcher.catchUp(shard, request.getAfter(), limit)
             : fetcher.fetch(shard, request.getAfter(), limit);

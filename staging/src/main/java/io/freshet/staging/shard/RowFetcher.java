@@ -194,6 +194,17 @@ public final class RowFetcher {
     return scan(shard, after, keyOf(from, 0), limit, extent);
   }
 
+  /**
+   * The same for a search replica, whose pages need only reflect a sequence. Storing the rows for
+   * each page would store a hot row again and again, just when the shard is busiest.
+   */
+  public CompletableFuture<FetchReply> scanChanges(
+      Shard shard, long after, ByteString from, int limit, long fence) {
+    return shard.rows.storedThrough() < fence
+        ? scan(shard, after, from, limit, Extent.CHANGED_VALUES)
+        : scan(shard, shard.store.snapshot(), after, from, limit, Extent.CHANGED_VALUES);
+  }
+
   /** The same, of the rows from a hash upwards, whether or not they have been handed over. */
   public CompletableFuture<FetchReply> scanUpwards(
       Shard shard, long after, int firstHash, ByteString from, int limit) {
