@@ -9,7 +9,7 @@ import java.time.Duration;
  */
 final class GenerationPace {
   /** A little under staging's tick, so that credit which was spent comes back. */
-  private static final long PERIOD_NANOS = Duration.ofMillis(36).toNanos();
+  private static final long PERIOD_NANOS = Duration.ofMillis(Integer.getInteger("trial.period", 36)).toNanos();
 
   /** The most that a takedown or a delete waits. */
   private static final long HURRIED_NANOS = Duration.ofMillis(20).toNanos();

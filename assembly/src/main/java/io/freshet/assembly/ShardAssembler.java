@@ -66,6 +66,9 @@ final class ShardAssembler {
   /** Where the next shared generation starts. */
   private long front;
 
+  private long lastFront;
+  private static final int AHEAD = Integer.getInteger("trial.ahead", 0);
+
   /** The last front that enough replicas have applied, and when the wait for the rest ends. */
   private long applied = -1;
 
@@ -197,7 +200,13 @@ final class ShardAssembler {
     }
     boolean awaitsTheRest = frontIsApplied && awaitsTheRest();
     release(awaitsTheRest ? front - 1 : Long.MAX_VALUE);
-    if (frontIsApplied && !awaitsTheRest) {
+    boolean overlaps =
+        AHEAD > 0
+            && !releasesFail
+            && noticed - front >= AHEAD
+            && inEveryIndex(link -> link.follows(front))
+            && links().allMatch(link -> !link.follows(front) || link.hasApplied(lastFront));
+    if ((frontIsApplied && !awaitsTheRest) || overlaps) {
       closeGeneration();
     }
 
@@ -280,6 +289,7 @@ final class ShardAssembler {
         followers.forEach(link -> link.publish(generation));
       }
     }
+    lastFront = front;
     front = reply.getThrough();
     if (front == reply.getAsOf() && front > cut && !releasesFail) {
       unreleased.add(front);

@@ -20,7 +20,7 @@ import java.util.Map;
 final class LargeBacklog {
 
   /** About a quarter of a second of indexing, if every word is new. */
-  private static final int WINDOW_BYTES = 1 << 20;
+  private static final int WINDOW_BYTES = Integer.getInteger("trial.large", 1) << 20;
 
   private record Taken(long sequence, long bytes) {}
 
