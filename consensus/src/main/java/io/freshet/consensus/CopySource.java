@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -34,12 +35,21 @@ final class CopySource {
 
   private record Reader(String group, NodeId node) {}
 
+  /**
+   * @param next the lowest key after the page
+   */
+  private record Read(Page page, ByteString next) {}
+
+  /** The page from a key, which is read while the reader still takes the one before. */
+  private record Ahead(ByteString from, CompletableFuture<Read> read) {}
+
   private static final class Session {
     final long copy;
     final CompletableFuture<View> view;
     int idleTicks;
+ @Nullable Ahead ahead;
 
-    Session(long copy, CompletableFuture<View> view) {
+ Session(long copy, CompletableFuture<View> view) {
       this.copy = copy;
       this.view = view;
     }
@@ -87,20 +97,30 @@ final class CopySource {
     Session current = session;
     current.idleTicks = 0;
     replica.raft().overflow().used();
-    return current
-        .view
-        .thenCompose(view ->
-            current.equals(sessions.get(reader))
-                ? worker.call(() -> read(view, request.getFrom().toByteArray()))
-                : failedFuture(new UnavailableException("the copy has ended")))
-        .thenApply(page -> {
+    Ahead ahead = current.ahead;
+    current.ahead = null;
+    return (ahead != null && ahead.from().equals(request.getFrom())
+            ? ahead.read()
+            : read(reader, current, request.getFrom()))
+        .thenApply(read -> {
+          Page page = read.page();
+          if (!page.getLast()) {
+            current.ahead = new Ahead(read.next(), read(reader, current, read.next()));
+          }
           // Leaves a short while to ask for a lost last page again.
           current.idleTicks = page.getLast() ? IDLE_TICKS * 2 / 3 : 0;
           return page;
         });
   }
 
-  private Page read(View view, byte[] from) {
+  private CompletableFuture<Read> read(Reader reader, Session session, ByteString from) {
+    return session.view.thenCompose(view ->
+        session.equals(sessions.get(reader))
+            ? worker.call(() -> read(view, from.toByteArray()))
+            : failedFuture(new UnavailableException("the copy has ended")));
+  }
+
+  private Read read(View view, byte[] from) {
     Pairs.Builder pairs = Pairs.newBuilder();
     long[] bytes = {0};
     view.snapshot()
@@ -114,12 +134,15 @@ final class CopySource {
               return bytes[0] < pageBytes;
             });
     ByteString encoded = pairs.build().toByteString();
-    return Page.newBuilder()
-        .setCheckpoint(view.checkpoint())
+    Page page = Page.newBuilder().setCheckpoint(view.checkpoint())
         .setPairs(encoded)
         .setChecksum(checksum(encoded))
-        .setLast(bytes[0] < pageBytes)
-        .build();
+        .setLast(bytes[0] < pageBytes).build();
+    return new Read(page, page.getLast() ? ByteString.EMPTY : keyAfter(pairs.getKeysList()));
+  }
+
+  static ByteString keyAfter(List<ByteString> keys) {
+    return keys.getLast().concat(ByteString.copyFrom(new byte[1]));
   }
 
   static int checksum(ByteString bytes) {

@@ -144,7 +144,7 @@ final class CopyTarget {
       store.data().write(batch);
       return page.getLast()
           ? ByteString.EMPTY
-          : pairs.getKeysList().getLast().concat(ByteString.copyFrom(new byte[1]));
+          : CopySource.keyAfter(pairs.getKeysList());
     }
 
     private void proceed(PageRequest next, Page page, long began) {
