@@ -175,6 +175,7 @@ public final class Network {
       if (!loop.isAlive()) {
         return;
       }
+      loop.processor().sendsOrReceives(to);
       Message message = new Message(self, to, lane, header, body);
       observers.forEach(observer -> observer.accept(message));
       if (isCut(self, to) || isFiltered(message) || happens(conditions.loss())) {
@@ -191,6 +192,7 @@ public final class Network {
         String sentFor = cluster;
         Consumer<Receiver> arrival =
             r -> {
+              target.loop.processor().sendsOrReceives(self);
               String clash = Transport.clash(to, target.cluster, self, sentFor);
               if (clash == null) {
                 r.received(self, lane, header, ByteBuffer.wrap(bytes));
@@ -212,11 +214,11 @@ public final class Network {
     }
 
     private long inOrder(Peer peer) {
-      return lastArrival.merge(peer, scheduler.now() + drawDelay(), Math::max);
+      return lastArrival.merge(peer, loop.now() + drawDelay(), Math::max);
     }
 
     private long outOfOrder() {
-      return scheduler.now() + drawDelay() * random.nextInt(2, 11);
+      return loop.now() + drawDelay() * random.nextInt(2, 11);
     }
 
     void hearAt(long time, Consumer<Receiver> news) {

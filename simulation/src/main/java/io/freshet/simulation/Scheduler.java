@@ -28,6 +28,10 @@ final class Scheduler {
       action = null;
     }
 
+    boolean isCancelled() {
+      return action == null;
+    }
+
     @Override
     public int compareTo(Event other) {
       return time != other.time ? Long.compare(time, other.time) : Long.compare(order, other.order);

@@ -16,13 +16,15 @@ final class SimulatedLoop implements Loop {
   private final Scheduler scheduler;
   private final SimulatedNode node;
   private final RandomGenerator random;
+  private final Processor processor;
   private final long nanoOffset;
   private final List<Event> held = new ArrayList<>();
   private boolean alive = true;
   private boolean paused;
 
-  SimulatedLoop(World world, SimulatedNode node, RandomGenerator random) {
+  SimulatedLoop(World world, SimulatedNode node, RandomGenerator random, Costs costs) {
     this.world = world;
+    this.processor = new Processor(world.scheduler(), costs);
     this.scheduler = world.scheduler();
     this.node = node;
     this.random = random;
@@ -32,7 +34,7 @@ final class SimulatedLoop implements Loop {
 
   @Override
   public void execute(Runnable task) {
-    runAt(scheduler.now(), this, task);
+    runAt(now(), this, task);
   }
 
   @Override
@@ -45,7 +47,7 @@ final class SimulatedLoop implements Loop {
   public Timer schedule(Duration delay, Runnable task) {
     Executor running = world.running();
     verify(running == null || running instanceof Loop, "a worker may not set a timer");
-    return runAt(scheduler.now() + Math.max(0, delay.toNanos()), this, task);
+    return runAt(now() + Math.max(0, delay.toNanos()), this, task);
   }
 
   @Override
@@ -69,7 +71,7 @@ final class SimulatedLoop implements Loop {
 
   @Override
   public long nanoTime() {
-    return nanoOffset + scheduler.now();
+    return nanoOffset + now();
   }
 
   @Override
@@ -92,7 +94,11 @@ final class SimulatedLoop implements Loop {
   }
 
   long now() {
-    return scheduler.now();
+    return processor.now();
+  }
+
+  Processor processor() {
+    return processor;
   }
 
   /** Runs a task as the given thread of this process, unless the process is gone by then. */
@@ -100,16 +106,29 @@ final class SimulatedLoop implements Loop {
     return scheduler.at(
         time,
         event -> {
-          if (alive && paused) {
-            held.add(event);
-          } else if (alive) {
-            run(thread, task);
+          if (thread instanceof Loop) {
+            processor.loop.whenFree(() -> runOrHold(event, thread, task));
+          } else if (thread instanceof SimulatedWorkers.Queries) {
+            processor.queries.whenFree(() -> runOrHold(event, thread, task));
+          } else {
+            runOrHold(event, thread, task);
           }
         });
   }
 
+  private void runOrHold(Event event, Executor thread, Runnable task) {
+    if (alive && paused) {
+      held.add(event);
+    } else if (alive && !event.isCancelled()) {
+      run(thread, task);
+    }
+  }
+
   private void run(Executor thread, Runnable task) {
     world.enter(node, thread);
+    if (thread instanceof Loop) {
+      processor.beginsALoopTask();
+    }
     try {
       task.run();
     } catch (RuntimeException | Error failure) {

@@ -1,5 +1,6 @@
 package io.freshet.simulation;
 
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.Environment;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
   private static final Instant START_OF_TIME = Instant.parse("2030-01-01T00:00:00Z");
 
-  private record Run(SimulatedLoop loop, Environment environment) {}
+  private record Run(SimulatedLoop loop, SimulatedWorkers workers, Environment environment) {}
 
   private final World world;
   private final NodeId id;
@@ -25,6 +26,7 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
   private long wallOffsetMillis = START_OF_TIME.toEpochMilli();
   private long heapBytes = 256 << 20;
+  private Costs costs = Costs.FREE;
   private @Nullable Run latest;
 
   SimulatedNode(World world, NodeId id, SplittableRandom random) {
@@ -77,24 +79,36 @@ public final class SimulatedNode {
     if (isUp()) {
       crash();
     }
-    SimulatedLoop loop = new SimulatedLoop(world, this, random.split());
+    SimulatedLoop loop = new SimulatedLoop(world, this, random.split(), costs);
+    SimulatedWorkers workers = new SimulatedWorkers(loop, disk, random.split());
     MeterRegistry meters = new SimpleMeterRegistry();
     Environment environment =
         new Environment(
             loop,
-            new SimulatedWorkers(loop, disk, random.split()),
+            workers,
             TransportRpc.over(world.network().attach(id, loop), loop, meters),
             disk.mount(),
             new MemoryBudget(heapBytes, loop::nanoTime),
             meters,
             world.defences());
-    latest = new Run(loop, environment);
+    latest = new Run(loop, workers, environment);
     return environment;
   }
 
   /** Sets the heap of its later processes. A tiny one makes caches and logs reach their bounds. */
   public void setHeapBytes(long heapBytes) {
     this.heapBytes = heapBytes;
+  }
+
+  /** Sets what work costs this process and later ones. */
+  public void setCosts(Costs costs) {
+    this.costs = costs;
+    loop().processor().setCosts(costs);
+  }
+
+  /** The present process's threads for clients' requests. */
+  public Executor requests() {
+    return requireNonNull(latest).workers().requests();
   }
 
   /** Freezes the process. Its clocks go on, and messages for it pile up. */
@@ -115,7 +129,7 @@ public final class SimulatedNode {
     return wallOffsetMillis + world.now().toMillis();
   }
 
-  private SimulatedLoop loop() {
+  SimulatedLoop loop() {
     return requireNonNull(latest).loop();
   }
 

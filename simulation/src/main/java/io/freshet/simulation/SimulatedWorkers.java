@@ -29,18 +29,28 @@ final class SimulatedWorkers implements Workers {
 
   @Override
   public int cores() {
-    return 2;
+    return Processor.CORES;
   }
 
   @Override
   public Executor queries() {
-    return new Executor() {
-      @Override
-      public void execute(Runnable task) {
-        loop.runAt(loop.now() + random.nextLong(MAX_QUERY_NANOS), this, task);
-      }
-    };
+    return new Queries();
   }
+
+  /** The threads that take clients' requests, which never wait for searches. */
+  Executor requests() {
+    return new Pool();
+  }
+
+  private class Pool implements Executor {
+    @Override
+    public void execute(Runnable task) {
+      loop.runAt(loop.now() + random.nextLong(MAX_QUERY_NANOS), this, task);
+    }
+  }
+
+  /** Its tasks wait for the processor. */
+  final class Queries extends Pool {}
 
   /** Runs its tasks in order, each after the disk's latency. */
   final class Serial implements Executor {
@@ -55,8 +65,8 @@ final class SimulatedWorkers implements Workers {
       }
     }
 
-    void spend(Duration work) {
-      busyUntil = Math.max(busyUntil, loop.now()) + work.toNanos();
+    void spend(long nanos) {
+      busyUntil = Math.max(busyUntil, loop.now()) + nanos;
     }
 
     private void scheduleNext() {
@@ -65,7 +75,7 @@ final class SimulatedWorkers implements Workers {
 
     private void runNext() {
       if (disk.isHung()) {
-        spend(HUNG_PAUSE);
+        spend(HUNG_PAUSE.toNanos());
         scheduleNext();
         return;
       }

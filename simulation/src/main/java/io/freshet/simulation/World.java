@@ -47,6 +47,7 @@ public final class World {
   private BiConsumer<SimulatedNode, Throwable> onFailure = this::abort;
   private @Nullable AssertionError aborted;
   private @Nullable Executor running;
+  private @Nullable SimulatedNode runningNode;
   private boolean labelsLogs;
 
   public World(long seed) {
@@ -115,10 +116,16 @@ public final class World {
     onFailure = handler;
   }
 
-  /** Makes the running worker busy for a while, so that its next task starts that much later. */
+  /**
+   * Makes the running thread busy for a while, so that its next task starts that much later. A cold
+   * process takes longer.
+   */
   public void spend(Duration work) {
-    if (running instanceof SimulatedWorkers.Serial worker) {
-      worker.spend(work);
+    if (runningNode != null) {
+      long nanos = runningNode.loop().processor().spend(work.toNanos());
+      if (running instanceof SimulatedWorkers.Serial worker) {
+        worker.spend(nanos);
+      }
     }
   }
 
@@ -181,6 +188,7 @@ public final class World {
 
   void enter(SimulatedNode node, Executor thread) {
     running = thread;
+    runningNode = node;
     label(node);
   }
 
@@ -192,6 +200,7 @@ public final class World {
 
   void leave() {
     running = null;
+    runningNode = null;
   }
 
   void failed(SimulatedNode node, Throwable cause) {

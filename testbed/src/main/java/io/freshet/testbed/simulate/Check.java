@@ -26,6 +26,8 @@ public enum Check {
   FRESH_WHEN_HEALTHY,
   /** While one machine is down, searches through the others are answered within a second. */
   SEARCHES_GO_ON,
+  /** An overload costs refusals. It multiplies no work, and most of the capacity is still served. */
+  NEVER_COLLAPSES,
   /** After healing, every write is decided, every copy is back, and records equal their rows. */
   CONVERGES,
   /** No node stops itself, and nothing fails in a way that it does not declare. */

@@ -1,5 +1,6 @@
 package io.freshet.testbed.simulate;
 
+import java.util.function.Predicate;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
@@ -56,7 +57,8 @@ final class Cluster {
   private @Nullable ClusterMap latestSeen;
 
   private Duration indexCost = Duration.ZERO;
-  private @Nullable SimulatedNode avoided;
+  private Duration rankingCost = Duration.ZERO;
+  private Predicate<SimulatedNode> avoided = _ -> false;
 
   Cluster(World world, Referee referee, Checker checker, Shape shape) {
     this.world = world;
@@ -97,20 +99,28 @@ final class Cluster {
         : machines.stream().filter(machine -> !destroyed.contains(machine)).toList();
   }
 
+  List<SimulatedNode> zone(int number) {
+    return machines().stream().filter(at -> machines.indexOf(at) % ZONES == number).toList();
+  }
+
   boolean isDestroyed(NodeId id) {
     return destroyed.contains(world.node(id));
   }
 
-  /** Any but the one that is avoided. */
+  /** Any but those that are avoided. */
   SimulatedNode anyMachine() {
     List<SimulatedNode> all = machines();
     SimulatedNode drawn = all.get(world.random().nextInt(all.size()));
-    return drawn.equals(avoided) ? anyMachine() : drawn;
+    return avoided.test(drawn) ? anyMachine() : drawn;
   }
 
   /** Keeps clients away from one machine, as a load balancer would. */
   void avoid(@Nullable SimulatedNode machine) {
-    avoided = machine;
+    avoided = drawn -> drawn.equals(machine);
+  }
+
+  void avoidAll(Set<SimulatedNode> away) {
+    avoided = away::contains;
   }
 
   /** The node that runs on a machine, paused or not. */
@@ -140,6 +150,11 @@ final class Cluster {
     indexCost = cost;
   }
 
+  /** Makes each search take this long in each shard. */
+  void setRankingCost(Duration cost) {
+    rankingCost = cost;
+  }
+
   /** Makes each generation take this much longer on one machine. */
   void slowIndexDown(SimulatedNode machine, Duration cost) {
     generationCosts.put(machine, cost);
@@ -166,7 +181,7 @@ final class Cluster {
     ShardIndex.Factory indexes = StoreIndex.factory(env.disk(), new IndexWatch(machine));
     env.loop()
         .execute(() -> {
-          Node node = new Node(env, settings, cluster, _ -> {}, indexes, new HotItemRanker());
+          Node node = new Node(env, settings, cluster, _ -> {}, indexes, new HotItemRanker(() -> world.spend(rankingCost)));
           nodes.put(machine, node);
           node.control().view().watch(map -> saw(machine.id(), map));
         });
@@ -247,8 +262,8 @@ final class Cluster {
           ending.complete(failure == null ? () -> answered.accept(result) : failed);
         };
     // Through the loop, so that a process that dies before it has replied says nothing.
-    env.workers()
-        .queries()
+    machine
+        .requests()
         .execute(() ->
             request
                 .apply(node)

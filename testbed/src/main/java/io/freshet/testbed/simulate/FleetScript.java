@@ -4,7 +4,6 @@ import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** A mass start and the loss of a whole zone, with what each phase costs in messages. */
 final class FleetScript {
@@ -46,11 +45,7 @@ final class FleetScript {
   /** With only three nodes there is nowhere to make the copies anew, so the zone comes back. */
   private void loseAZone() {
     List<SimulatedNode> all = cluster.machines();
-    List<SimulatedNode> zone =
-        IntStream.range(0, all.size())
-            .filter(i -> i % Cluster.ZONES == 0)
-            .mapToObj(all::get)
-            .toList();
+    List<SimulatedNode> zone = cluster.zone(0);
     referee.tell(zone.size() + " nodes, a whole zone, are lost");
     meter.reset();
     zone.forEach(all.size() - zone.size() >= 3 ? cluster::destroy : SimulatedNode::crash);

@@ -24,6 +24,15 @@ final class HotItemRanker implements Ranker {
   private static final Comparator<ByteString> BYTES =
       ByteString.unsignedLexicographicalComparator();
 
+  private final Runnable work;
+
+  /**
+   * @param work runs for each shard that is ranked
+   */
+  HotItemRanker(Runnable work) {
+    this.work = work;
+  }
+
   static long views(ItemRecord record) {
     Fields engagement = record.row().cell(Schema.ENGAGEMENT).fields();
     return engagement != null && engagement.get(0) instanceof Number views ? views.longValue() : 0;
@@ -40,6 +49,9 @@ final class HotItemRanker implements Ranker {
     List<RankedItem> matches = new ArrayList<>();
     for (ShardCut cut : asked) {
       IndexView view = views.get(cut.getShard());
+      if (view != null) {
+        work.run();
+      }
       int lastHash = cut.hasLastHash() ? cut.getLastHash() : -1;
       for (ItemRecord item : view == null ? List.<ItemRecord>of() : StoreIndex.hotItems(view)) {
         if (Integer.compareUnsigned(item.id().hash(), lastHash) <= 0) {

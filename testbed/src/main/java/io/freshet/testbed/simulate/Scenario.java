@@ -36,6 +36,8 @@ public enum Scenario {
   REGROUP(9),
   /** Many searches go through hubs, and must be answered while one node at a time fails. */
   SEARCHES(12),
+  /** Work costs time, and a busy cluster meets a cold restart, a flood and a frozen zone. */
+  OVERLOAD(12),
 
   /** Each link is cut in turn, and each disk fails, while every write must stay fresh. */
   ONE_PART(5),
@@ -63,7 +65,7 @@ public enum Scenario {
       case RANDOM, AMBUSH, REBUILD, SPLIT, REMOVAL, CHAINS -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
-      case SEARCHES -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
+      case SEARCHES, OVERLOAD -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
       case ONE_PART ->
           Shape.withRoles(
               nodes,
@@ -92,6 +94,7 @@ public enum Scenario {
       case GROW -> new SplitScript(simulation).grow();
       case REGROUP -> new SplitScript(simulation).regroup();
       case SEARCHES -> new SearchScript(simulation).play();
+      case OVERLOAD -> new OverloadScript(simulation).play();
       case FLEET -> new FleetScript(simulation).play();
     }
   }

@@ -34,6 +34,11 @@ final class Viewers {
 
   private record Scored(Fence cut, long index, ItemId id) {}
 
+  /** Hears how each search ended, and after how long. */
+  interface Listener {
+    void ended(boolean answered, Duration took);
+  }
+
   private final World world;
   private final Referee referee;
   private final Cluster cluster;
@@ -45,6 +50,7 @@ final class Viewers {
   private @Nullable Duration limit;
   private Duration slowest = Duration.ZERO;
   private long answered;
+  private Listener listener = (_, _) -> {};
 
   Viewers(World world, Referee referee, Cluster cluster) {
     this.world = world;
@@ -66,6 +72,10 @@ final class Viewers {
               search();
               searchAt(rate);
             });
+  }
+
+  void listen(Listener listener) {
+    this.listener = listener;
   }
 
   void stop() {
@@ -103,6 +113,7 @@ final class Viewers {
         gateway,
         node -> node.queries().search(body),
         page -> {
+          listener.ended(true, world.now().minus(sentAt));
           check(page, hits, floor);
           if (byWords && !page.provisionalScores()) {
             checkScores(page);
@@ -111,9 +122,11 @@ final class Viewers {
             checkTime(gateway, world.now().minus(sentAt), allowed);
           }
         },
-        () ->
-            referee.require(
-                allowed == null, Check.SEARCHES_GO_ON, "a search through %s failed", gateway));
+        () -> {
+          listener.ended(false, world.now().minus(sentAt));
+          referee.require(
+              allowed == null, Check.SEARCHES_GO_ON, "a search through %s failed", gateway);
+        });
   }
 
   private void check(SearchResult page, int hits, Fence floor) {

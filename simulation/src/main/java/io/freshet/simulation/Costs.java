@@ -1,0 +1,28 @@
+package io.freshet.simulation;
+
+import java.time.Duration;
+
+/**
+ * What work costs a process of two cores, beside what its tasks {@link World#spend spend}.
+ *
+ * @param task for each task of the loop
+ * @param packet at each end of a message. Further ones to that peer in the same task cost a fifth
+ * @param handshake at each end of a process's first message to or from a peer
+ * @param coldSlowdown how many times as long all work takes in a new process
+ * @param warming the work after which it has its full speed. It gains that evenly
+ */
+public record Costs(
+    Duration task, Duration packet, Duration handshake, double coldSlowdown, Duration warming) {
+  /** Work takes no time. */
+  public static final Costs FREE =
+      new Costs(Duration.ZERO, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO);
+
+  /** A small cloud machine with TLS, whose code is compiled. */
+  public static final Costs WARM =
+      new Costs(
+          Duration.ofNanos(5_000), Duration.ofNanos(60_000), Duration.ofMillis(2), 1, Duration.ZERO);
+
+  /** The same without a rehearsal. */
+  public static final Costs COLD =
+      new Costs(WARM.task, WARM.packet, WARM.handshake, 10, Duration.ofSeconds(30));
+}

@@ -1,0 +1,108 @@
+package io.freshet.simulation;
+
+import io.freshet.runtime.NodeId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two cores of one process. A task runs in one step, on a clock of its own that its costs move
+ * on, and its thread's next task waits for that time. The loop always has a core. The query threads
+ * count as one that has both, less what all other threads use.
+ */
+final class Processor {
+  static final int CORES = 2;
+
+  private static final int MESSAGES_FOR_A_PACKET = 5;
+
+  /** Tasks that run one after another. */
+  final class Line {
+    private final int cores;
+    private final Deque<Runnable> waiting = new ArrayDeque<>();
+    private long freeAt;
+
+    private Line(int cores) {
+      this.cores = cores;
+    }
+
+    void whenFree(Runnable task) {
+      if (waiting.isEmpty() && freeAt <= scheduler.now()) {
+        run(task);
+        return;
+      }
+      waiting.add(task);
+      if (waiting.size() == 1) {
+        scheduler.at(freeAt, _ -> runNext());
+      }
+    }
+
+    private void runNext() {
+      if (freeAt <= scheduler.now()) {
+        run(waiting.element());
+        waiting.remove();
+      }
+      if (!waiting.isEmpty()) {
+        scheduler.at(Math.max(freeAt, scheduler.now()), _ -> runNext());
+      }
+    }
+
+    private void run(Runnable task) {
+      running = this;
+      freeAt = scheduler.now();
+      peersOfTheTask.clear();
+      task.run();
+      running = null;
+    }
+  }
+
+  final Line loop = new Line(1);
+  final Line queries = new Line(CORES);
+
+  private final Scheduler scheduler;
+  private final Set<NodeId> peers = new HashSet<>();
+  private final Set<NodeId> peersOfTheTask = new HashSet<>();
+  private Costs costs;
+  private @Nullable Line running;
+  private long worked;
+
+  Processor(Scheduler scheduler, Costs costs) {
+    this.scheduler = scheduler;
+    this.costs = costs;
+  }
+
+  void setCosts(Costs costs) {
+    this.costs = costs;
+  }
+
+  /** The time for the running task. */
+  long now() {
+    return running == null ? scheduler.now() : running.freeAt;
+  }
+
+  void beginsALoopTask() {
+    spend(costs.task().toNanos());
+  }
+
+  void sendsOrReceives(NodeId peer) {
+    long handshake = peers.add(peer) ? costs.handshake().toNanos() : 0;
+    long packet = costs.packet().toNanos();
+    spend(handshake + (peersOfTheTask.add(peer) ? packet : packet / MESSAGES_FOR_A_PACKET));
+  }
+
+  /** Gives the time that so much warm work takes now. */
+  @SuppressWarnings("ReferenceEquality")
+  long spend(long warmNanos) {
+    double coldness = Math.max(0, 1 - (double) worked / (double) (costs.warming().toNanos() + 1));
+    long nanos = (long) ((double) warmNanos * (1 + (costs.coldSlowdown() - 1) * coldness));
+    worked += nanos;
+    if (running != null) {
+      running.freeAt += nanos / running.cores;
+    }
+    if (running != queries && queries.freeAt > scheduler.now()) {
+      queries.freeAt += nanos / CORES;
+    }
+    return nanos;
+  }
+}
