@@ -33,6 +33,9 @@ public interface Rpc {
 
   NodeId self();
 
+  /** What pays for every call that is made because another was slow or failed. */
+  Spares spares();
+
   /** From now on, nothing is exchanged with a node of another cluster. Call it on the loop. */
   void joinCluster(String id);
 

@@ -81,6 +81,12 @@ final class Processor {
     return running == null ? scheduler.now() : running.freeAt;
   }
 
+  /** What the clock shows. Only a query thread's moves within a task, since it runs many calls. */
+  @SuppressWarnings("ReferenceEquality")
+  long reading() {
+    return running == queries ? Math.max(queries.freeAt, scheduler.now()) : scheduler.now();
+  }
+
   void beginsALoopTask() {
     spend(costs.task().toNanos());
   }

@@ -71,7 +71,7 @@ final class SimulatedLoop implements Loop {
 
   @Override
   public long nanoTime() {
-    return nanoOffset + now();
+    return nanoOffset + processor.reading();
   }
 
   @Override

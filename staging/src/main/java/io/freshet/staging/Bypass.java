@@ -1,5 +1,6 @@
 package io.freshet.staging;
 
+import io.freshet.runtime.Spares;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -290,6 +291,11 @@ public final class Bypass implements Rpc {
   @Override
   public NodeId self() {
     return direct.self();
+  }
+
+  @Override
+  public Spares spares() {
+    return direct.spares();
   }
 
   @Override

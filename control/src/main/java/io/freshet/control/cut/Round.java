@@ -1,5 +1,6 @@
 package io.freshet.control.cut;
 
+import io.freshet.runtime.Spares.Use;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.Cuts;
@@ -40,12 +41,14 @@ final class Round {
   private static final Duration WRITE_BACK_AFTER = Duration.ofMillis(5);
 
   private static final int MAX_RESENDS = 20;
+  private static final int UNPAID_RESEND_EVERY = 4;
 
   final CompletableFuture<List<Long>> result = new CompletableFuture<>();
   private final Environment env;
   private final LongConsumer onTime;
   private final BitSet shards = new BitSet();
   private final BitSet asked = new BitSet();
+  private final BitSet unanswered = new BitSet();
   private List<Long> raise = List.of();
   private Epoch epoch = Epoch.getDefaultInstance();
   private Answers answers = new Answers(epoch);
@@ -154,10 +157,16 @@ final class Round {
                   + epoch.getKeepersList().stream().map(Keeper::getAddress).toList()));
       return;
     }
-    if (resends > 1) {
-      asked.clear();
+    if (env.rpc().spares().pay(resends == 1 ? Use.FAILOVER : Use.RETRY, epoch.getKeepersCount())) {
+      if (resends > 1) {
+        asked.clear();
+      }
+      askTheRest();
+    } else if (resends % UNPAID_RESEND_EVERY == 0) {
+      // Keepers that are only slow must not be asked twice, or they would never catch up.
+      asked.and(unanswered);
+      askTheRest();
     }
-    askTheRest();
     timer = env.loop().schedule(RESEND_AFTER, this::resend);
   }
 
@@ -171,6 +180,7 @@ final class Round {
 
   private void ask(int keeper) {
     asked.set(keeper);
+    unanswered.set(keeper);
     long number = epoch.getNumber();
     Callbacks.whenDone(
         env.loop(),
@@ -187,6 +197,7 @@ final class Round {
     if (result.isDone() || epochNumber != epoch.getNumber()) {
       return;
     }
+    unanswered.clear(keeper);
     if (reply.getStanding() != Standing.STANDING_INTACT) {
       askTheRest();
       return;

@@ -1,5 +1,6 @@
 package io.freshet.runtime.rpc;
 
+import io.freshet.runtime.Spares;
 import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -55,6 +56,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   private final Transport transport;
   private final MeterRegistry meters;
   private final PendingCalls pending;
+  private final Spares spares;
   private final Multimap<Caller, CompletableFuture<?>> unanswered = ArrayListMultimap.create(64, 1);
   private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<String, Listener<?>> listeners = new ConcurrentHashMap<>();
@@ -65,6 +67,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
     this.loop = loop;
     this.transport = transport;
     this.meters = meters;
+    this.spares = new Spares(loop, meters);
     // A random start keeps a late reply to an earlier run of this node from matching a new call.
     this.pending = new PendingCalls(loop, loop.random().nextLong(1L << 62));
   }
@@ -80,6 +83,11 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   @Override
   public NodeId self() {
     return transport.self();
+  }
+
+  @Override
+  public Spares spares() {
+    return spares;
   }
 
   @Override
@@ -235,6 +243,9 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
       case REPLY, FAILURE -> {
         PendingCalls.Call<?> call = pending.remove(header.call());
         if (call != null) {
+          if (header.kind() == Kind.REPLY) {
+            spares.earn();
+          }
           finish(call, header.kind(), body);
         }
       }

@@ -1,5 +1,7 @@
 package io.freshet.search.query;
 
+import io.freshet.runtime.OverloadedException;
+import io.freshet.runtime.Futures;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.search.query.request.SearchRequest;
@@ -25,21 +27,28 @@ final class HandedSearches {
   }
 
   /** What a hub replies with. */
-  static Page reply(@Nullable Page found) {
-    return found != null && found.getSerializedSize() <= MOST_PAGE_BYTES
-        ? found
+  static Page reply(Page found, long nanosInLine) {
+    return found.getSerializedSize() <= MOST_PAGE_BYTES
+        ? found.toBuilder().setHubLineMicros((int) (nanosInLine / 1000)).build()
         : declined(Page.Declined.UNSUITED);
+  }
+
+  /** The gateway's own run shows what is wrong with a search, but would add to an overload. */
+  static Page failed(Throwable failure) {
+    boolean busy = Futures.cause(failure) instanceof OverloadedException;
+    return declined(busy ? Page.Declined.BUSY : Page.Declined.UNSUITED);
   }
 
   static Page declined(Page.Declined why) {
     return Page.newBuilder().setDeclined(why).build();
   }
 
-  static HandedSearch write(SearchRequest request, Duration remaining) {
+  static HandedSearch write(SearchRequest request, int kind, Duration remaining) {
     HandedSearch.Builder search =
         HandedSearch.newBuilder()
             .setConfiguration(request.configuration().version())
             .setSearch(request.search())
+            .setKind(kind)
             .setOffset(request.offset())
             .setLimit(request.limit())
             .setTimeoutMillis((int) Math.max(1, remaining.toMillis()));

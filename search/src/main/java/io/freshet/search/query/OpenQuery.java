@@ -1,5 +1,9 @@
 package io.freshet.search.query;
 
+import com.google.common.collect.Comparators;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.Spares.Use;
+import io.freshet.runtime.Spares;
 import static io.freshet.runtime.Futures.cause;
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +33,7 @@ final class OpenQuery<T> {
   private static final int MOST_DOUBLINGS = 5;
 
   private final Loop loop;
+  private final Spares spares;
   private final ClusterView cluster;
   private final CutReader cuts;
 
@@ -41,7 +46,10 @@ final class OpenQuery<T> {
 
   private Fence waitFor = Fence.NONE;
   private int failedAttempts;
+  private int callsPaidFor;
+  private boolean hasBegun;
   private boolean isRanking;
+  private boolean isTurnedDown;
   private long beganNanos;
   private long nanosUntilAttempt;
   private Supplier<CompletableFuture<Fence>> read;
@@ -51,12 +59,13 @@ final class OpenQuery<T> {
       () -> late("the searches before it were too slow");
 
   OpenQuery(
-      Loop loop,
+      Environment environment,
       ClusterView cluster,
       CutReader cuts,
       Duration timeout,
       Function<Attempt, CompletableFuture<T>> work) {
-    this.loop = loop;
+    this.loop = environment.loop();
+    this.spares = environment.rpc().spares();
     this.cluster = cluster;
     this.cuts = cuts;
     this.read = cuts::now;
@@ -80,14 +89,23 @@ final class OpenQuery<T> {
     obstacle = () -> late("the search replicas were too slow");
   }
 
+  /** Notes that its hub had no room for it. */
+  void turnDown() {
+    isTurnedDown = true;
+  }
+
   /** Whether it has had no cut so far, or has had to start over. */
   boolean isStuck() {
     return !isRanking || failedAttempts > 0;
   }
 
-  /** Whether it ended at its deadline although every node was working on it. */
+  boolean beganOver(Duration ago) {
+    return hasBegun && loop.nanoTime() - beganNanos >= ago.toNanos();
+  }
+
+  /** Whether it was turned down, or ended at its deadline while every node was working on it. */
   boolean wasTooSlow() {
-    return isRanking && failedAttempts == 0 && !remaining().isPositive();
+    return isTurnedDown || (isRanking && failedAttempts == 0 && !remaining().isPositive());
   }
 
   /**
@@ -130,6 +148,7 @@ final class OpenQuery<T> {
     if (result.isDone()) {
       return CompletableFuture.allOf();
     }
+    hasBegun = true;
     beganNanos = loop.nanoTime();
     obstacle = () -> late("the awaited write has not reached all its items");
     return awaited.get().thenAcceptAsync(this::awaitCut, loop);
@@ -206,6 +225,12 @@ final class OpenQuery<T> {
     }
     obstacle = () -> late(why);
     Duration pause = FIRST_PAUSE.multipliedBy(1L << Math.min(failedAttempts++, MOST_DOUBLINGS));
+    int wasted = calls.count() - callsPaidFor;
+    callsPaidFor += wasted;
+    if (!spares.pay(failedAttempts == 1 ? Use.FAILOVER : Use.RETRY, wasted)) {
+      Duration age = Duration.ofNanos(loop.nanoTime() - beganNanos);
+      pause = pause.plus(Comparators.min(Spares.UNPAID_WAIT, age.dividedBy(2)));
+    }
     loop.schedule(
         pause,
         () -> {

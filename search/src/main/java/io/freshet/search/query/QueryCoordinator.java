@@ -1,5 +1,8 @@
 package io.freshet.search.query;
 
+import io.freshet.search.query.admission.Kind;
+import io.freshet.search.query.route.Hubs;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -57,7 +60,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -74,6 +76,7 @@ public final class QueryCoordinator {
   /** Longer than a lost replica or keeper keeps a search from going on. */
   private static final Duration STUCK_AFTER = Duration.ofMillis(300);
 
+  private final Environment environment;
   private final Loop loop;
   private final MemoryBudget budget;
   private final NodeId self;
@@ -86,8 +89,13 @@ public final class QueryCoordinator {
   private final LongPages longPages;
   private final WordTables statistics;
   private final SearchAdmission admission;
+
+  /** For the wide searches that run here. Hubs are few, so each sees enough to judge the nodes. */
+  private final SearchAdmission hubAdmission;
+
   private final Hub hub;
   private final AtomicInteger open = new AtomicInteger();
+  private long stuckUntilNanos;
 
   /**
    * @param request as it was read for the index that answered
@@ -113,7 +121,9 @@ public final class QueryCoordinator {
   public QueryCoordinator(
       Environment environment, ClusterView cluster, Cuts cuts, Metadata metadata, Tokens tokens) {
     this.tokens = tokens;
+    this.environment = environment;
     this.loop = environment.loop();
+    this.stuckUntilNanos = loop.nanoTime();
     this.budget = environment.memory();
     this.self = environment.self();
     this.cluster = cluster;
@@ -125,9 +135,10 @@ public final class QueryCoordinator {
     this.batches = new SearchBatches(replicas, leases);
     this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
-    this.admission = new SearchAdmission(environment);
-    cluster.watch(admission::follow);
-    this.hub = new Hub(environment, replicas::spare, call -> times.time(Step.HUB, call));
+    this.admission = SearchAdmission.ofGateway(environment);
+    this.hubAdmission = SearchAdmission.ofHub(environment);
+    cluster.watch(map -> admission.shareAmong(Hubs.gateways(map).size()));
+    this.hub = new Hub(environment, this::useHubs, call -> times.time(Step.HUB, call));
     environment.rpc().serve(Hub.SEARCH, (_, search) -> runAsHub(search));
     QueryRelay.serve(environment, cluster, replicas);
   }
@@ -174,8 +185,7 @@ public final class QueryCoordinator {
               ? admission.admit(body)
               : early;
       OpenQuery<Answer> query =
-          new OpenQuery<>(
-              loop,
+          new OpenQuery<>(environment,
               cluster,
               cuts,
               request.timeout(),
@@ -186,11 +196,11 @@ public final class QueryCoordinator {
               query,
               request.waitFor(),
               () ->
-                  awaitTurn(ticket, query, found -> found.page().getWaitedMicros())
+                  awaitTurn(ticket, query, List::of)
                       .thenCompose(_ ->
                           longPages.awaitTurn(
                               request, memory, query.result().thenApply(Answer::page)))
-                      .thenCompose(_ -> route(request, shards, query, memory)));
+                      .thenCompose(_ -> route(request, Kind.of(body), shards, query, memory)));
       return Futures.cancelling(answer, answer.thenApply(found -> found.toResult(query)));
     });
   }
@@ -208,8 +218,7 @@ public final class QueryCoordinator {
       SearchGroup group = SearchGroup.parse(body, one -> sight.read(one, configuration, now));
       List<JsonNode> bodies = SearchGroup.bodies(body);
       OpenQuery<List<Answer>> query =
-          new OpenQuery<>(
-              loop,
+          new OpenQuery<>(environment,
               cluster,
               cuts,
               group.timeout(),
@@ -231,7 +240,7 @@ public final class QueryCoordinator {
                 if (replicas.isWide(map)) {
                   query.batch(1 / replicas.largestShare(map));
                 }
-                return awaitTurn(ticket, query, QueryCoordinator::longestWait);
+                return awaitTurn(ticket, query, all -> all);
               });
       return Futures.cancelling(
           answers, answers.thenApply(all -> all.stream().map(one -> one.toResult(query)).toList()));
@@ -264,8 +273,9 @@ public final class QueryCoordinator {
     return all;
   }
 
-  private static int longestWait(List<Answer> answers) {
-    return answers.stream().mapToInt(one -> one.page().getWaitedMicros()).max().orElse(0);
+  private void useHubs(Set<NodeId> hubs) {
+    replicas.spare(hubs);
+    hubAdmission.shareAmong(hubs.size());
   }
 
   /** Starts a search under the newest configuration, and turns a refusal into a failed future. */
@@ -283,7 +293,7 @@ public final class QueryCoordinator {
   }
 
   private <T> CompletableFuture<Boolean> awaitTurn(
-      @Nullable Ticket ticket, OpenQuery<T> query, ToIntFunction<T> waitedMicros) {
+      @Nullable Ticket ticket, OpenQuery<T> query, Function<T, List<Answer>> answers) {
     if (ticket == null) {
       return completedFuture(true);
     }
@@ -292,9 +302,9 @@ public final class QueryCoordinator {
         .whenCompleteAsync(
             (answer, _) -> {
               if (answer != null) {
-                ticket.answered(TimeUnit.MICROSECONDS.toNanos(waitedMicros.applyAsInt(answer)));
+                report(ticket, answers.apply(answer));
               } else if (query.wasTooSlow()) {
-                ticket.timedOut();
+                ticket.turnedDown();
               }
               ticket.end();
             },
@@ -302,9 +312,22 @@ public final class QueryCoordinator {
     return ticket.awaitTurn();
   }
 
+  private static void report(Ticket ticket, List<Answer> answers) {
+    long waited = 0;
+    long worked = 0;
+    for (Answer one : answers) {
+      Page page = one.page();
+      // A hub watches the nodes, and its gateways watch only its line.
+      waited = Math.max(waited, page.hasHubLineMicros() ? page.getHubLineMicros() : page.getWaitedMicros());
+      worked += page.getWorkedMicros();
+    }
+    ticket.answered(TimeUnit.MICROSECONDS.toNanos(waited), TimeUnit.MICROSECONDS.toNanos(worked));
+  }
+
   /** Lets the hub answer a wide search, or else has it batched here. */
   private CompletableFuture<Boolean> route(
       SearchRequest request,
+      int kind,
       BiFunction<Search, ClusterMap, BitSet> shards,
       OpenQuery<Answer> query,
       Reservation memory) {
@@ -318,14 +341,19 @@ public final class QueryCoordinator {
     }
     query.handOver();
     CompletableFuture<Optional<Page>> offer =
-        hub.offer(map, HandedSearches.write(request, query.remaining()));
+        hub.offer(map, HandedSearches.write(request, kind, query.remaining()));
     query.result().whenCompleteAsync((_, _) -> offer.cancel(false), loop);
-    return offer.thenApply(page -> {
-      if (page.isPresent()) {
-        memory.holdForReply(page.get().getSerializedSize());
-        query.result().complete(new Answer(request, page.get()));
+    return offer.thenCompose(page -> {
+      if (page.isEmpty()) {
+        return awaitTurn(hubAdmission.admit(kind), query, List::of);
       }
-      return true;
+      if (page.get().getDeclined() == Page.Declined.BUSY) {
+        query.turnDown();
+        throw SearchAdmission.overloaded();
+      }
+      memory.holdForReply(page.get().getSerializedSize());
+      query.result().complete(new Answer(request, page.get()));
+      return completedFuture(true);
     });
   }
 
@@ -338,12 +366,18 @@ public final class QueryCoordinator {
     ClusterMap map = cluster.map();
     SearchRequest request = HandedSearches.read(handed, map == null ? null : map.configuration());
     if (map == null || request == null || map.closingGap() != null) {
-      return completedFuture(HandedSearches.reply(null));
+      return completedFuture(HandedSearches.declined(Page.Declined.UNSUITED));
+    }
+    hub.follow(map);
+    Ticket ticket;
+    try {
+      ticket = hubAdmission.admit(handed.getKind());
+    } catch (OverloadedException _) {
+      return completedFuture(HandedSearches.declined(Page.Declined.BUSY));
     }
     Reservation memory = budget.open();
     OpenQuery<Answer> query =
-        new OpenQuery<>(
-            loop,
+        new OpenQuery<>(environment,
             cluster,
             cuts,
             request.timeout(),
@@ -356,15 +390,22 @@ public final class QueryCoordinator {
                         memory)
                     : failedFuture(new UnavailableException("the index has changed")));
     query.batch(1 / replicas.largestShare(map));
-    CompletableFuture<Answer> answer = start(query, Fence.NONE, () -> completedFuture(true));
+    CompletableFuture<Answer> answer =
+        start(query, Fence.NONE, () -> awaitTurn(ticket, query, List::of));
     CompletableFuture<Page> page =
-        answer.handle(
-            (found, _) -> HandedSearches.reply(found == null ? null : found.timedBy(query).page()));
+        answer.handle((found, failure) ->
+            found == null
+                ? HandedSearches.failed(failure)
+                : HandedSearches.reply(found.timedBy(query).page(), ticket.waitedNanos()));
     Loop.Timer patience =
-        loop.schedule(
+        loop.repeat(
             STUCK_AFTER,
             () -> {
-              if (query.isStuck() && !handed.getPersist()) {
+              // Waiting for a turn is no sign of trouble, unless those that have one are stuck.
+              if (query.isStuck() && query.beganOver(STUCK_AFTER.dividedBy(2))) {
+                stuckUntilNanos = loop.nanoTime() + STUCK_AFTER.toNanos();
+              }
+              if (query.isStuck() && loop.nanoTime() - stuckUntilNanos < 0 && !handed.getPersist()) {
                 page.complete(HandedSearches.declined(Page.Declined.STUCK));
               }
             });
@@ -507,7 +548,7 @@ public final class QueryCoordinator {
   private <T> CompletableFuture<T> atCut(
       Fence waitFor, Duration timeout, Function<Attempt, CompletableFuture<T>> work) {
     return start(
-        new OpenQuery<>(loop, cluster, cuts, timeout, work), waitFor, () -> completedFuture(true));
+        new OpenQuery<>(environment, cluster, cuts, timeout, work), waitFor, () -> completedFuture(true));
   }
 
   /**

@@ -131,7 +131,8 @@ final class QueryRelay {
       } else {
         long total = rest.getTotal() + reply.getTotal();
         int waited = Math.max(rest.getWaitedMicros(), reply.getWaitedMicros());
-        rest.mergeFrom(reply).setTotal(total).setWaitedMicros(waited);
+        long worked = rest.getWorkedMicros() + reply.getWorkedMicros();
+        rest.mergeFrom(reply).setTotal(total).setWaitedMicros(waited).setWorkedMicros(worked);
       }
     }
     if (rest.getShardsCount() > 0) {

@@ -204,6 +204,7 @@ final class SearchRun {
     for (QueryReply reply : ranked.replies()) {
       page.setTotal(page.getTotal() + reply.getTotal())
           .addAllProfiles(reply.getProfilesList())
+          .setWorkedMicros(page.getWorkedMicros() + reply.getWorkedMicros())
           .setWaitedMicros(Math.max(page.getWaitedMicros(), reply.getWaitedMicros()));
       if (reply.getFacetsCount() > 0) {
         page.addCountsBuilder().addAllFacets(reply.getFacetsList());

@@ -139,8 +139,7 @@ final class ServedCall {
   private void runAlone(Deadline deadline, Work work) {
     QueryReply.Builder reply = envelope.clone().setWaitedMicros(began());
     try {
-      deadline.check();
-      work.answer(reply);
+      time(work, deadline, reply);
       answer.complete(reply.addAllShards(views.keySet()).build());
     } catch (CallQueue.PutOff later) {
       throw later;
@@ -166,8 +165,7 @@ final class ServedCall {
           throw new CallQueue.PutOff();
         });
     try {
-      deadline.check();
-      work.answer(reply);
+      time(work, deadline, reply);
     } catch (IOException | RuntimeException _) {
       reply.clear().setRefusal(Refusal.TOO_SLOW);
     }
@@ -182,6 +180,13 @@ final class ServedCall {
       answer.complete(envelope.setWaitedMicros(waited).addAllShards(views.keySet()).build());
       whenEnded.run();
     }
+  }
+
+  private void time(Work work, Deadline deadline, QueryReply.Builder reply) throws IOException {
+    long began = node.clock().getAsLong();
+    deadline.check();
+    work.answer(reply);
+    reply.setWorkedMicros((node.clock().getAsLong() - began) / 1000);
   }
 
   private void rank(Search search, Deadline deadline, QueryReply.Builder reply) throws IOException {

@@ -1,5 +1,12 @@
 package io.freshet.staging.client;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.Spares.Use;
+import io.freshet.runtime.Spares;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -62,6 +69,11 @@ final class LeaderRouter {
   private final IntFunction<@Nullable NodeId> knownLocally;
   private final Map<Integer, NodeId> guesses = new HashMap<>();
   private final Set<Delivery<?, ?>> underWay = new LinkedHashSet<>();
+
+  /** By shard, the one call that asks often while the shard has no leader, and those that wait. */
+  private final Map<Integer, Delivery<?, ?>> scouts = new HashMap<>();
+
+  private final SetMultimap<Integer, Delivery<?, ?>> resting = LinkedHashMultimap.create();
   private final Set<Integer> inquiring = new HashSet<>();
   private final Detours detours;
 
@@ -103,9 +115,10 @@ final class LeaderRouter {
         requireNonNull(cluster.map()).placement(shard).staging().stream()
             .filter(replica -> !replica.equals(silent))
             .toList();
-    if (others.isEmpty() || !inquiring.add(shard)) {
+    if (others.isEmpty() || inquiring.contains(shard) || !env.rpc().spares().pay(Use.RETRY, 1)) {
       return;
     }
+    inquiring.add(shard);
     NodeId asked = others.get(env.loop().random().nextInt(others.size()));
     ReadRequest head = ReadRequest.newBuilder().setShard(shard).build();
     Futures.guard(
@@ -144,12 +157,18 @@ final class LeaderRouter {
     private boolean aliveWhenSent;
     private long sentAtNanos;
     private int tries;
+    private Loop.@Nullable Timer pause;
 
     Delivery(Call<Q, R> call) {
       this.call = call;
     }
 
     void attempt() {
+      if (pause != null) {
+        pause.cancel();
+        pause = null;
+        resting.remove(call.shard(), this);
+      }
       ClusterMap map = cluster.map();
       if (map == null || call.shard() < 0 || call.shard() >= map.placements().size()) {
         result.completeExceptionally(
@@ -158,10 +177,7 @@ final class LeaderRouter {
       }
       List<NodeId> replicas = map.placement(call.shard()).staging();
       leaderWhenSent = knownLocally.apply(call.shard());
-      target =
-          leaderWhenSent != null
-              ? leaderWhenSent
-              : guesses.getOrDefault(call.shard(), replicas.getFirst());
+      target = leaderWhenSent != null ? leaderWhenSent : guess(map, replicas);
       // Only the link to the leader may be down, so every other try goes by way of another replica.
       meant = target;
       if (detours.isSilent(meant)) {
@@ -191,6 +207,9 @@ final class LeaderRouter {
             underWay.remove(this);
             Redirect redirect = failure == null ? call.redirect().apply(answer) : null;
             if (failure == null && redirect == null) {
+              if (scouts.remove(call.shard()) != null) {
+                List.copyOf(resting.get(call.shard())).forEach(Delivery::attempt);
+              }
               return result.complete(answer);
             }
             mayHaveArrivedBefore |= failure != null;
@@ -199,6 +218,15 @@ final class LeaderRouter {
             guessAgain(redirect, replicas);
             return retry(failure);
           }));
+    }
+
+    /** A call does not begin with a replica that is taken for dead. */
+    private NodeId guess(ClusterMap map, List<NodeId> replicas) {
+      NodeId last = guesses.getOrDefault(call.shard(), replicas.getFirst());
+      if (map.isAlive(last) || tries > 0) {
+        return last;
+      }
+      return replicas.stream().filter(map::isAlive).findFirst().orElse(last);
     }
 
     void watch() {
@@ -244,23 +272,39 @@ final class LeaderRouter {
       }
     }
 
-    /** The next replica after the target. This node's own is of no use as a way round. */
+    /** The next replica after the target, a live one if any is. This node's own is of no use as a way round. */
     private NodeId another(List<NodeId> replicas) {
-      int next = replicas.indexOf(target) + 1;
-      return replicas.get(
-          (replicas.get(next % replicas.size()).equals(env.self()) ? next + 1 : next)
-              % replicas.size());
+      ClusterMap map = requireNonNull(cluster.map());
+      List<NodeId> inTurn = new ArrayList<>(replicas);
+      Collections.rotate(inTurn, -(replicas.indexOf(target) + 1));
+      List<NodeId> others =
+          inTurn.stream().filter(at -> !at.equals(env.self()) && !at.equals(target)).toList();
+      return others.stream()
+          .filter(map::isAlive)
+          .findFirst()
+          .orElse(others.isEmpty() ? target : others.getFirst());
     }
 
     private boolean retry(@Nullable Throwable failure) {
       if ((failure != null && !call.repeatable()) || env.loop().nanoTime() - deadline > 0) {
         String why = failure == null ? "it has no leader" : Futures.cause(failure).getMessage();
+        scouts.remove(call.shard(), this);
         return result.completeExceptionally(
             new UnavailableException("shard " + call.shard() + " is unavailable: " + why));
       }
-      int pause = tries++ == 0 ? 0 : PAUSE_MILLIS + env.loop().random().nextInt(PAUSE_MILLIS);
-      env.loop().schedule(Duration.ofMillis(pause), this::attempt);
+      pause = env.loop().schedule(nextPause(), this::attempt);
+      resting.put(call.shard(), this);
       return false;
+    }
+
+    private Duration nextPause() {
+      Spares spares = env.rpc().spares();
+      Delivery<?, ?> scout = scouts.computeIfAbsent(call.shard(), _ -> this);
+      if (tries++ == 0) {
+        return spares.pause(Use.FAILOVER, 1, Duration.ZERO);
+      }
+      Duration usual = Duration.ofMillis(PAUSE_MILLIS + env.loop().random().nextInt(PAUSE_MILLIS));
+      return scout.equals(this) ? spares.pause(Use.RETRY, 1, usual) : usual.plus(Spares.UNPAID_WAIT);
     }
   }
 }

@@ -9,16 +9,18 @@ import java.util.Deque;
  * anything from microseconds to milliseconds, so no fixed backlog does that. A long change counts
  * as several, so that cheap ones do not widen the window for a flood of texts.
  *
- * <p>Past the window, live writes are only slowed, since the index may just not have been tried, or
- * be changing hands. They are held back once it has been late with many waiting.
+ * <p>The window starts small. Past it, live writes are at first only slowed, since the index may
+ * just not have been tried, or be changing hands. They are held back once the backlog is late.
  */
 final class LiveWindow {
   /** The window is what the index serves in this time. */
   private static final Duration SPAN = Duration.ofMillis(1500);
 
   private static final long LEAST = 1000;
-  private static final Duration LATE = Duration.ofSeconds(2);
   private static final Duration PROMPT = Duration.ofSeconds(1);
+
+  /** A cut that stands still may be a fault, which holding writes back would not cure. */
+  private static final long TAKEN_IN_AN_OUTAGE = 10_000;
 
   /** A small release that is prompt shows little, so it leaves this share of the window. */
   private static final double KEPT = 0.8;
@@ -36,8 +38,7 @@ final class LiveWindow {
   /** How many more changes the backlog counts as, for its long ones. */
   private long surplus;
 
-  /** 0 until the first release. */
-  private double window;
+  private double window = LEAST;
 
   private boolean overloaded;
   private long releasedAtNanos;
@@ -62,7 +63,7 @@ final class LiveWindow {
     long workNanos = Math.max(1, Math.min(lagNanos, nowNanos - releasedAtNanos));
     releasedAtNanos = nowNanos;
     boolean prompt = lagNanos < PROMPT.toNanos();
-    overloaded = !prompt && (overloaded || (lagNanos >= LATE.toNanos() && backlog >= LEAST));
+    overloaded = !prompt && (overloaded || backlog >= LEAST);
     // Releases that arrive together say nothing of the time that each took.
     double shown =
         (double) changes * (double) SPAN.toNanos() / (double) Math.max(workNanos, lagNanos / 2);
@@ -82,8 +83,12 @@ final class LiveWindow {
     tookAtNanos = nowNanos;
   }
 
-  boolean isShut(long backlog) {
-    return overloaded && isFull(backlog);
+  /**
+   * @param lagNanos the age of the oldest change that is not in the cut
+   */
+  boolean isShut(long backlog, long lagNanos) {
+    boolean stalled = lagNanos >= PROMPT.toNanos() && backlog + surplus >= TAKEN_IN_AN_OUTAGE;
+    return isFull(backlog) && (overloaded || stalled);
   }
 
   /** Whether ordinary live writes should wait for a later entry. */
@@ -92,6 +97,6 @@ final class LiveWindow {
   }
 
   private boolean isFull(long backlog) {
-    return window > 0 && (double) (backlog + surplus) >= window;
+    return (double) (backlog + surplus) >= window;
   }
 }

@@ -308,7 +308,7 @@ public final class ShardLeader {
     boolean open =
         Pacer.admitsLive(backlog, lagNanos())
             && !rightOfWay.belongsToBan(env.loop().nanoTime())
-            && !liveWindow.isShut(backlog)
+            && !liveWindow.isShut(backlog, lagNanos())
             && !shard.isBehindOnWriteBack();
     long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? bulkRoom() : 0;
     if (waitsForTick(bulkRoom)) {

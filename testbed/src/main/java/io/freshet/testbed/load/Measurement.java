@@ -53,6 +53,9 @@ public final class Measurement {
   /** Time: from when a batch's oldest change was due until the whole batch was acknowledged. */
   public static final String ACKNOWLEDGEMENT = "acknowledgement";
 
+  /** Freshness without the wait before the acknowledgement, which an overload makes long. */
+  public static final String AFTER_ACKNOWLEDGEMENT = "after_acknowledgement";
+
   public static final String QUERY = "query";
 
   /** The start of the name of each source's time. */

@@ -1,5 +1,6 @@
 package io.freshet.testbed.load;
 
+import static java.util.Objects.requireNonNull;
 import io.freshet.cli.CommandException;
 import io.freshet.testbed.load.Findings.Check;
 import io.freshet.testbed.load.ProbeItems.Source;
@@ -109,6 +110,8 @@ final class Probes {
     /** Each acknowledged probe that no search has matched yet, with when to look for it next. */
     private final Map<Probe, Long> waiting = new ConcurrentHashMap<>();
 
+    private final Map<Probe, Long> acknowledgedAt = new ConcurrentHashMap<>();
+
     private long issued;
     private volatile boolean allSent;
     private final AtomicLong recentNanos = new AtomicLong();
@@ -139,6 +142,7 @@ final class Probes {
     }
 
     void acknowledged(List<Probe> probes) {
+      probes.forEach(probe -> acknowledgedAt.put(probe, System.nanoTime()));
       probes.forEach(probe -> waiting.put(probe, 0L));
     }
 
@@ -179,6 +183,7 @@ final class Probes {
       }
       for (Probe lost : waiting.keySet()) {
         window.timeSince(Measurement.FRESHNESS + lost.source().name(), lost.due());
+        timeSinceAcknowledged(lost);
         findings.fail(
             Check.PROBES_BECOME_SEARCHABLE,
             "no search matched %s of %s at version %d within %d s"
@@ -227,11 +232,17 @@ final class Probes {
       window.count(Measurement.PROBE_SEARCHES, 1);
       if (target.confirms(node, probe.write()) && waiting.remove(probe) != null) {
         window.timeSince(Measurement.FRESHNESS + probe.source().name(), probe.due());
+        timeSinceAcknowledged(probe);
         long age = System.nanoTime() - probe.due();
         recentNanos.updateAndGet(recent -> recent + (age - recent) / RECENT_PROBES);
         findings.pass(Check.PROBES_BECOME_SEARCHABLE, 1);
         items.giveBack(probe.source(), probe.write().item());
       }
+    }
+
+    private void timeSinceAcknowledged(Probe probe) {
+      long at = requireNonNull(acknowledgedAt.remove(probe));
+      window.timeSince(Measurement.AFTER_ACKNOWLEDGEMENT, at);
     }
 
     private boolean isDueBy(long time) {

@@ -8,7 +8,6 @@ import io.freshet.simulation.Costs;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,11 +26,16 @@ final class OverloadScript {
   /** What three copies of two cores rank in a second, if they do nothing else. */
   private static final double CAPACITY = 6e9 / (double) RANKING.toNanos();
 
-  private static final double USUAL_SEARCHES = 0.4 * CAPACITY;
+  private static final double USUAL_SEARCHES = 0.3 * CAPACITY;
   private static final double CHANGES_A_NODE = 10;
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
   private static final Duration RECOVERY = Duration.ofSeconds(60);
+  private static final double MOST_TIMES_THE_MESSAGES = 1.5;
+
+  /** Messages and indexing take a part of the cores, and hubs rank little. */
+  private static final double LEAST_SHARE_ANSWERED = 0.5;
+
   private static final Duration FRESHNESS_IN_A_FLOOD = Duration.ofSeconds(1);
   private static final Duration FRESHNESS_WITHOUT_A_ZONE = Duration.ofSeconds(3);
   private static final Duration SEARCH_WITHOUT_A_ZONE = Duration.ofMillis(1500);
@@ -93,10 +97,9 @@ final class OverloadScript {
     watch();
     watch();
     Tally usual = watch();
-    String only = System.getProperty("only", "rfz");
-    if (only.contains("r")) restartCold(usual);
-    if (only.contains("f")) flood();
-    if (only.contains("z")) freezeAZone();
+    restartCold(usual);
+    flood();
+    freezeAZone();
     sources.stop();
     simulation.viewers.searchAt(Simulation.USUAL_SEARCHES);
     simulation.heal();
@@ -110,6 +113,10 @@ final class OverloadScript {
     cluster.machines().forEach(cluster::start);
     Duration deadline = world.now().plus(RECOVERY);
     for (Tally last = watch(); !last.keepsPromises(); last = watch()) {
+      require(
+          last.messages.size() <= MOST_TIMES_THE_MESSAGES * usual.messages.size(),
+          "the start multiplies the messages",
+          last);
       require(world.now().compareTo(deadline) < 0, "the promises still do not hold", last);
     }
     setCosts(Costs.WARM);
@@ -121,6 +128,8 @@ final class OverloadScript {
     for (int period = 0; period < 4; period++) {
       Tally last = watch();
       require(last.stalest.compareTo(FRESHNESS_IN_A_FLOOD) <= 0, "changes are late", last);
+      double least = LEAST_SHARE_ANSWERED * CAPACITY * PERIOD.toSeconds();
+      require(period == 0 || last.answered >= least, "few searches are answered", last);
     }
     referee.tell("the flood ends");
     simulation.viewers.searchAt(USUAL_SEARCHES);
@@ -160,7 +169,6 @@ final class OverloadScript {
   }
 
   private void require(boolean holds, String problem, Tally seen) {
-    if (Boolean.getBoolean("lax") && !problem.contains("still")) return;
     referee.require(holds, Check.NEVER_COLLAPSES, "%s: %s", problem, seen);
     referee.throwIfViolated();
   }

@@ -36,6 +36,7 @@ class SimulationTest {
     "GROW, 19, 1",
     "REGROUP, 10, 2",
     "SEARCHES, 12, 2",
+    "OVERLOAD, 48, 1",
     "FLEET, 12, 1"
   })
   void everyPromiseHolds(Scenario scenario, int nodes, int seeds) {

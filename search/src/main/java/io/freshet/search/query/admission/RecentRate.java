@@ -2,23 +2,26 @@ package io.freshet.search.query.admission;
 
 import java.time.Duration;
 
-/** How often something has happened in about the last five seconds. */
+/** How much of something there has lately been in a second. */
 public final class RecentRate {
-  private static final double MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
-
-  private double count;
+  private final double memoryNanos;
+  private double sum;
   private long atNanos;
 
-  public void add(long nowNanos) {
-    count = countAt(nowNanos) + 1;
+  public RecentRate(Duration memory) {
+    memoryNanos = (double) memory.toNanos();
+  }
+
+  public void add(double amount, long nowNanos) {
+    sum = sumAt(nowNanos) + amount;
     atNanos = nowNanos;
   }
 
   public double perSecond(long nowNanos) {
-    return countAt(nowNanos) * 1e9 / MEMORY_NANOS;
+    return sumAt(nowNanos) * 1e9 / memoryNanos;
   }
 
-  private double countAt(long nowNanos) {
-    return count == 0 ? 0 : count * StrictMath.exp((atNanos - nowNanos) / MEMORY_NANOS);
+  private double sumAt(long nowNanos) {
+    return sum == 0 ? 0 : sum * StrictMath.exp((double) (atNanos - nowNanos) / memoryNanos);
   }
 }

@@ -1,136 +1,150 @@
 package io.freshet.search.query.admission;
 
-import com.google.common.collect.Maps;
-import io.freshet.control.ClusterMap;
-import io.freshet.control.Role;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.OverloadedException;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The line in front of a gateway's searches. A burst or a pause may make it long, and nobody is
- * refused for that. Only a line that stays is an overload, and it is then kept short.
+ * Gives searches their turns, within a {@link SearchLimit}. The {@link Kind} that has lately had
+ * the least of the nodes' work goes next. So cheap or rare searches pass a flood, and only the
+ * kinds that ask for more than an equal share are refused.
  */
 public final class SearchAdmission {
-  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long WAIT_IN_OVERLOAD_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long WAIT_IN_A_FLOOD_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int FEW = 32;
-  private static final int TURNS_OF_THE_SLIGHT = 8;
-  private static final long OVERLOAD_LASTS_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A search that takes longer is costly or awaits a write, or else the nodes are stalled. */
+  private static final Duration PROMPT = Duration.ofMillis(500);
 
-  /**
-   * While the nodes have no queue, a search that takes longer is costly or awaits a write. It must
-   * not keep others out.
-   */
-  private static final Duration LONGEST_TURN = Duration.ofMillis(500);
+  /** A refusal is quick, so without this a flood would keep a hub busy with refusing. */
+  private static final Duration REST_WHEN_TURNED_DOWN = Duration.ofMillis(200);
 
-  private static final double RECENCY = 0.05;
+  /** A kind is light if another has so many times its load. */
+  private static final int TIMES_AS_HEAVY = 4;
+
+  private static final int LEAST_LIGHT_TURNS = 8;
 
   /** One search, from its arrival until it has ended. */
   public final class Ticket {
-    private final int kind;
-    private final boolean rare;
-    private final boolean slight;
+    private final Kind kind;
     private final boolean awaitsAWrite;
     private final long arrivedNanos = loop.nanoTime();
     private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
-    private Loop.@Nullable Timer longestTurn;
+    private Loop.@Nullable Timer overdue;
+    private boolean light;
+    private boolean rests;
     private long startedNanos;
     private double limitAtStart;
 
-    private Ticket(int kind, boolean rare, boolean slight, boolean awaitsAWrite) {
-      this.awaitsAWrite = awaitsAWrite;
+    private Ticket(Kind kind, boolean awaitsAWrite) {
       this.kind = kind;
-      this.slight = slight;
-      this.rare = rare;
+      this.awaitsAWrite = awaitsAWrite;
     }
 
     /** Completes when the search may start, or fails with an {@link OverloadedException}. */
     public CompletableFuture<Boolean> awaitTurn() {
       synchronized (SearchAdmission.this) {
-        (rare ? rareLine : line).add(this);
+        kind.line.add(this);
+        active.add(kind);
+        waiting.add(kind);
       }
       startNext();
       return turn;
     }
 
+    /** How long it stood in line. */
+    public long waitedNanos() {
+      return startedNanos - arrivedNanos;
+    }
+
     /**
-     * @param waitedNanos the longest that one of its calls waited for a query thread
+     * @param waitedNanos the longest that it stood in a queue after its turn had begun
+     * @param workedNanos what it cost all nodes together
      */
-    public void answered(long waitedNanos) {
+    public void answered(long waitedNanos, long workedNanos) {
       synchronized (SearchAdmission.this) {
-        kinds.took(kind, loop.nanoTime() - startedNanos);
-        if (!rare && loop.nanoTime() - startedNanos < LONGEST_TURN.toNanos()) {
-          quickAnswerNanos = loop.nanoTime();
+        kind.cost(workedNanos);
+        if (loop.nanoTime() - startedNanos < PROMPT.toNanos()) {
+          kind.promptAnswerNanos = loop.nanoTime();
         }
-        // A rare search that passes a line of costly ones says nothing of their wait.
-        if (!rare || line.isEmpty()) {
-          limit.answered(waitedNanos, limitAtStart, !line.isEmpty(), loop.nanoTime());
-        }
+        met(waitedNanos);
       }
     }
 
-    /** The nodes did not finish it in time. */
-    public void timedOut() {
-      answered(loop.nanoTime() - startedNanos);
+    /** The nodes did not finish it in time, or had no room for it. */
+    public void turnedDown() {
+      rests = true;
+      synchronized (SearchAdmission.this) {
+        met(Math.max(PROMPT.toNanos(), loop.nanoTime() - startedNanos));
+      }
     }
 
     /** Call it whether or not the search was answered, or even started. */
     public void end() {
       turn.cancel(false);
-      if (longestTurn == null) {
-        return;
+      if (overdue != null) {
+        overdue.cancel();
+        overdue = null;
+        if (rests) {
+          loop.schedule(REST_WHEN_TURNED_DOWN, this::freeTurn);
+        } else {
+          freeTurn();
+        }
       }
-      longestTurn.cancel();
-      longestTurn = null;
-      long took = loop.nanoTime() - startedNanos;
-      long rest;
+    }
+
+    private void freeTurn() {
       synchronized (SearchAdmission.this) {
-        turnNanos += RECENCY * (took - turnNanos);
-        ended.add(loop.nanoTime());
-        rest = slight ? 0 : (long) (took * (1 / limit.value() - 1));
+        kind.ended(loop.nanoTime() - startedNanos, loop.nanoTime());
+        open--;
+        openLight -= light ? 1 : 0;
       }
-      if (rest > 0) {
-        loop.schedule(Duration.ofNanos(rest), () -> turnEnded(rare));
-      } else {
-        turnEnded(rare);
+      startNext();
+    }
+
+    long age() {
+      return loop.nanoTime() - arrivedNanos;
+    }
+
+    boolean isGivenUp() {
+      return turn.isDone();
+    }
+
+    /** A light search that passes a line of costly ones says nothing of their wait. */
+    private void met(long waitedNanos) {
+      if (!light || waiting.isEmpty()) {
+        limit.answered(waitedNanos, limitAtStart, !waiting.isEmpty(), loop.nanoTime());
       }
     }
 
     private void start() {
       startedNanos = loop.nanoTime();
       limitAtStart = limit.value();
-      longestTurn = loop.schedule(LONGEST_TURN, this::endUnlessQueueing);
+      overdue = loop.schedule(PROMPT, this::isOverdue);
       turn.complete(true);
     }
 
-    private void endUnlessQueueing() {
-      boolean stalled;
+    /** It gives its turn up only on proof that the nodes answer others of its kind promptly. */
+    private void isOverdue() {
+      boolean holdsTurn;
       synchronized (SearchAdmission.this) {
         long now = loop.nanoTime();
-        kinds.isStillOpenAfter(kind, now - startedNanos);
-        // Cold nodes are slow to answer at all, and so to report a queue. If each of many gateways
-        // freed its turns meanwhile, together they would set no limit.
-        stalled =
-            limit.isOneOfMany()
-                && !rare
-                && !awaitsAWrite
-                && now - quickAnswerNanos >= LONGEST_TURN.toNanos();
-        if (stalled) {
-          limit.answered(now - startedNanos, limitAtStart, !line.isEmpty(), now);
+        boolean stalled = now - kind.promptAnswerNanos >= PROMPT.toNanos();
+        holdsTurn = !awaitsAWrite && (stalled || limit.isQueueing());
+        if (holdsTurn && stalled) {
+          kind.charge(PROMPT.toNanos(), now);
+          met(now - startedNanos);
         }
       }
-      if (stalled || (limit.isQueueing() && !rare)) {
-        longestTurn = loop.schedule(LONGEST_TURN, this::endUnlessQueueing);
+      if (holdsTurn) {
+        overdue = loop.schedule(PROMPT, this::isOverdue);
+        startNext();
       } else {
         end();
       }
@@ -139,32 +153,36 @@ public final class SearchAdmission {
 
   private final Loop loop;
   private final Counter refusals;
-  private final SearchLimit limit = new SearchLimit();
-  private final Kinds kinds;
-  private final Deque<Ticket> line = new ArrayDeque<>();
-  private final Deque<Ticket> rareLine = new ArrayDeque<>();
-  private final RecentRate ended = new RecentRate();
+  private final SearchLimit limit;
+  private final Map<Integer, Kind> kinds = new HashMap<>();
+
+  /** The kinds that have a search open or waiting. */
+  private final Set<Kind> active = new LinkedHashSet<>();
+
+  private final Set<Kind> waiting = new LinkedHashSet<>();
   private int open;
-  private int openRare;
-  private double turnNanos;
-  private long quickAnswerNanos;
-  private long overloadedUntilNanos;
+  private int openLight;
 
-  public SearchAdmission(Environment environment) {
+  /** For all of a gateway's searches. */
+  public static SearchAdmission ofGateway(Environment environment) {
+    return new SearchAdmission(environment, "freshet.query.limit", Duration.ofMillis(40));
+  }
+
+  /** For searches of many nodes. Their wait is the longest of many, so it may be longer. */
+  public static SearchAdmission ofHub(Environment environment) {
+    return new SearchAdmission(environment, "freshet.query.hub.limit", Duration.ofMillis(100));
+  }
+
+  private SearchAdmission(Environment environment, String gauge, Duration targetWait) {
+    limit = new SearchLimit(targetWait);
     loop = environment.loop();
-    kinds = new Kinds(loop.nanoTime());
-    overloadedUntilNanos = loop.nanoTime();
-    quickAnswerNanos = loop.nanoTime();
     refusals = environment.meters().counter("freshet.query.throttled");
-    environment.meters().gauge("freshet.query.limit", limit, SearchLimit::value);
+    environment.meters().gauge(gauge, limit, SearchLimit::value);
   }
 
-  public void follow(ClusterMap map) {
-    shareAmong(Maps.filterValues(map.nodes(), node -> node.roles().contains(Role.GATEWAY)).size());
-  }
-
-  synchronized void shareAmong(int gateways) {
-    limit.shareAmong(gateways);
+  /** Says how many like this one send searches to the same nodes. */
+  public synchronized void shareAmong(int peers) {
+    limit.shareAmong(peers);
   }
 
   /**
@@ -173,44 +191,23 @@ public final class SearchAdmission {
    * @throws OverloadedException if the search would wait too long
    */
   public Ticket admit(JsonNode search) {
-    int kind = Kinds.of(search);
-    boolean awaitsAWrite =
-        search.has("wait_for") || search.path("searches").findValue("wait_for") != null;
-    synchronized (this) {
-      long now = loop.nanoTime();
-      boolean rare = kinds.arrives(kind, now);
-      if (!rare && kinds.isSlight(kind) && rareLine.size() < FEW) {
-        return new Ticket(kind, /* rare= */ true, /* slight= */ true, awaitsAWrite);
-      }
-      if (!rare && isFull(now)) {
-        overloadedUntilNanos = now + OVERLOAD_LASTS_NANOS;
-        throw refusal();
-      }
-      kinds.admitted(rare);
-      return new Ticket(kind, rare, kinds.isSlight(kind), awaitsAWrite);
-    }
+    return admit(
+        Kind.of(search),
+        search.has("wait_for") || search.path("searches").findValue("wait_for") != null);
   }
 
-  private boolean isFull(long now) {
-    if (line.isEmpty()) {
-      return false;
-    }
-    double expectedWait = line.size() * turnNanos / limit.value();
-    if (now - overloadedUntilNanos < 0) {
-      return expectedWait > WAIT_IN_OVERLOAD_NANOS;
-    }
-    // A pause also makes the wait look long, but it gathers searches only at the usual rate.
-    boolean flooded =
-        expectedWait > WAIT_IN_A_FLOOD_NANOS && line.size() > ended.perSecond(now) + FEW;
-    return flooded || now - line.element().arrivedNanos > WAIT_IN_A_FLOOD_NANOS;
+  /** As above, for a search that awaits no write, by the number of its kind. */
+  public Ticket admit(int kind) {
+    return admit(Math.floorMod(kind, Kind.COUNT), false);
   }
 
-  private void turnEnded(boolean rare) {
-    synchronized (this) {
-      open--;
-      openRare -= rare ? 1 : 0;
+  private synchronized Ticket admit(int number, boolean awaitsAWrite) {
+    long now = loop.nanoTime();
+    Kind kind = kinds.computeIfAbsent(number, _ -> new Kind(now));
+    if (kind.refuses(limit.value() / Math.max(1, waiting.size()), now)) {
+      throw refusal();
     }
-    startNext();
+    return new Ticket(kind, awaitsAWrite);
   }
 
   private void startNext() {
@@ -223,45 +220,54 @@ public final class SearchAdmission {
   }
 
   private synchronized @Nullable Ticket nextLate() {
-    for (Deque<Ticket> waiting : List.of(rareLine, line)) {
-      Ticket first = firstWanted(waiting);
-      if (first != null && loop.nanoTime() - first.arrivedNanos > LONGEST_WAIT_NANOS) {
-        return waiting.remove();
+    for (Kind kind : waiting) {
+      Ticket late = kind.takeLate(loop.nanoTime());
+      if (late != null) {
+        return late;
       }
     }
     return null;
   }
 
-  /**
-   * Rare kinds go first, and have a turn beyond the limit. Slight ones have a few however many
-   * others are open, since the limit can fall faster than costly searches end. Common ones always
-   * have one turn too, since only their answers can raise the limit while they wait.
-   */
+  /** Light kinds have turns beyond the limit, which can fall faster than costly searches end. */
   private synchronized @Nullable Ticket next() {
-    Ticket rare = firstWanted(rareLine);
-    if (rare != null
-        && (open < limit.value() + 1 || openRare < (rare.slight ? TURNS_OF_THE_SLIGHT : 1))) {
-      open++;
-      openRare++;
-      return rareLine.remove();
+    waiting.removeIf(kind -> kind.firstWanted() == null);
+    active.removeIf(kind -> kind.open == 0 && kind.line.isEmpty());
+    if (waiting.isEmpty()) {
+      return null;
     }
-    if (firstWanted(line) != null && (open < limit.value() || open == openRare)) {
-      open++;
-      return line.remove();
+    long now = loop.nanoTime();
+    Kind lightest = waiting.iterator().next();
+    double least = Double.MAX_VALUE;
+    double most = 0;
+    for (Kind kind : active) {
+      double load = kind.load(now);
+      most = Math.max(most, load);
+      if (load < least && !kind.line.isEmpty()) {
+        least = load;
+        lightest = kind;
+      }
     }
-    return null;
-  }
-
-  /** Drops those at the front whose clients have left. */
-  private static @Nullable Ticket firstWanted(Deque<Ticket> waiting) {
-    while (!waiting.isEmpty() && waiting.element().turn.isDone()) {
-      waiting.remove();
+    boolean light = least * TIMES_AS_HEAVY < most;
+    if (light
+        ? openLight >= Math.max(LEAST_LIGHT_TURNS, limit.value())
+        : open - openLight >= limit.value()) {
+      return null;
     }
-    return waiting.peek();
+    Ticket next = lightest.line.remove();
+    next.light = light;
+    open++;
+    openLight += light ? 1 : 0;
+    lightest.started(now);
+    return next;
   }
 
   private OverloadedException refusal() {
     refusals.increment();
+    return overloaded();
+  }
+
+  public static OverloadedException overloaded() {
     return new OverloadedException(
         "the cluster has more searches than it can answer in time; try again shortly");
   }

@@ -1,5 +1,8 @@
 package io.freshet.search.query.route;
 
+import java.time.Duration;
+import io.freshet.runtime.Spares.Use;
+import io.freshet.runtime.Spares;
 import com.google.common.collect.Lists;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Alone, each would have too few at a time to batch their calls.
  *
  * <p>A hub holds no state. What one fails to answer goes to another, which has its connections and
- * its compiled code. Only then does the gateway run it itself. On the loop only.
+ * its compiled code. Only then does the gateway run it itself, if its {@link Spares} pay for all the calls. On the loop only.
  */
 public final class Hub {
   public static final Rpc.Method<HandedSearch, Page> SEARCH =
@@ -43,7 +46,8 @@ public final class Hub {
   private final Loop loop;
   private final Consumer<Set<NodeId>> hubsInUse;
   private final UnaryOperator<CompletableFuture<Page>> timed;
-  private final RecentRate searches = new RecentRate();
+  private final RecentRate searches = new RecentRate(Duration.ofSeconds(5));
+  private final RecentRate losses = new RecentRate(HubLink.MEMORY_OF_LOSSES);
   private final Map<NodeId, HubLink> links = new HashMap<>();
   private long mapVersion = Long.MIN_VALUE;
 
@@ -64,12 +68,12 @@ public final class Hub {
     this.hubsInUse = hubsInUse;
   }
 
-  /** A hub's page; empty if this gateway must run the search. Cancelling it stops the hub. */
+  /** A hub's page, which may say that it is busy; empty if this gateway must run the search. Cancelling it stops the hub. */
   public CompletableFuture<Optional<Page>> offer(ClusterMap map, HandedSearch search) {
     follow(map);
-    searches.add(loop.nanoTime());
+    searches.add(1, loop.nanoTime());
     Offer offer =
-        new Offer(search, searches.perSecond(loop.nanoTime()) > BUSY_RATE ? List.of() : order);
+        new Offer(search, map.shards().size(), searches.perSecond(loop.nanoTime()) > BUSY_RATE ? List.of() : order);
     offer.tryNext();
     return offer.page;
   }
@@ -78,17 +82,25 @@ public final class Hub {
   private final class Offer {
     final CompletableFuture<Optional<Page>> page = new CompletableFuture<>();
     private final HandedSearch search;
+    private final int shards;
     private final List<NodeId> choices;
     private final long beganNanos = loop.nanoTime();
     private final List<NodeId> tried = new ArrayList<>(1);
 
-    Offer(HandedSearch search, List<NodeId> choices) {
+    Offer(HandedSearch search, int shards, List<NodeId> choices) {
+      this.shards = shards;
       this.search = search;
       this.choices = choices;
     }
 
     void tryNext() {
+      if (page.isDone()) {
+        return;
+      }
       NodeId hub = tried.size() < MOST_HUBS_TRIED ? next() : null;
+      if (hub == null && !choices.isEmpty() && !spares().pay(Use.RETRY, shards)) {
+        hub = choices.get(tried.size() % choices.size());
+      }
       long left =
           search.getTimeoutMillis() - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - beganNanos);
       if (hub == null || hub.equals(environment.self()) || left <= 0) {
@@ -111,8 +123,13 @@ public final class Hub {
         return;
       }
       switch (answer == null ? Page.Declined.STUCK : answer.getDeclined()) {
-        case NO -> page.complete(Optional.ofNullable(answer));
-        case STUCK -> tryNext();
+        case NO, BUSY -> page.complete(Optional.ofNullable(answer));
+        case STUCK ->
+            loop.schedule(
+                tried.size() < MOST_HUBS_TRIED
+                    ? spares().pause(Use.FAILOVER, 1, Duration.ZERO)
+                    : Spares.UNPAID_WAIT,
+                this::tryNext);
         case UNSUITED, UNRECOGNIZED -> page.complete(Optional.empty());
       }
     }
@@ -131,11 +148,15 @@ public final class Hub {
     }
   }
 
-  private HubLink link(NodeId hub) {
-    return links.computeIfAbsent(hub, _ -> new HubLink(hub, environment));
+  private Spares spares() {
+    return environment.rpc().spares();
   }
 
-  private void follow(ClusterMap map) {
+  private HubLink link(NodeId hub) {
+    return links.computeIfAbsent(hub, _ -> new HubLink(hub, environment, losses));
+  }
+
+  public void follow(ClusterMap map) {
     if (map.version() <= mapVersion) {
       return;
     }

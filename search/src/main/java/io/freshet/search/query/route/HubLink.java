@@ -1,5 +1,6 @@
 package io.freshet.search.query.route;
 
+import io.freshet.search.query.admission.RecentRate;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -24,11 +25,15 @@ final class HubLink {
   /** For a hub that is down or was never heard from, so that a connection can be made. */
   private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofMillis(500);
 
+  static final Duration MEMORY_OF_LOSSES = Duration.ofSeconds(5);
+  private static final int MOST_DOUBLINGS = 4;
+
   private static final Duration AVOIDED_FOR = Duration.ofSeconds(1);
 
   private final NodeId id;
   private final Loop loop;
   private final Rpc rpc;
+  private final RecentRate losses;
   private final List<CompletableFuture<Page>> calls = new ArrayList<>();
   private Loop.@Nullable Timer watch;
   private boolean probing;
@@ -42,7 +47,11 @@ final class HubLink {
   /** That of the last probe, so that a hub which is far away is not taken for frozen. */
   private long roundTripNanos;
 
-  HubLink(NodeId id, Environment environment) {
+  /**
+   * @param losses those of all the gateway's hubs
+   */
+  HubLink(NodeId id, Environment environment, RecentRate losses) {
+    this.losses = losses;
     this.id = id;
     this.loop = environment.loop();
     this.rpc = environment.rpc();
@@ -106,6 +115,9 @@ final class HubLink {
     long sent = loop.nanoTime();
     Duration timeout =
         everHeard && !down ? PROBE_TIMEOUT.plusNanos(roundTripNanos) : FIRST_PROBE_TIMEOUT;
+    // If hub after hub seems lost, they are more likely slow, and moving on makes them slower.
+    double lost = losses.perSecond(sent) * MEMORY_OF_LOSSES.toSeconds();
+    timeout = timeout.multipliedBy(1L << Math.min(Math.round(lost), MOST_DOUBLINGS));
     rpc.call(id, Hub.SEARCH, HandedSearch.getDefaultInstance(), timeout)
         .whenComplete((_, failure) -> {
           probing = false;
@@ -125,6 +137,7 @@ final class HubLink {
   }
 
   private void lost() {
+    losses.add(down ? 0 : 1, loop.nanoTime());
     down = true;
     avoid();
     new ArrayList<>(calls).forEach(call -> call.cancel(false));

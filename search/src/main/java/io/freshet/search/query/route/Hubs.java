@@ -20,7 +20,7 @@ import java.util.Set;
  * that moves must connect to every search node anew, so the order rests on nothing that is measured
  * but the mark of a slow machine.
  */
-final class Hubs {
+public final class Hubs {
   /** One stands in for the other. */
   private static final int FEWEST = 2;
 
@@ -34,7 +34,7 @@ final class Hubs {
 
   private Hubs() {}
 
-  /** The fittest first. Empty while no gateway is ready. */
+  /** The fittest first. Those that are warming serve only while none is ready. */
   static List<NodeId> of(ClusterMap map) {
     Set<NodeId> leaders = new HashSet<>();
     Map<NodeId, BitSet> shards = new HashMap<>();
@@ -44,7 +44,10 @@ final class Hubs {
     }
     List<NodeInfo> gateways = gateways(map);
     List<NodeInfo> fit =
-        new ArrayList<>(gateways.stream().filter(at -> at.isReady() && !at.draining()).toList());
+        new ArrayList<>(gateways.stream().filter(at -> map.isAlive(at.id()) && !at.draining()).toList());
+    if (fit.stream().anyMatch(NodeInfo::isReady)) {
+      fit.removeIf(at -> !at.isReady());
+    }
     fit.sort(Comparator.comparingInt(Hubs::lot));
 
     // Hubs are spared the ranking, as slow machines are, and a shard can spare only one copy.
@@ -71,7 +74,7 @@ final class Hubs {
     return hubs;
   }
 
-  static List<NodeInfo> gateways(ClusterMap map) {
+  public static List<NodeInfo> gateways(ClusterMap map) {
     return map.nodes().values().stream().filter(at -> at.roles().contains(Role.GATEWAY)).toList();
   }
 

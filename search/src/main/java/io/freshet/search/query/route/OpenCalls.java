@@ -18,6 +18,11 @@ public final class OpenCalls {
     calls.clear();
   }
 
+  /** How many have been made. */
+  public int count() {
+    return calls.size();
+  }
+
   boolean areAbandoned() {
     return abandoned;
   }

@@ -1,5 +1,7 @@
 package io.freshet.search.query.route;
 
+import io.freshet.runtime.Spares.Use;
+import io.freshet.runtime.Spares;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.runtime.Environment;
@@ -37,14 +39,6 @@ public final class ReplicaChooser {
   /** Puts a node behind all that are not known to be in trouble. */
   private static final double LAST_RESORT = 1e6;
 
-  /**
-   * Hedges of calls to live nodes add at most this share of calls, so overload does not feed
-   * itself.
-   */
-  private static final double HEDGES_PER_CALL = 0.05;
-
-  private static final double MOST_SAVED_HEDGES = 20;
-
   private static final Duration REVIVAL_PERIOD = Duration.ofMillis(100);
 
   private static final int LEAST_WIDE_CALLS = 4;
@@ -66,7 +60,6 @@ public final class ReplicaChooser {
   private List<Integer> lagging = List.of();
   private double largestShare = 1;
   private long mapVersion = Long.MIN_VALUE;
-  private double savedHedges = MOST_SAVED_HEDGES;
 
   public ReplicaChooser(Environment environment) {
     this.environment = environment;
@@ -122,7 +115,6 @@ public final class ReplicaChooser {
         }
       }
     }
-    savedHedges = Math.min(MOST_SAVED_HEDGES, savedHedges + HEDGES_PER_CALL * chosen.size());
     return chosen;
   }
 
@@ -166,15 +158,15 @@ public final class ReplicaChooser {
     return chosen;
   }
 
-  boolean shouldHedge(SearchNode node, boolean straggles) {
-    if (!node.isDown()) {
-      if (!straggles || savedHedges < 1) {
-        return false;
-      }
-      savedHedges--;
-    }
-    hedges.increment();
-    return true;
+  /** Whether a slow call may be hedged by so many others. */
+  boolean shouldHedge(SearchNode node, int calls, Duration waited) {
+    Spares spares = environment.rpc().spares();
+    boolean should =
+        node.isDown()
+            ? spares.pay(Use.FAILOVER, calls) || waited.compareTo(Spares.UNPAID_WAIT) >= 0
+            : spares.pay(Use.HEDGE, calls);
+    hedges.increment(should ? 1 : 0);
+    return should;
   }
 
   private record Offer(SearchNode node, BitSet shards, double price) {}

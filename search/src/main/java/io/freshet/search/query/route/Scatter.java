@@ -181,6 +181,10 @@ public final class Scatter {
         .thenApply(_ -> none.plus(Lists.transform(parts, CompletableFuture::join)));
   }
 
+  private static boolean areAllDown(List<Call> calls) {
+    return calls.stream().allMatch(call -> call.node.isDown());
+  }
+
   private Duration remaining() {
     return Duration.ofNanos(attempt.deadlineNanos() - loop.nanoTime());
   }
@@ -311,12 +315,17 @@ public final class Scatter {
       // A relay hedges its own calls, so it is given up only if it seems to be gone.
       boolean straggles =
           kind == Kind.DIRECT && siblings.isStraggler(waited(), node.usualCallTime());
-      if (!replicas.shouldHedge(node, straggles)) {
+      List<Call> others = straggles || node.isDown() ? plan(shards, tried) : null;
+      boolean allowed = others != null && replicas.shouldHedge(node, others.size(), waited());
+      if (others != null && !allowed && node.isDown() && areAllDown(others)) {
+        // Waiting to ask those would only put off the news that nobody answers.
+        others = List.of();
+      } else if (others == null || !allowed) {
         node.probeIfQuietFor(HEDGE_CHECK);
         watch = loop.schedule(HEDGE_CHECK, () -> hedgeIfSlow(siblings));
         return;
       }
-      hedge = ask(shards, tried, new Obstacle(node.id() + " is slow", false));
+      hedge = gather(shards, others, new Obstacle(node.id() + " is slow", false));
       hedge.thenAccept(this::hedgeAnswered);
     }
 

@@ -95,7 +95,7 @@ class SearchAdmissionTest {
       SearchAdmission.Ticket ticket = gateways.getFirst().admit(search);
       Runnable answer =
           () -> {
-            ticket.answered(wait.toNanos());
+            ticket.answered(wait.toNanos(), workMillis * WORK_NANOS);
             ticket.end();
             commonAnswered.addAndGet(search.equals(COMMON) ? 1 : 0);
           };
@@ -150,7 +150,7 @@ class SearchAdmissionTest {
 
   private void start(int count) {
     for (int i = 0; i < count; i++) {
-      gateways.add(new SearchAdmission(environment));
+      gateways.add(SearchAdmission.ofGateway(environment));
       gateways.getLast().shareAmong(count);
     }
   }
@@ -196,7 +196,7 @@ class SearchAdmissionTest {
     loop.schedule(
         Duration.ofNanos(waited + WORK_NANOS + TRIP_NANOS),
         () -> {
-          ticket.answered(waited);
+          ticket.answered(waited, WORK_NANOS);
           ticket.end();
           millis.add((loop.nanoTime() - arrived) / 1_000_000);
         });
