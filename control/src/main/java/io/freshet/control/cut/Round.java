@@ -1,5 +1,7 @@
 package io.freshet.control.cut;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import io.freshet.runtime.Spares.Use;
 import static java.util.Objects.requireNonNull;
 
@@ -157,10 +159,9 @@ final class Round {
                   + epoch.getKeepersList().stream().map(Keeper::getAddress).toList()));
       return;
     }
-    if (env.rpc().spares().pay(resends == 1 ? Use.FAILOVER : Use.RETRY, epoch.getKeepersCount())) {
-      if (resends > 1) {
-        asked.clear();
-      }
+    BitSet spared = resends == 1 ? asked : new BitSet();
+    if (env.rpc().spares().pay(resends == 1 ? Use.FAILOVER : Use.RETRY, lacking(spared).length)) {
+      asked.and(spared);
       askTheRest();
     } else if (resends % UNPAID_RESEND_EVERY == 0) {
       // Keepers that are only slow must not be asked twice, or they would never catch up.
@@ -171,11 +172,14 @@ final class Round {
   }
 
   private void askTheRest() {
-    for (int keeper = 0; keeper < epoch.getKeepersCount(); keeper++) {
-      if (!asked.get(keeper) && !answers.holds(keeper, raise, shards)) {
-        ask(keeper);
-      }
-    }
+    Arrays.stream(lacking(asked)).forEach(this::ask);
+  }
+
+  /** The keepers whose answers are not yet enough, but for some. */
+  private int[] lacking(BitSet except) {
+    return IntStream.range(0, epoch.getKeepersCount())
+        .filter(keeper -> !except.get(keeper) && !answers.holds(keeper, raise, shards))
+        .toArray();
   }
 
   private void ask(int keeper) {

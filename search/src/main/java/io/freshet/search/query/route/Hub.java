@@ -1,5 +1,7 @@
 package io.freshet.search.query.route;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Objects;
 import java.time.Duration;
 import io.freshet.runtime.Spares.Use;
 import io.freshet.runtime.Spares;
@@ -49,6 +51,7 @@ public final class Hub {
   private final RecentRate searches = new RecentRate(Duration.ofSeconds(5));
   private final RecentRate losses = new RecentRate(HubLink.MEMORY_OF_LOSSES);
   private final Map<NodeId, HubLink> links = new HashMap<>();
+  private final Map<NodeId, String> zones = new HashMap<>();
   private long mapVersion = Long.MIN_VALUE;
 
   /** The hubs, this gateway's own first. */
@@ -138,7 +141,7 @@ public final class Hub {
       NodeId lastResort = null;
       for (NodeId hub : choices) {
         if (!tried.contains(hub) && link(hub).isUp()) {
-          if (!link(hub).isAvoided()) {
+          if (!link(hub).isAvoided() && !isBesideALostOne(hub)) {
             return hub;
           }
           lastResort = lastResort == null ? hub : lastResort;
@@ -146,6 +149,13 @@ public final class Hub {
       }
       return lastResort;
     }
+  }
+
+  /** Its whole zone may be lost. */
+  private boolean isBesideALostOne(NodeId hub) {
+    return links.entrySet().stream()
+        .anyMatch(other ->
+            other.getValue().isDown() && Objects.equals(zones.get(other.getKey()), zones.get(hub)));
   }
 
   private Spares spares() {
@@ -165,6 +175,8 @@ public final class Hub {
     int seat = Math.max(0, all.indexOf(environment.self()));
     List<NodeId> left = new ArrayList<>(Hubs.of(map));
     links.keySet().retainAll(left);
+    zones.clear();
+    left.forEach(hub -> zones.put(hub, requireNonNull(map.nodes().get(hub)).zone()));
     hubsInUse.accept(Set.copyOf(left));
     List<NodeId> ordered = new ArrayList<>();
     if (left.remove(environment.self())) {

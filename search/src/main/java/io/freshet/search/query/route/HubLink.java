@@ -66,6 +66,10 @@ final class HubLink {
     return !down;
   }
 
+  boolean isDown() {
+    return down;
+  }
+
   /** Whether it has just failed a search that another hub might have answered. */
   boolean isAvoided() {
     return loop.nanoTime() - avoidedUntilNanos < 0;
