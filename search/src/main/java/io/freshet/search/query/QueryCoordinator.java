@@ -312,7 +312,7 @@ public final class QueryCoordinator {
     return ticket.awaitTurn();
   }
 
-  private static void report(Ticket ticket, List<Answer> answers) {
+  private void report(Ticket ticket, List<Answer> answers) {
     long waited = 0;
     long worked = 0;
     for (Answer one : answers) {
@@ -321,7 +321,13 @@ public final class QueryCoordinator {
       waited = Math.max(waited, page.hasHubLineMicros() ? page.getHubLineMicros() : page.getWaitedMicros());
       worked += page.getWorkedMicros();
     }
-    ticket.answered(TimeUnit.MICROSECONDS.toNanos(waited), TimeUnit.MICROSECONDS.toNanos(worked));
+    waited = TimeUnit.MICROSECONDS.toNanos(waited);
+    worked = TimeUnit.MICROSECONDS.toNanos(worked);
+    if (replicas.isWide(requireNonNull(cluster.map()))) {
+      ticket.answered(waited, worked);
+    } else {
+      ticket.answeredDirectly(waited, worked);
+    }
   }
 
   /** Lets the hub answer a wide search, or else has it batched here. */

@@ -25,6 +25,12 @@ public final class SearchAdmission {
   /** A refusal is quick, so without this a flood would keep a hub busy with refusing. */
   private static final Duration REST_WHEN_TURNED_DOWN = Duration.ofMillis(200);
 
+  /**
+   * Without batches a short queue keeps the nodes busy, and a longer one delays each step of every
+   * change (journal/no-collapse.md).
+   */
+  private static final int WEIGHT_OF_A_DIRECT_DELAY = 4;
+
   /** A kind is light if another has so many times its load. */
   private static final int TIMES_AS_HEAVY = 4;
 
@@ -74,6 +80,15 @@ public final class SearchAdmission {
           kind.promptAnswerNanos = loop.nanoTime();
         }
         met(waitedNanos);
+      }
+    }
+
+    /** As {@link #answered}, for a search that went straight to a few nodes. */
+    public void answeredDirectly(long waitedNanos, long workedNanos) {
+      synchronized (SearchAdmission.this) {
+        long overhead = Math.max(0, loop.nanoTime() - startedNanos - workedNanos);
+        long delay = awaitsAWrite ? waitedNanos : Math.max(waitedNanos, limit.delayIn(overhead));
+        answered(WEIGHT_OF_A_DIRECT_DELAY * delay, workedNanos);
       }
     }
 

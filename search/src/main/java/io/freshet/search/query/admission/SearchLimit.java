@@ -38,6 +38,7 @@ final class SearchLimit {
   private double atRest = MOST_AT_REST;
   private double least = LEAST_FOR_FEW;
   private double limit = AT_FIRST;
+  private long usualOverheadNanos = Long.MAX_VALUE;
   private int longWaits;
   private long firstLongWaitNanos;
   private long lastLongWaitNanos;
@@ -58,6 +59,16 @@ final class SearchLimit {
     atRest = Math.clamp(AT_REST_IN_ALL / Math.max(1, peers), LEAST_AT_REST, MOST_AT_REST);
     least = Math.clamp(LEAST_IN_ALL / Math.max(1, peers), 1, LEAST_FOR_FEW);
     limit = unproved ? Math.min(AT_FIRST, atRest) : limit;
+  }
+
+  /**
+   * How much longer than usual a search spent outside the query threads. That shows the queues of
+   * busy loops, which changes must pass too.
+   */
+  long delayIn(long overheadNanos) {
+    // At the lowest limit the searches make no queue, so the way itself has become longer.
+    usualOverheadNanos = limit <= least ? overheadNanos : Math.min(usualOverheadNanos, overheadNanos);
+    return overheadNanos - usualOverheadNanos;
   }
 
   /** Whether the nodes seem to have a queue. */
