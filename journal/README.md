@@ -16,7 +16,13 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The figures of 0.2.0](figures-0.2.0.md) | What did that release measure, against OpenSearch and on 96 machines? The runs that today's are compared with. |
 | [Stalls](stalls.md) | Why is the rate within 1 s so far below the rate flat out? Seven causes, found by timing each stage. |
 | [Dense runs](dense-runs.md) | What limits a full machine of 8 GiB? Runs of one column on real machines. |
+| [Wide runs](wide-runs.md) | What do a search and a change cost on a fleet, before there is anything to rank? |
 | **Writes** | |
+| [Atomic writes](atomic-writes.md) | How do one transaction's changes to an item show together? |
+| [Child tables](child-tables.md) | How do many rows fill one group's lists? |
+| [Two hops](two-hops.md) | How does a network's ban reach its creators' videos? |
+| [First loads](first-loads.md) | What does a loaded item cost, and how would it be built once? |
+| [Erasure](erasure.md) | How do deleted values leave every file? |
 | [Write rules](write-rules-and-bulk-precedence.md) | Who wins between a file and a stream? Versions and fences decide, inside the state machine. |
 | [Withdrawals and corrections](write-rules.md) | How does an item come back without a delete being undone? What is inferred only withdraws, and a served version sits beside the source's. |
 | [Rules are a stored format](rules-are-a-format.md) | How can a rule be mended without a fork? By editions, and a test that replays a release's logs. |
@@ -54,7 +60,11 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Deputies](deputies.md) | How does the control leader stay out of touch with most of a fleet, and what still grows? |
 | [Copies from files](copies-from-files.md) | How does a new search copy start, and when is a stand-in worth it? From a crash image of a peer, and seldom. |
 | [Messages](messages.md) | What does a round cost between nodes? Four messages a commit, native TLS, and shared reads of the cut. |
+| [Dense restarts](dense-restarts.md) | What bounds the start of a full node? |
+| [No collapse](no-collapse.md) | Why did a restarted fleet bury itself? Admission at the hubs, and one budget for retries. |
 | **Reads** | |
+| [Who sees what](who-sees-what.md) | How do hidden items, bound keys and times of serving work? |
+| [A second stage and traces](second-stage-and-traces.md) | How are the best hits ranked again, and how is a search timed? |
 | [Monotonic reads](monotonic-reads.md) | How do reads never go back, with no token? Every query is answered at exactly the cut. |
 | [The cut](the-cut.md) | In the control log, or in leaderless registers? Both were built, and the registers won. |
 | [Replicas and hedging](choosing-replicas-and-hedging.md) | Is a silent node frozen or busy? A probe tells them apart. |
@@ -86,7 +96,9 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The vector funnel](vector-funnel.md) | How does a vector search read less? A sorted log, and the best clusters first. |
 | [Vector sections](vector-sections.md) | How is a filtered vector search cheap on a dense shard? It skips the other values' vectors. |
 | [A dense index](dense-index.md) | How does a search replica hold seven million items? Columns outside the heap, and bounded upkeep. |
-| [Long texts](long-texts.md) | How is a long text indexed cheaply, and why does one list for all fields stay? |
+| [Ranking in memory](ranking-in-memory.md) | How does what ranking reads fit a small machine? Packed postings, and a heap that shrinks. |
+| [Long texts](long-texts.md) | How does an edit leave a long text alone? That is indexed apart. |
+| [A shared second index](shared-second-index.md) | How does a second index fit on a full machine? It starts as links to the first one's files. |
 | [Facets and slow requests](facets-and-slow-requests.md) | Who pays for a doc's list of keywords? The first query that needs it. And what does an idle node spend? |
 | [A second index](second-index.md) | How does a field change its type while serving? A second replica of each shard, under the same cut. |
 | **Sources** | |
@@ -101,6 +113,9 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [One table of conversions](one-table-of-conversions.md) | How does a column become a field, the same through every way in? |
 | [Places](places.md) | How does an event have one effect, however often it is read? Staging remembers where it stood in its stream. |
 | [What the connectors assume](connector-assumptions.md) | Do PostgreSQL, Kafka and the Parquet reader behave as the code expects? Seven mismatches, and what was sound. |
+| [A schema registry](schema-registry.md) | How are Avro and Protobuf read? As Connect's JSON. |
+| [Spreading sources](spreading-sources.md) | How do several nodes read one source? |
+| [S3](s3.md) | Which client, and how are backups kept there? |
 | [Lookups](fenced-lookups.md) | How is a lagging replica survived? By the version in its reply, and a budget for the primary. |
 | [Importing files](importing-files.md) | Where is a file read, and what of ambiguous values? By the command, which never guesses. |
 | **Running and testing** | |
@@ -116,6 +131,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Backup](backup.md) | A copy of the files, or lines of changes? Lines, which load into any number of shards, from one snapshot a shard. |
 | [Restores and rollbacks](restores-and-rollbacks.md) | How does going back lose nothing? Epochs of fences, dated points, and values that outlast their group. |
 | [Running short](running-short.md) | Who refuses new items when heap or disk runs out? The shard's leader, before the log, and imports first. |
+| [Room in slots](room-in-slots.md) | How is room counted in one account? |
 | [Trying the package](trying-the-package.md) | Do the unit, the alerts, the tutorial and an upgrade work when they are run? What was run, and what was not. |
 | [Containers](containers.md) | How does a new pod avoid waiting for an absent peer? Its note stays on the machine. |
 | [Outside assumptions](outside-assumptions.md) | Do the libraries, the new code and the defaults do what was assumed? Ten times they did not. |
