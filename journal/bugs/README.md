@@ -7,6 +7,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happened |
 |---|---|---|
+| 1 | [altered-child-table-loses-changes](altered-child-table-loses-changes.md) | After `ALTER COLUMN TYPE` on a child table under load, its changes from around that moment are missing until the new snapshot has ended, and a deleted block then stays. |
+| 1 | [first-copy-serves-hidden-items](first-copy-serves-hidden-items.md) | An item that is edited during the first snapshot of a PostgreSQL source is served until the rows that hide it have been copied: its takedown, its parent's ban, or its end of serving. |
 | 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Unless both tables name a `life`, a new item can show the old item's row of another table around a Debezium snapshot or after compaction, until that row's own delete is read. |
 | 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | After a repeated snapshot of Debezium's, its last few rows can be withdrawn for a moment, if their partition is written over ten seconds after the last row's. |
 | 2 | [truncation-overtakes-insert](truncation-overtakes-insert.md) | A row that was inserted just before a truncation stays served, if its event reaches its partition over ten seconds late, or is late while the connector restarts. |
@@ -450,6 +452,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [ban-unserved-age-hidden-by-other-group](ban-unserved-age-hidden-by-other-group.md) | If over 256 changes of one linked group had not spread, `status` did not count a later change of another linked group in that shard. |
 | 3 | [ban-waits-behind-parent-import](ban-waits-behind-parent-import.md) | A live ban waited for the fan-outs of a whole import of parents. |
 | 3 | [bulk-announcements-starve-live-lookups](bulk-announcements-starve-live-lookups.md) | A bulk job of announcements kept the items of live announcements hidden until its own lookups were done. |
+| 3 | [candidate-applies-entries](candidate-applies-entries.md) | A replica that stood for election while a peer asked for a copy applied entries as a candidate, which stops a node that runs with assertions. |
 | 3 | [chunked-upload-counts-as-head](chunked-upload-counts-as-head.md) | The body of a chunked upload could be weighed as headers, so a small node closed most of the connections that had sent one. |
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
 | 3 | [correction-across-split](correction-across-split.md) | A live correction of an owed or withdrawn group was refused under a fence from before a split. |

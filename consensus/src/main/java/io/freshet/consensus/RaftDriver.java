@@ -282,6 +282,10 @@ final class RaftDriver {
       if (state.role() != RaftRole.LEADER
           && peers.getIndex() > state.commitIndex()
           && heapLog.reaches(peers.getIndex(), peers.getTerm())) {
+        if (state.role() == RaftRole.CANDIDATE) {
+          // The library applies nothing as a candidate. Within its term, it keeps its vote.
+          node.toFollower(state.term());
+        }
         state.commitIndex(peers.getIndex());
         node.applyLogEntries();
       }

@@ -11,6 +11,7 @@ import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -95,7 +96,8 @@ public final class StorePurge {
 
   /** A codebook that an earlier purge began may have learned what was deleted since. */
   private CompletableFuture<Boolean> renewCodebook(BooleanSupplier isHurried) {
-    return Futures.supply(env.loop(), writeBack, shard.values::beginCodebook)
+    SplittableRandom random = new SplittableRandom(env.loop().random().nextLong());
+    return Futures.supply(env.loop(), writeBack, () -> shard.values.beginCodebook(random))
         .thenCompose(isNew ->
             // A batch that is being gathered may hold values of the former codebook.
             shard

@@ -10,7 +10,6 @@ import io.freshet.packing.ValuePacking;
 import io.freshet.runtime.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -112,7 +111,7 @@ final class StoredValues {
   }
 
   /** Packs with an empty codebook from now on. False if the last such change has yet to end. */
-  boolean beginCodebook() {
+  boolean beginCodebook(RandomGenerator random) {
     if (former != null) {
       return false;
     }
@@ -121,7 +120,7 @@ final class StoredValues {
         List.of(
             new KeyValueStore.Write(CODEBOOKS, new byte[] {(byte) next, (byte) current.number})));
     former = current;
-    current = open(next, ThreadLocalRandom.current());
+    current = open(next, random);
     return true;
   }
 
