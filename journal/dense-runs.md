@@ -69,3 +69,38 @@ The wrong guesses were the collector itself, write-back, huge pages, and discard
 
 Posting lists are packed now, and a full node gives spare heap back. Whether searches then stay in the page cache takes real small machines again. The brief's size, 50 million items on 24 machines,
 is eight such columns, and also shows whether a first load grows with the shards. Both run side by side.
+
+The hosts took 10 to 35% of the CPU in these runs, and at times far more of single machines. Every run that ended passed its checks. The column has three shards and 7.1 million items, and the fleet eight shards.
+
+### A copy that the load leaves behind
+
+The first build was `625fffd4`. The column loaded 7,554 items a second and the fleet 50,000, which is 6.6 times as many. The process held 2.9 GB, and major faults had fallen to between 0 and 1,000 a second.
+Yet the column answered **138** of 5,000 searches a second right after the load, and 644 of 3,000 some minutes later. Its query threads were nearly idle, and half of its workers' time went to scanning staging.
+
+Nobody had waited for a slow search copy during the load. Once it was further behind than staging's notices reach, it had to scan, and a scan is slower than the load. At least five of the fleet's and the column's copies were still far behind
+when we stopped, some a quarter of an hour after they had fallen back, and one shard had only one copy to serve it. `status` said "Healthy". This probably also caused the 369 above, which we had put down to the page cache and to admission.
+The fleet's run with an import of 10 million rows had not ended after eight minutes, and was stopped with no figures.
+
+Bulk rows now wait for a live copy that is over 0.8 s behind, for up to 30 s. In the next load (`b83a4aec`, which also writes a new row once) all copies' files stayed the same size, within merges.
+The column loaded 8,935 items a second, and the fleet **63,400**, or 7.1 times as many. A new leader's assembler does not know which copies were in step, and waits for none that is already behind.
+
+### After that
+
+| Where | Build, and when | Searches a second: offered; answered | Search p99 | Freshness p99 |
+|---|---|---|---|---|
+| The column | `b83a4aec`, the 150 s after the load | 3,000; **494** | 4.9 s | 67 s, since the probes were refused too |
+| | `505e8be0`, a minute after a kill of all | 2,000; 1,979 | 299 ms | 560 ms |
+| | Next | 24 at a time; **2,485** | 35 ms | 187 ms |
+| | Next | 5,000; 2,387 | 632 ms | 1.4 s |
+| The fleet | `b83a4aec`, the 180 s after the load | 3,000; 1,853 | 2.1 s | 6.3 s |
+| | Next | 3,000; 2,871 | 1.0 s | 715 ms |
+| | `505e8be0`, 3 minutes after a kill of all | 3,000; 2,753 | 1.0 s | 1.3 s |
+
+The column also had 800 changes and 2,000 bulk rows a second, and the fleet 20,000 and 11,000. `505e8be0` has the new admission. After its kills, the idle column was healthy in about 30 s, and the fleet in about 50 s.
+
+- **The minutes after a load are still bad.** The compiler took a third of a core on each machine, since searches had not run during the load, and merges and compactions went on. The new admission has not been tried there.
+- An overload now keeps 96% of the column's capacity, where it kept a seventh.
+- The capacity did not rise, though ranking is cheaper. Of a machine's two cores, query threads had 0.4, the loop 0.27, HTTP 0.22, workers 0.2, the collector 0.13 and the host 0.2. Major faults were back at 1,500 to 3,000 a second.
+  Half of the ranking is vectors. A search's own costs, which are its connection, its read of the cut and its calls, now weigh more than its ranking.
+- The fleet used only 28 to 33 of its 48 cores, so its tail probably comes from single slow machines.
+- The longest pause of the collector on the column was 48 ms.

@@ -12,7 +12,8 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | A frozen broker delayed events by up to 22 s |
 | | A delete without an id, or a truncation that awaits an operator, names its source in replies but closes nothing |
 | | A cluster's first configuration, and an apply while the brokers do not answer, skip the refusal of compacted topics. Replies still name the source |
-| | `CheckpointStore.save` deletes the parts that it loaded and is not given. That must change before a source is spread over nodes |
+| | A stored padded id's takedown closes searches only at the next scan. That scan reads all of staging for each source, unpaced |
+| | In a compressed MySQL transaction, a change can pass for a copy if the one before it was never staged |
 | | In a random workload with placeholders and duplicates, 16 of 800 items were still wrong after two replays, each with a letter |
 | Reloads | A mark is a full change: about 23 µs of CPU a row, a notice in the feed, and a row in the next backup. A side key would avoid the last two |
 | | A sweep scans shards in turn, and one consumer reloads a topic. Nothing above a million rows was run |
@@ -32,12 +33,15 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | A change of configuration while an old model's values are cleared leaves the rest of them stored |
 | | Each shard makes 2.5 read barriers a second to prove that it is current. Their cost on a fleet is not measured |
 | | If a parent's shard changes its leader just after a slow fan-out, the delays of spreading and indexing can add up unmarked |
-| Storage | A second index of 7.1 million items does not fit 24 GB of disk, by arithmetic. No split, copy or migration has been run at that size |
-| | The loop still reads some rows itself, such as each item of a ban in `CopyRoom.itemsWithRoom`. On a dense node those are reads of the disk |
-| | Staging's vocabulary never forgets, so a word of deleted items can stay on the disk |
+| Storage | A second index, a split, a copy and a migration were run with 5 million items on a large machine, and not on a full small one |
+| | The loop still reads some links, debts, writers' windows and dead letters itself |
+| Erasure | Once a tombstone's hiding group is cut, a source that sends the row again at the same version gets a conflict. The timer of 15 days has never fired in a test |
+| Keys | Scores use the rarity of words in all items, whatever a key's filter |
+| Children | The background audit once repaired an item's tags in `NormalisedSchemaTest`, and a restore once lost a second hop. Likely causes were mended, but neither was confirmed |
+| | `audit --sources` takes minutes on a small schema with children |
 | | `TermIndex.install` moves a whole merge on the writer, which probably caused a generation of 1.7 s |
 | Faults | On overloaded cores, `faults --fault freeze-connector` took 5.6 s for PostgreSQL's changes at `392c7bd6`, and failed. One run of a later build on quiet cores took 1.5 s. That does not show the cause |
-| Starts | A rehearsal no longer opens connections to peers, and `LeaderRouter.retry` repeats for 4 s with no budget |
+| Starts | A flood of searches on nodes that are still compiling took freshness to 1.2 to 1.6 s, where an earlier build had 0.8 s once |
 | Searches | A plain search costs about 20% more CPU since scoring changed, for a cause that was not found |
 | | Vectors without topics cost 28 times a word search. A first one-letter prefix with `search_in` takes 420 ms at 3 million items |
 | | The largest query that is allowed takes up to 0.8 s cold, and is stemmed on the gateway's loop |
@@ -61,7 +65,9 @@ It followed an intended change of behaviour, and a model that did not write it f
 
 ## Checks that are looser than the promises
 
-- `DebeziumRandomTest` excuses reads that go back for ids that a snapshot misdated (5 to 52 of 300), and an old item's row on a new one. Both are open bugs.
+- `DebeziumRandomTest` allows an old item's row on a new one unless lives are named, and with lives it does not check that no read goes back.
+- `ModelDatabaseTest` writes one more change before its last comparison after lost edits, a move or compaction, since changes may wait behind a snapshot.
+- Two cases of `RoomTest` now use atomic writes. Plain writes no longer keep a release together with its item's next row.
 - The simulator believes a refusal's own claim that its version was once answered `deleted`.
 - The check of unmarked stale replies does not cover fan-outs, and the simulator lacks it.
 
