@@ -220,6 +220,7 @@ class PlantedDamageTest {
   @Test
   void aSecondIndexForWhichANodeHasNoHeapIsGivenUp() throws InterruptedException {
     start(1, 0);
+    await(() -> served("sound"));
     heldBytes = ItemRoom.bytes(environments.getFirst().heapBytes());
     Node node = nodes.getFirst();
     node.backend(environments.getFirst())
