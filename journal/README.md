@@ -16,6 +16,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The figures of 0.2.0](figures-0.2.0.md) | What did that release measure, against OpenSearch and on 96 machines? The runs that today's are compared with. |
 | [Stalls](stalls.md) | Why is the rate within 1 s so far below the rate flat out? Seven causes, found by timing each stage. |
 | [Dense runs](dense-runs.md) | What limits a full machine of 8 GiB? Runs of one column on real machines. |
+| [Slower than 0.4.0](slower-than-0.4.0.md) | What did the new features cost the main job? Up to a fifth of its changes, for a cause that is not known. |
 | [Wide runs](wide-runs.md) | What do a search and a change cost on a fleet, before there is anything to rank? |
 | **Writes** | |
 | [Atomic writes](atomic-writes.md) | How do one transaction's changes to an item show together? |

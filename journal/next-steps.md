@@ -9,7 +9,7 @@ What the models that worked on each area would do next, and the traps that they 
 | Room | A split needs half of its shard again. Staging is copied at 20 MB/s, key by key. Values are still stored twice a machine. | Erasure rewrites every index each 15 days, which was not tried on a full machine. |
 | First loads | [Build once and ship the files](first-loads.md), both the index and staging's tables. A restore is not yet a job of the cluster. | Each new rule for a put must be excluded in `FirstValues.standsAlone`. |
 | Searches | Run 64 shards on real machines, [with relays](wide-runs.md). Plan once, keep the cut as `long[]`, and mend vectors without topics. Compare with Solr. | Compare `RankedItem.key`, never the score. With `collapse`, a bar may come only from the collapsed merge. |
-| Changes | Flat out is no faster than 0.4.0: the index's writer is a third, and followers' work a fifth. Then rounds on a fleet, many cores, and a typed protocol. | Text lies in three indexes, so go through `TextIndex.indexes()`. |
+| Changes | First find why this build is [slower than 0.4.0](slower-than-0.4.0.md). Flat out, the index's writer is a third, and followers' work a fifth. Then rounds on a fleet, many cores, and a typed protocol. | Text lies in three indexes, so go through `TextIndex.indexes()`. |
 | Overload and starts | Rolling upgrades. One mechanism for detours. A real fleet's restart under load. A new cluster's first searches wait 1.5 to 3 s, probably for the table of words. | `bench` keeps only 1,000 searches open. |
 | Sources | A broken mapping should stop only its table. Time the connectors with real staging, on several machines. Nodes should move a backup's bytes. | Only events for which `isPlain()` holds may be read on other nodes. |
 | The schema | A child's change should not rewrite its family. Keys, hidden items and erasure have not been through the history checker. Debezium's transactions are not atomic. | Whatever a node stores needs a step in `Purger`. |
