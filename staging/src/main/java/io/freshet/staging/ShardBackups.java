@@ -7,9 +7,9 @@ import io.freshet.staging.client.ReadReplies;
 import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.ExportCursor;
+import io.freshet.staging.wire.ExportPage;
+import io.freshet.staging.wire.ExportQuestion;
 import io.freshet.staging.wire.HashRange;
-import io.freshet.staging.wire.ReadReply;
-import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.WriterWindow;
 import java.util.HexFormat;
 import java.util.List;
@@ -88,14 +88,14 @@ public final class ShardBackups {
    */
   public CompletableFuture<Optional<Page>> export(
       int shard, long changedAfter, @Nullable String buildsOn, @Nullable String from) {
-    ReadRequest.Builder request = ReadRequest.newBuilder().setShard(shard).setAfter(changedAfter);
+    ExportQuestion.Builder request = ExportQuestion.newBuilder().setChangedAfter(changedAfter);
     if (from != null) {
       request.setCursor(parse(from));
     } else if (buildsOn != null) {
       request.setBuildsOn(parse(buildsOn));
     }
     return client
-        .askUnlessClosed(StagingMethods.EXPORT, request)
+        .ask(shard, Question.EXPORT, request.build())
         .thenApply(reply -> reply.getTooOld() ? Optional.empty() : Optional.of(toPage(reply)));
   }
 
@@ -121,10 +121,10 @@ public final class ShardBackups {
         });
   }
 
-  private static Page toPage(ReadReply reply) {
+  private static Page toPage(ExportPage reply) {
     return new Page(
-        reply.getSequence(),
-        ReadReplies.toPage(reply).items(),
+        reply.getRows().getAsOf(),
+        ReadReplies.toPage(reply.getRows()).items(),
         reply.getWritersList().stream()
             .map(window ->
                 new Window(

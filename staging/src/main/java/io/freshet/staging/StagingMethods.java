@@ -5,8 +5,6 @@ import io.freshet.runtime.Rpc;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.FetchRequest;
 import io.freshet.staging.wire.Noticed;
-import io.freshet.staging.wire.ReadReply;
-import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Released;
 import io.freshet.staging.wire.RoomReport;
 import io.freshet.staging.wire.WriteReplies;
@@ -15,7 +13,10 @@ import io.freshet.staging.wire.WriteRequest;
 import io.freshet.staging.wire.WriteRequests;
 import java.time.Duration;
 
-/** The calls that staging replicas answer, and the signals that they exchange with assemblers. */
+/**
+ * The calls that staging replicas answer, and the signals that they exchange with assemblers. A
+ * read from a leader is a {@link Question}.
+ */
 public final class StagingMethods {
   /** How long a leader lets a live write wait for the log before it is throttled. */
   public static final Duration LIVE_WAIT = Duration.ofMillis(400);
@@ -62,32 +63,5 @@ public final class StagingMethods {
   public static final Rpc.Method<WriteRequests, WriteReplies> GATHER =
       new Rpc.Method<>("staging.gather", WriteRequests.parser(), WriteReplies.parser());
 
-  public static final Rpc.Method<ReadRequest, ReadReply> ROWS = read("staging.rows", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> HEAD = read("staging.head", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> SPREAD = read("staging.spread", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> LINKED = read("staging.linked", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> CUT = read("staging.cut", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> LATE_COPIES =
-      read("staging.late-copies", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> LINKS_BUILT =
-      read("staging.links-built", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> SCAN = read("staging.scan", true);
-  static final Rpc.Method<ReadRequest, ReadReply> EXPORT = read("staging.export", true);
-  public static final Rpc.Method<ReadRequest, ReadReply> DEBTS = read("staging.debts", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> NOTICES = read("staging.notices", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> AGE = read("staging.age", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> LETTERS = read("staging.letters", true);
-  public static final Rpc.Method<ReadRequest, ReadReply> LETTER_COUNT =
-      read("staging.letter-count", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> LETTER_SOURCES =
-      read("staging.letter-sources", false);
-  public static final Rpc.Method<ReadRequest, ReadReply> STATUS = read("staging.status", false);
-
-  public static final Rpc.Method<ReadRequest, ReadReply> PULL = read("staging.pull", true);
-
   private StagingMethods() {}
-
-  private static Rpc.Method<ReadRequest, ReadReply> read(String name, boolean large) {
-    return new Rpc.Method<>(name, ReadRequest.parser(), ReadReply.parser(), large);
-  }
 }

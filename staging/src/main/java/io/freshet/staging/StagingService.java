@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UInt64Value;
 import io.freshet.consensus.Replica;
 import io.freshet.consensus.StateMachine;
 import io.freshet.control.ClusterMap;
@@ -29,14 +30,15 @@ import io.freshet.staging.leader.ShardLeader;
 import io.freshet.staging.links.LinkWork;
 import io.freshet.staging.room.Room;
 import io.freshet.staging.shard.RowFetcher;
+import io.freshet.staging.shard.RowFetcher.Extent;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.shard.ShardExports;
 import io.freshet.staging.shard.StorePurge;
 import io.freshet.staging.split.Splits;
+import io.freshet.staging.wire.Inquiry;
+import io.freshet.staging.wire.InquiryReply;
 import io.freshet.staging.wire.LinkBatch;
-import io.freshet.staging.wire.ReadReply;
-import io.freshet.staging.wire.ReadRequest;
 import io.freshet.staging.wire.Redirect;
 import io.freshet.staging.wire.ShardState;
 import io.freshet.staging.wire.WriteReply;
@@ -93,8 +95,6 @@ public final class StagingService {
     this.room = new Room(bypass, cluster);
     this.crowding = new Crowding(env, cluster);
     this.splits = new Splits(env, cluster, replicas, fetcher, client, room);
-    ShardExports exports = new ShardExports(env, fetcher);
-    serveRead(StagingMethods.EXPORT, (leader, request) -> exports.page(leader.shard(), request));
     Rpc rpc = env.rpc();
     serveWrite(StagingMethods.WRITE);
     serveWrite(StagingMethods.WRITE_BULK);
@@ -115,46 +115,48 @@ public final class StagingService {
             leader.indexed(indexed.getSequence());
           }
         });
-    serveRead(StagingMethods.ROWS, LeaderReads::rows);
-    serveRead(StagingMethods.LETTERS, LeaderReads::letters);
-    serveRead(StagingMethods.LETTER_COUNT, LeaderReads::letters);
-    serveRead(StagingMethods.LETTER_SOURCES, (leader, _) -> LeaderReads.letterSources(leader));
-    serveRead(StagingMethods.SPREAD, (leader, _) -> LeaderReads.spreadThrough(leader));
-    serveRead(StagingMethods.LINKED, LeaderReads::linkedThrough);
-    serveRead(
-        StagingMethods.LINKS_BUILT,
-        (leader, request) -> completedFuture(LeaderReads.linksBuilt(leader, request)));
-    serveRead(
-        StagingMethods.LATE_COPIES,
-        (leader, request) -> {
-          leader.tookLateCopies(request.getGroup(), request.getAgeNanos());
-          return completedFuture(
-              ReadReply.newBuilder().setSequence(leader.shard().sequence()).build());
-        });
-    serveRead(
-        StagingMethods.CUT,
-        (leader, _) ->
-            completedFuture(ReadReply.newBuilder().setSequence(leader.released()).build()));
-    serveRead(StagingMethods.HEAD, (leader, _) -> LeaderReads.head(leader));
-    serveRead(
-        StagingMethods.SCAN,
-        (leader, request) -> LeaderReads.scan(fetcher, leader.shard(), request));
-    serveRead(StagingMethods.DEBTS, LeaderReads::debts);
-    serveRead(
-        StagingMethods.NOTICES,
-        (leader, request) -> completedFuture(LeaderReads.notices(leader.shard(), request)));
-    serveRead(
-        StagingMethods.AGE,
-        (leader, request) ->
-            completedFuture(
-                LeaderReads.age(leader.shard(), request.getAfter(), env.loop().nanoTime())));
-    serveRead(
-        StagingMethods.STATUS,
-        (leader, request) ->
-            completedFuture(LeaderReads.status(leader, room.describe(request.getShard()))));
-    serveRead(
-        StagingMethods.PULL, (_, request) -> splits.answer(request.getShard(), request.getPull()));
+    answerQuestions();
     env.loop().repeat(TICK, this::tick);
+  }
+
+  private void answerQuestions() {
+    answer(Question.HEAD, (leader, _) -> LeaderReads.head(leader));
+    answer(Question.FENCE, (leader, _) -> LeaderReads.head(leader));
+    answerAtOnce(Question.CUT, (leader, _) -> UInt64Value.of(leader.released()));
+    answerAtOnce(
+        Question.STATUS, (leader, _) -> LeaderReads.status(leader, room.describe(leader.number())));
+    answerAtOnce(
+        Question.AGE,
+        (leader, asked) ->
+            LeaderReads.age(leader.shard(), asked.getSequence(), env.loop().nanoTime()));
+    answer(Question.ROWS, LeaderReads::rows);
+    answer(
+        Question.SCAN,
+        (leader, asked) -> LeaderReads.scan(fetcher, leader.shard(), asked, Extent.WHOLE_ROWS));
+    answer(
+        Question.SCAN_WITH_PARENTS,
+        (leader, asked) ->
+            LeaderReads.scan(fetcher, leader.shard(), asked, Extent.WHOLE_ROWS_AND_PARENTS));
+    answer(
+        Question.SCAN_MARKS, (leader, asked) -> LeaderReads.marks(fetcher, leader.shard(), asked));
+    ShardExports exports = new ShardExports(env, fetcher);
+    answer(
+        Question.EXPORT, (leader, asked) -> exports.page(leader.number(), leader.shard(), asked));
+    answer(Question.DEBTS, LeaderReads::debts);
+    answerAtOnce(Question.NOTICES, (leader, asked) -> LeaderReads.notices(leader.shard(), asked));
+    answer(Question.SPREAD, (leader, _) -> LeaderReads.spreadThrough(leader));
+    answer(Question.LINKED, LeaderReads::linkedThrough);
+    answerAtOnce(Question.LINKS_BUILT, LeaderReads::linksBuilt);
+    answerAtOnce(
+        Question.LATE_COPIES,
+        (leader, report) -> {
+          leader.tookLateCopies(report.getGroup(), report.getAgeNanos());
+          return UInt64Value.of(leader.shard().sequence());
+        });
+    answer(Question.LETTERS, LeaderReads::letters);
+    answer(Question.LETTER_COUNT, LeaderReads::letterCount);
+    answer(Question.LETTER_SOURCES, (leader, _) -> LeaderReads.letterSources(leader));
+    answer(Question.PULL, (leader, pull) -> splits.answer(leader.number(), pull));
   }
 
   /** All of staging, as reached from this node. */
@@ -279,20 +281,26 @@ public final class StagingService {
                     : write(request));
   }
 
-  private void serveRead(
-      Rpc.Method<ReadRequest, ReadReply> method,
-      BiFunction<ShardLeader, ReadRequest, CompletableFuture<ReadReply>> answer) {
+  private <Q extends MessageLite, A extends MessageLite> void answerAtOnce(
+      Question<Q, A> question, BiFunction<ShardLeader, Q, A> answer) {
+    answer(question, (leader, asked) -> completedFuture(answer.apply(leader, asked)));
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> void answer(
+      Question<Q, A> question, BiFunction<ShardLeader, Q, CompletableFuture<A>> answer) {
+    Function<Inquiry, CompletableFuture<InquiryReply>> here =
+        inquiry -> reply(inquiry, leader -> answer.apply(leader, question.bodyOf(inquiry)));
     env.rpc()
         .serve(
-            method,
-            (_, request) ->
-                request.getRelay()
+            question.method(),
+            (_, inquiry) ->
+                inquiry.getRelay()
                     ? relay(
-                        request.getShard(),
-                        method,
-                        request.toBuilder().clearRelay().build(),
-                        own -> read(own, answer))
-                    : read(request, answer));
+                        inquiry.getShard(),
+                        question.method(),
+                        inquiry.toBuilder().clearRelay().build(),
+                        here)
+                    : here.apply(inquiry));
   }
 
   /**
@@ -334,19 +342,17 @@ public final class StagingService {
         && !(request.getBatch().getBulk() && request.getSource().equals(ShardBackups.RESTORE_JOB));
   }
 
-  private CompletableFuture<ReadReply> read(
-      ReadRequest request,
-      BiFunction<ShardLeader, ReadRequest, CompletableFuture<ReadReply>> answer) {
+  private CompletableFuture<InquiryReply> reply(
+      Inquiry request, Function<ShardLeader, CompletableFuture<? extends MessageLite>> answer) {
     ShardLeader leader = leader(request.getShard());
     Configuration present = leader == null ? null : leader.configuration();
     if (present != null && present.isClosedUnknownTo(request.getConfiguration())) {
       return failedFuture(new UnavailableException("the cluster is closed for a restore"));
     }
     return leader == null
-        ? completedFuture(ReadReply.newBuilder().setRedirect(redirect(request.getShard())).build())
-        : answer
-            .apply(leader, request)
-            .thenApply(reply -> Splits.checked(leader.shard(), request, reply));
+        ? completedFuture(
+            InquiryReply.newBuilder().setRedirect(redirect(request.getShard())).build())
+        : answer.apply(leader).thenApply(reply -> Splits.checked(leader.shard(), request, reply));
   }
 
   private Redirect redirect(int shard) {

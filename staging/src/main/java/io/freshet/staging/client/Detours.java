@@ -3,8 +3,8 @@ package io.freshet.staging.client;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
-import io.freshet.staging.StagingMethods;
-import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.Question;
+import io.freshet.staging.wire.Inquiry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,7 +22,7 @@ final class Detours {
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(600);
 
   /** No node leads this shard, so each answers at once. */
-  private static final ReadRequest PROBE = ReadRequest.newBuilder().setShard(-1).build();
+  private static final Inquiry PROBE = Inquiry.newBuilder().setShard(-1).build();
 
   private final Environment env;
   private final Consumer<NodeId> onSilence;
@@ -65,7 +65,7 @@ final class Detours {
     Futures.guard(
         env.loop(),
         env.rpc()
-            .call(node, StagingMethods.HEAD, PROBE, PROBE_TIMEOUT)
+            .call(node, Question.HEAD.method(), PROBE, PROBE_TIMEOUT)
             .handle((_, failure) -> {
               probedAtNanos.remove(node);
               if (failure == null) {

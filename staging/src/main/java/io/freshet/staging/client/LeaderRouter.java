@@ -15,8 +15,9 @@ import io.freshet.runtime.Rpc;
 import io.freshet.runtime.Spares;
 import io.freshet.runtime.Spares.Use;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.staging.Question;
 import io.freshet.staging.StagingMethods;
-import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.Inquiry;
 import io.freshet.staging.wire.Redirect;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,11 +121,11 @@ final class LeaderRouter {
     }
     inquiring.add(shard);
     NodeId asked = others.get(env.loop().random().nextInt(others.size()));
-    ReadRequest head = ReadRequest.newBuilder().setShard(shard).build();
+    Inquiry head = Inquiry.newBuilder().setShard(shard).build();
     Futures.guard(
         env.loop(),
         env.rpc()
-            .call(asked, StagingMethods.HEAD, head, WATCH_PERIOD.multipliedBy(2))
+            .call(asked, Question.HEAD.method(), head, WATCH_PERIOD.multipliedBy(2))
             .handle((reply, failure) -> {
               inquiring.remove(shard);
               if (failure == null) {

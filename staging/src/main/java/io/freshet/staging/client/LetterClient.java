@@ -4,17 +4,19 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ItemId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.LetterStore;
-import io.freshet.staging.StagingMethods;
+import io.freshet.staging.Question;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.LetterBatch;
-import io.freshet.staging.wire.ReadReply;
-import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.LetterCountQuestion;
+import io.freshet.staging.wire.LetterSources;
+import io.freshet.staging.wire.LettersQuestion;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,31 +83,27 @@ final class LetterClient implements LetterStore {
 
   @Override
   public CompletableFuture<Size> size(String source) {
-    return read(source, "", 0).thenApply(LetterClient::readSize);
+    return ask(
+            source,
+            Question.LETTER_COUNT,
+            LetterCountQuestion.newBuilder().setSource(source).build())
+        .thenApply(count -> new Size(count.getLetters(), count.getBytes()));
   }
 
   @Override
   public CompletableFuture<List<String>> sources() {
     int shards = shardCount();
-    List<CompletableFuture<ReadReply>> replies =
+    List<CompletableFuture<LetterSources>> replies =
         IntStream.range(0, shards)
-            .mapToObj(shard ->
-                staging.ask(
-                    StagingMethods.LETTER_SOURCES, ReadRequest.newBuilder().setShard(shard)))
+            .mapToObj(shard -> staging.ask(shard, Question.LETTER_SOURCES))
             .toList();
     return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
         // A split may have moved some letters meanwhile.
         .thenCompose(_ -> shards == shardCount() ? completedFuture(names(replies)) : sources());
   }
 
-  private static List<String> names(List<CompletableFuture<ReadReply>> replies) {
-    List<String> names = new ArrayList<>();
-    for (CompletableFuture<ReadReply> reply : replies) {
-      for (ByteReader in = new ByteReader(reply.join().getPayload()); in.hasMore(); ) {
-        names.add(in.string());
-      }
-    }
-    return names;
+  private static List<String> names(List<CompletableFuture<LetterSources>> replies) {
+    return replies.stream().flatMap(reply -> reply.join().getNamesList().stream()).toList();
   }
 
   private int shardCount() {
@@ -113,36 +111,28 @@ final class LetterClient implements LetterStore {
   }
 
   private CompletableFuture<List<Entry>> from(String source, String position, int limit) {
-    return read(source, position, limit)
-        .thenApply(in -> {
-          var _ = readSize(in);
-          List<Entry> entries = new ArrayList<>();
-          while (in.hasMore()) {
-            entries.add(new Entry(in.string(), ByteString.copyFrom(in.sized())));
-          }
-          return entries;
-        });
+    return ask(
+            source,
+            Question.LETTERS,
+            LettersQuestion.newBuilder()
+                .setSource(source)
+                .setFrom(position)
+                .setLimit(limit)
+                .build())
+        .thenApply(found ->
+            found.getLettersList().stream()
+                .map(letter -> new Entry(letter.getPosition(), letter.getContent()))
+                .toList());
   }
 
-  private static Size readSize(ByteReader in) {
-    return new Size(in.varint(), in.varint());
-  }
-
-  private CompletableFuture<ByteReader> read(String source, String from, int limit) {
+  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> ask(
+      String source, Question<Q, A> question, Q body) {
     int shard = shardOf(source);
     return staging
-        .ask(
-            limit == 0 ? StagingMethods.LETTER_COUNT : StagingMethods.LETTERS,
-            ReadRequest.newBuilder()
-                .setShard(shard)
-                .setId(ByteString.copyFromUtf8(source))
-                .setPosition(from)
-                .setLimit(limit))
+        .ask(shard, question, body)
         // A split may have moved the letters meanwhile.
-        .thenCompose(reply ->
-            shard == shardOf(source)
-                ? completedFuture(new ByteReader(reply.getPayload()))
-                : read(source, from, limit));
+        .thenCompose(answer ->
+            shard == shardOf(source) ? completedFuture(answer) : ask(source, question, body));
   }
 
   private CompletableFuture<ByteReader> write(LetterBatch letters) {

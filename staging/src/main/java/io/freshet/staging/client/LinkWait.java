@@ -11,8 +11,8 @@ import io.freshet.model.Fence;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.staging.StagingMethods;
-import io.freshet.staging.wire.ReadReply;
+import io.freshet.staging.Question;
+import io.freshet.staging.wire.LinkedQuestion;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -88,11 +88,14 @@ final class LinkWait {
     }
     return client
         .ask(
-            StagingMethods.LINKED,
-            StagingClient.about(shard, null).setAfter(sequence).setWithParents(wait.everyLink()))
-        .exceptionally(_ -> ReadReply.getDefaultInstance())
-        .thenCompose(reply -> {
-          long through = reply.getSequence();
+            shard,
+            Question.LINKED,
+            LinkedQuestion.newBuilder()
+                .setSequence(sequence)
+                .setEveryLink(wait.everyLink())
+                .build())
+        .handle((answer, failure) -> failure == null ? answer.getValue() : 0)
+        .thenCompose(through -> {
           if (through >= sequence) {
             known.merge(shard, new Answered(sequence, through), BinaryOperator.maxBy(LATEST));
             return completedFuture(through);

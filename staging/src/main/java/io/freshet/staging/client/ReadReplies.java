@@ -11,8 +11,11 @@ import io.freshet.model.Version;
 import io.freshet.runtime.NodeId;
 import io.freshet.staging.Staging;
 import io.freshet.staging.rules.Parents;
+import io.freshet.staging.wire.ChangeAge;
+import io.freshet.staging.wire.DebtList;
+import io.freshet.staging.wire.NoticeList;
 import io.freshet.staging.wire.OversizedValue;
-import io.freshet.staging.wire.ReadReply;
+import io.freshet.staging.wire.RowPage;
 import io.freshet.staging.wire.Standing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,29 +29,27 @@ import org.jspecify.annotations.Nullable;
 public final class ReadReplies {
   private ReadReplies() {}
 
-  public static Staging.Page toPage(ReadReply reply) {
+  public static Staging.Page toPage(RowPage reply) {
     List<Staging.Item> items = new ArrayList<>();
-    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
+    for (ByteReader in = new ByteReader(reply.getRows()); in.hasMore(); ) {
       items.add(new Staging.Item(ItemId.fromUtf8(in.sized()), Row.wrap(in.sized())));
     }
-    return new Staging.Page(items, reply.getSequence(), optionalId(reply.getNext()));
+    return new Staging.Page(items, reply.getAsOf(), optionalId(reply.getNext()));
   }
 
-  static List<Staging.Debt> toDebts(ReadReply reply) {
-    List<Staging.Debt> debts = new ArrayList<>();
-    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
-      debts.add(
-          new Staging.Debt(
-              ItemId.fromUtf8(in.sized()),
-              Version.readFrom(in),
-              in.varint() == 1 ? Fields.wrap(in.sized()) : null));
-    }
-    return debts;
+  static List<Staging.Debt> toDebts(DebtList reply) {
+    return reply.getDebtsList().stream()
+        .map(debt ->
+            new Staging.Debt(
+                ItemId.fromUtf8(debt.getId().toByteArray()),
+                Version.readFrom(new ByteReader(debt.getVersion())),
+                debt.hasInputs() ? Fields.wrap(debt.getInputs().toByteArray()) : null))
+        .toList();
   }
 
-  static Optional<List<Notice>> toNotices(ReadReply reply) {
+  static Optional<List<Notice>> toNotices(NoticeList reply) {
     List<Notice> notices = new ArrayList<>();
-    for (ByteReader in = new ByteReader(reply.getPayload()); in.hasMore(); ) {
+    for (ByteReader in = new ByteReader(reply.getNotices()); in.hasMore(); ) {
       notices.add(
           new Notice(
               in.varint(), ItemId.fromUtf8(in.sized()), in.varint32(), Version.readFrom(in)));
@@ -56,17 +57,15 @@ public final class ReadReplies {
     return reply.getTooOld() ? Optional.empty() : Optional.of(notices);
   }
 
-  static Optional<Duration> toAge(ReadReply reply) {
-    ByteReader in = new ByteReader(reply.getPayload());
-    return in.hasMore() ? Optional.of(Duration.ofNanos(in.varint())) : Optional.empty();
+  static Optional<Duration> toAge(ChangeAge age) {
+    return age.hasNanos() ? Optional.of(Duration.ofNanos(age.getNanos())) : Optional.empty();
   }
 
-  static Staging.ShardStatus toStatus(int shard, ReadReply reply) {
-    Standing standing = reply.getStanding();
+  static Staging.ShardStatus toStatus(int shard, Standing standing) {
     return new Staging.ShardStatus(
         shard,
         new NodeId(standing.getLeader()),
-        reply.getSequence(),
+        standing.getSequence(),
         standing.getReleased(),
         standing.getItems(),
         standing.getConfiguration(),

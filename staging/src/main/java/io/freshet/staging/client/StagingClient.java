@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UInt64Value;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.model.Change;
@@ -24,15 +28,24 @@ import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.LetterStore;
 import io.freshet.staging.Origin;
+import io.freshet.staging.Question;
 import io.freshet.staging.Staging;
-import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.Parents;
+import io.freshet.staging.wire.AgeQuestion;
 import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.DebtsQuestion;
+import io.freshet.staging.wire.Inquiry;
+import io.freshet.staging.wire.InquiryReply;
+import io.freshet.staging.wire.LateCopiesReport;
 import io.freshet.staging.wire.LinkBatch;
+import io.freshet.staging.wire.LinksBuiltQuestion;
+import io.freshet.staging.wire.MarksQuestion;
+import io.freshet.staging.wire.NoticesQuestion;
 import io.freshet.staging.wire.Pull;
-import io.freshet.staging.wire.ReadReply;
-import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.Pulled;
 import io.freshet.staging.wire.Redirect;
+import io.freshet.staging.wire.RowsQuestion;
+import io.freshet.staging.wire.ScanQuestion;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
@@ -130,9 +143,9 @@ public final class StagingClient implements Staging {
 
   @Override
   public CompletableFuture<List<Item>> firstRows(int shard, List<ItemId> ids, int bytes) {
-    ReadRequest.Builder request = about(shard, null).setLimit(bytes);
+    RowsQuestion.Builder request = RowsQuestion.newBuilder().setBytes(bytes);
     ids.forEach(id -> request.addIds(ByteString.copyFrom(id.utf8())));
-    return ask(StagingMethods.ROWS, request)
+    return ask(shard, Question.ROWS, request.build())
         .thenCompose(reply -> unlessMoved(shard, ReadReplies.toPage(reply).items()));
   }
 
@@ -160,7 +173,7 @@ public final class StagingClient implements Staging {
    * A shard's last committed sequence. It does not wait for the end of a split that has sealed it.
    */
   public CompletableFuture<Long> head(int shard) {
-    return call(StagingMethods.HEAD, about(shard, null)).thenApply(ReadReply::getSequence);
+    return ask(shard, Question.HEAD).thenApply(UInt64Value::getValue);
   }
 
   private CompletableFuture<Fence> heads() {
@@ -168,15 +181,12 @@ public final class StagingClient implements Staging {
     if (map == null) {
       return failedFuture(notJoined());
     }
-    List<CompletableFuture<ReadReply>> heads =
-        map.shards().stream()
-            .map(shard -> about(shard.shard(), null))
-            .map(request -> ask(StagingMethods.HEAD, request))
-            .toList();
+    List<CompletableFuture<UInt64Value>> heads =
+        map.shards().stream().map(shard -> ask(shard.shard(), Question.FENCE)).toList();
     return CompletableFuture.allOf(heads.toArray(CompletableFuture[]::new))
         .thenApply(_ -> {
           SortedMap<Integer, Long> sequences = new TreeMap<>();
-          heads.forEach(head -> sequences.put(sequences.size(), head.join().getSequence()));
+          heads.forEach(head -> sequences.put(sequences.size(), head.join().getValue()));
           return new Fence(sequences);
         });
   }
@@ -184,17 +194,14 @@ public final class StagingClient implements Staging {
   @Override
   public CompletableFuture<Page> scan(
       int shard, long changedAfter, @Nullable ItemId from, int limit) {
-    return askUnlessClosed(
-            StagingMethods.SCAN, about(shard, from).setAfter(changedAfter).setLimit(limit))
+    return ask(shard, Question.SCAN, scanOf(changedAfter, from, limit))
         .thenApply(ReadReplies::toPage);
   }
 
   @Override
   public CompletableFuture<Page> scanWithParents(
       int shard, long changedAfter, @Nullable ItemId from, int limit) {
-    return ask(
-            StagingMethods.SCAN,
-            about(shard, from).setAfter(changedAfter).setLimit(limit).setWithParents(true))
+    return ask(shard, Question.SCAN_WITH_PARENTS, scanOf(changedAfter, from, limit))
         .thenApply(ReadReplies::toPage);
   }
 
@@ -205,7 +212,14 @@ public final class StagingClient implements Staging {
 
   @Override
   public CompletableFuture<Page> scanMarks(int shard, int group, @Nullable ItemId from, int limit) {
-    return ask(StagingMethods.SCAN, about(shard, from).setOnlyGroup(group).setLimit(limit))
+    return ask(
+            shard,
+            Question.SCAN_MARKS,
+            MarksQuestion.newBuilder()
+                .setGroup(group)
+                .setFrom(bytesOf(from))
+                .setLimit(limit)
+                .build())
         .thenApply(ReadReplies::toPage);
   }
 
@@ -213,33 +227,41 @@ public final class StagingClient implements Staging {
   public CompletableFuture<List<Debt>> debts(
       int shard, int group, boolean bulk, @Nullable ItemId after, int limit) {
     return ask(
-            StagingMethods.DEBTS, about(shard, after).setGroup(group).setBulk(bulk).setLimit(limit))
+            shard,
+            Question.DEBTS,
+            DebtsQuestion.newBuilder()
+                .setGroup(group)
+                .setBulk(bulk)
+                .setAfter(bytesOf(after))
+                .setLimit(limit)
+                .build())
         .thenApply(ReadReplies::toDebts);
   }
 
   @Override
   public CompletableFuture<Optional<List<Notice>>> notices(int shard, long after, int limit) {
-    return askUnlessClosed(
-            StagingMethods.NOTICES, about(shard, null).setAfter(after).setLimit(limit))
+    return ask(
+            shard,
+            Question.NOTICES,
+            NoticesQuestion.newBuilder().setAfter(after).setLimit(limit).build())
         .thenApply(ReadReplies::toNotices);
   }
 
   @Override
   public CompletableFuture<Optional<Duration>> age(int shard, long sequence) {
-    return call(StagingMethods.AGE, about(shard, null).setAfter(sequence - 1))
+    return ask(shard, Question.AGE, AgeQuestion.newBuilder().setSequence(sequence).build())
         .thenApply(ReadReplies::toAge);
   }
 
   @Override
   public CompletableFuture<ShardStatus> status(int shard) {
-    return call(StagingMethods.STATUS, about(shard, null))
-        .thenApply(reply -> ReadReplies.toStatus(shard, reply));
+    return ask(shard, Question.STATUS).thenApply(reply -> ReadReplies.toStatus(shard, reply));
   }
 
   @Override
   public CompletableFuture<Boolean> areLinksBuilt(int shard, long index) {
-    return call(StagingMethods.LINKS_BUILT, about(shard, null).setAfter(index))
-        .thenApply(reply -> reply.getSequence() > 0);
+    return ask(shard, Question.LINKS_BUILT, LinksBuiltQuestion.newBuilder().setIndex(index).build())
+        .thenApply(BoolValue::getValue);
   }
 
   @Override
@@ -313,7 +335,7 @@ public final class StagingClient implements Staging {
 
   /** The sequence up to which every change of a shard's parents has reached all its items. */
   public CompletableFuture<Long> spreadThrough(int shard) {
-    return call(StagingMethods.SPREAD, about(shard, null)).thenApply(ReadReply::getSequence);
+    return ask(shard, Question.SPREAD).thenApply(UInt64Value::getValue);
   }
 
   /**
@@ -322,14 +344,16 @@ public final class StagingClient implements Staging {
    * @return a sequence of that shard which covers the copies
    */
   public CompletableFuture<Long> dateCopies(int shard, int group, long ageNanos) {
-    return call(
-            StagingMethods.LATE_COPIES, about(shard, null).setGroup(group).setAgeNanos(ageNanos))
-        .thenApply(ReadReply::getSequence);
+    return ask(
+            shard,
+            Question.LATE_COPIES,
+            LateCopiesReport.newBuilder().setGroup(group).setAgeNanos(ageNanos).build())
+        .thenApply(UInt64Value::getValue);
   }
 
   /** A shard's cut, as far as its leader has heard. */
   public CompletableFuture<Long> cut(int shard) {
-    return call(StagingMethods.CUT, about(shard, null)).thenApply(ReadReply::getSequence);
+    return ask(shard, Question.CUT).thenApply(UInt64Value::getValue);
   }
 
   /** Applies a batch that may be applied twice. The answer is absent if it must be sent again. */
@@ -367,35 +391,44 @@ public final class StagingClient implements Staging {
             .toList();
   }
 
-  static ReadRequest.Builder about(int shard, @Nullable ItemId id) {
-    return ReadRequest.newBuilder()
-        .setShard(shard)
-        .setId(id == null ? ByteString.EMPTY : ByteString.copyFrom(id.utf8()));
+  private static ScanQuestion scanOf(long changedAfter, @Nullable ItemId from, int limit) {
+    return ScanQuestion.newBuilder()
+        .setChangedAfter(changedAfter)
+        .setFrom(bytesOf(from))
+        .setLimit(limit)
+        .build();
   }
 
-  public CompletableFuture<ReadReply> pull(int parent, Pull pull) {
-    return call(StagingMethods.PULL, about(parent, null).setPull(pull));
+  private static ByteString bytesOf(@Nullable ItemId id) {
+    return id == null ? ByteString.EMPTY : ByteString.copyFrom(id.utf8());
   }
 
-  /**
-   * A read of a shard's range. When it completes, this node's map has every split that it reflects.
-   */
-  public CompletableFuture<ReadReply> ask(
-      Rpc.Method<ReadRequest, ReadReply> method, ReadRequest.Builder request) {
-    int splits = splitsOf(request.getShard());
-    return call(method, request.clone().setSplits(splits))
-        .thenCompose(reply ->
-            reply.getMoved()
-                ? switches.after(request.getShard(), splits).thenCompose(_ -> ask(method, request))
-                : completedFuture(reply));
+  public CompletableFuture<Pulled> pull(int parent, Pull pull) {
+    return ask(parent, Question.PULL, pull);
   }
 
-  /** As {@link #ask}, but it fails if a restore has closed the cluster behind this node's back. */
-  public CompletableFuture<ReadReply> askUnlessClosed(
-      Rpc.Method<ReadRequest, ReadReply> method, ReadRequest.Builder request) {
+  <A extends MessageLite> CompletableFuture<A> ask(int shard, Question<Empty, A> question) {
+    return ask(shard, question, Empty.getDefaultInstance());
+  }
+
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> ask(
+      int shard, Question<Q, A> question, Q body) {
+    Inquiry.Builder inquiry = Inquiry.newBuilder().setShard(shard).setBody(body.toByteString());
+    CompletableFuture<InquiryReply> reply =
+        switch (question.scope()) {
+          case SHARD -> call(question.method(), inquiry.build());
+          case RANGE -> callForRange(question.method(), inquiry.build());
+          case OPEN_RANGE ->
+              callForRange(
+                  question.method(), inquiry.setConfiguration(knownConfiguration()).build());
+        };
+    return reply.thenApply(question::answerIn);
+  }
+
+  private long knownConfiguration() {
     ClusterMap map = cluster.map();
     Configuration known = map == null ? null : map.configuration();
-    return ask(method, request.setConfiguration(known == null ? 0 : known.version()));
+    return known == null ? 0 : known.version();
   }
 
   private int splitsOf(int shard) {
@@ -403,21 +436,32 @@ public final class StagingClient implements Staging {
     return map == null ? 0 : map.sharding().splitsOf(shard);
   }
 
-  /** A read whose answer does not depend on the shard's range. */
-  CompletableFuture<ReadReply> call(
-      Rpc.Method<ReadRequest, ReadReply> method, ReadRequest.Builder request) {
+  private CompletableFuture<InquiryReply> callForRange(
+      Rpc.Method<Inquiry, InquiryReply> method, Inquiry inquiry) {
+    int splits = splitsOf(inquiry.getShard());
+    return call(method, inquiry.toBuilder().setSplits(splits).build())
+        .thenCompose(reply ->
+            reply.getMoved()
+                ? switches
+                    .after(inquiry.getShard(), splits)
+                    .thenCompose(_ -> callForRange(method, inquiry))
+                : completedFuture(reply));
+  }
+
+  private CompletableFuture<InquiryReply> call(
+      Rpc.Method<Inquiry, InquiryReply> method, Inquiry inquiry) {
     return router.call(
         new LeaderRouter.Call<>(
-            request.getShard(),
+            inquiry.getShard(),
             method,
-            request.build(),
-            () -> request.clone().setRelay(true).build(),
+            inquiry,
+            () -> inquiry.toBuilder().setRelay(true).build(),
             method.large() ? SCAN_TIMEOUT : READ_TIMEOUT,
             true,
             StagingClient::redirectOf));
   }
 
-  private static @Nullable Redirect redirectOf(ReadReply reply) {
+  private static @Nullable Redirect redirectOf(InquiryReply reply) {
     return reply.hasRedirect() ? reply.getRedirect() : null;
   }
 

@@ -2,6 +2,9 @@ package io.freshet.staging.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemId;
 import io.freshet.model.Notice;
@@ -15,8 +18,24 @@ import io.freshet.staging.shard.Need;
 import io.freshet.staging.shard.RowFetcher;
 import io.freshet.staging.shard.Rows;
 import io.freshet.staging.shard.Shard;
-import io.freshet.staging.wire.ReadReply;
-import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.ChangeAge;
+import io.freshet.staging.wire.DebtList;
+import io.freshet.staging.wire.DebtsQuestion;
+import io.freshet.staging.wire.FetchReply;
+import io.freshet.staging.wire.LetterCount;
+import io.freshet.staging.wire.LetterCountQuestion;
+import io.freshet.staging.wire.LetterList;
+import io.freshet.staging.wire.LetterSources;
+import io.freshet.staging.wire.LettersQuestion;
+import io.freshet.staging.wire.LinkedQuestion;
+import io.freshet.staging.wire.LinksBuiltQuestion;
+import io.freshet.staging.wire.MarksQuestion;
+import io.freshet.staging.wire.NoticeList;
+import io.freshet.staging.wire.NoticesQuestion;
+import io.freshet.staging.wire.RowPage;
+import io.freshet.staging.wire.RowsQuestion;
+import io.freshet.staging.wire.ScanQuestion;
+import io.freshet.staging.wire.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +51,7 @@ public final class LeaderReads {
   private LeaderReads() {}
 
   /** The rows asked for, or as many of the first as fit in a reply. */
-  public static CompletableFuture<ReadReply> rows(ShardLeader leader, ReadRequest request) {
+  public static CompletableFuture<RowPage> rows(ShardLeader leader, RowsQuestion request) {
     List<ItemId> ids =
         request.getIdsList().stream().map(id -> ItemId.fromUtf8(id.toByteArray())).toList();
     return leader
@@ -41,80 +60,86 @@ public final class LeaderReads {
         .thenCompose(_ -> leader.readBarrier())
         .thenApply(_ -> {
           ByteWriter out = new ByteWriter(1024);
-          int bytes = Math.min(request.getLimit(), MAX_REPLY_BYTES);
+          int bytes = Math.min(request.getBytes(), MAX_REPLY_BYTES);
           for (int i = 0; i < ids.size() && out.size() < bytes; i++) {
             ItemId id = ids.get(i);
             out.sized(id.utf8()).sized(leader.shard().wholeRow(id).bytes());
           }
-          return reply(leader.shard()).setPayload(out.toByteString()).build();
+          return RowPage.newBuilder()
+              .setAsOf(leader.shard().sequence())
+              .setRows(out.toByteString())
+              .build();
         });
   }
 
-  public static CompletableFuture<ReadReply> letters(ShardLeader leader, ReadRequest request) {
-    Shard shard = leader.shard();
-    String source = request.getId().toStringUtf8();
+  public static CompletableFuture<LetterList> letters(ShardLeader leader, LettersQuestion request) {
     return leader
         .readBarrier()
         .thenApply(_ ->
-            reply(shard)
-                .setPayload(shard.letters().read(source, request.getPosition(), request.getLimit()))
-                .build());
+            leader
+                .shard()
+                .letters()
+                .read(request.getSource(), request.getFrom(), request.getLimit()));
   }
 
-  public static CompletableFuture<ReadReply> letterSources(ShardLeader leader) {
-    Shard shard = leader.shard();
-    return leader
-        .readBarrier()
-        .thenApply(_ -> reply(shard).setPayload(shard.letters().sources()).build());
+  public static CompletableFuture<LetterCount> letterCount(
+      ShardLeader leader, LetterCountQuestion request) {
+    return leader.readBarrier().thenApply(_ -> leader.shard().letters().count(request.getSource()));
   }
 
-  public static CompletableFuture<ReadReply> head(ShardLeader leader) {
-    return leader.readBarrier().thenApply(_ -> reply(leader.shard()).build());
+  public static CompletableFuture<LetterSources> letterSources(ShardLeader leader) {
+    return leader.readBarrier().thenApply(_ -> leader.shard().letters().sources());
   }
 
-  /** The sequence up to which every change of a parent in this shard has reached all its items. */
-  public static CompletableFuture<ReadReply> spreadThrough(ShardLeader leader) {
+  public static CompletableFuture<UInt64Value> head(ShardLeader leader) {
+    return leader.readBarrier().thenApply(_ -> UInt64Value.of(leader.shard().sequence()));
+  }
+
+  public static CompletableFuture<UInt64Value> spreadThrough(ShardLeader leader) {
     Shard shard = leader.shard();
     return leader
         .readBarrier()
         .thenApply(_ ->
-            ReadReply.newBuilder()
-                .setSequence(
-                    shard.links().unspread(0, 1).stream()
-                        .mapToLong(oldest -> oldest.sequence() - 1)
-                        .findAny()
-                        .orElse(shard.sequence()))
-                .build());
+            UInt64Value.of(
+                shard.links().unspread(0, 1).stream()
+                    .mapToLong(oldest -> oldest.sequence() - 1)
+                    .findAny()
+                    .orElse(shard.sequence())));
   }
 
-  public static CompletableFuture<ReadReply> scan(
-      RowFetcher fetcher, Shard shard, ReadRequest request) {
+  public static CompletableFuture<RowPage> scan(
+      RowFetcher fetcher, Shard shard, ScanQuestion request, RowFetcher.Extent extent) {
     int limit = Math.max(1, request.getLimit());
-    RowFetcher.Extent extent =
-        request.getWithParents()
-            ? RowFetcher.Extent.WHOLE_ROWS_AND_PARENTS
-            : RowFetcher.Extent.WHOLE_ROWS;
-    return (request.hasOnlyGroup()
-            ? fetcher.scanGroup(shard, request.getOnlyGroup(), request.getId(), limit)
-            : fetcher.scan(shard, request.getAfter(), request.getId(), limit, extent))
-        .thenApply(page ->
-            ReadReply.newBuilder()
-                .setSequence(page.getAsOf())
-                .setPayload(page.getRows())
-                .setNext(page.getNext())
-                .build());
+    return fetcher
+        .scan(shard, request.getChangedAfter(), request.getFrom(), limit, extent)
+        .thenApply(LeaderReads::toPage);
+  }
+
+  public static CompletableFuture<RowPage> marks(
+      RowFetcher fetcher, Shard shard, MarksQuestion request) {
+    return fetcher
+        .scanGroup(shard, request.getGroup(), request.getFrom(), Math.max(1, request.getLimit()))
+        .thenApply(LeaderReads::toPage);
+  }
+
+  private static RowPage toPage(FetchReply page) {
+    return RowPage.newBuilder()
+        .setAsOf(page.getAsOf())
+        .setRows(page.getRows())
+        .setNext(page.getNext())
+        .build();
   }
 
   /** The items of a linked group wait for their parents, so its source owes only those. */
-  public static CompletableFuture<ReadReply> debts(ShardLeader leader, ReadRequest request) {
-    ItemId after = ReadReplies.optionalId(request.getId());
+  public static CompletableFuture<DebtList> debts(ShardLeader leader, DebtsQuestion request) {
+    ItemId after = ReadReplies.optionalId(request.getAfter());
     return leader
         .shard()
         .readAheadOwing(request.getGroup(), request.getBulk(), after, request.getLimit())
         .thenCompose(_ -> debtsWithRows(leader.shard(), request));
   }
 
-  private static CompletableFuture<ReadReply> debtsWithRows(Shard shard, ReadRequest request) {
+  private static CompletableFuture<DebtList> debtsWithRows(Shard shard, DebtsQuestion request) {
     GroupSpec.Derivation derivation = derivationOf(shard, request.getGroup());
     List<ItemId> owing = owing(shard, request);
     CompletableFuture<Void> read =
@@ -140,9 +165,9 @@ public final class LeaderReads {
         .orElse(null);
   }
 
-  private static List<ItemId> owing(Shard shard, ReadRequest request) {
+  private static List<ItemId> owing(Shard shard, DebtsQuestion request) {
     int group = request.getGroup();
-    ItemId after = ReadReplies.optionalId(request.getId());
+    ItemId after = ReadReplies.optionalId(request.getAfter());
     if (shard.linkedGroup(group) == null) {
       // Nobody can pay a removed group's debts, and their inputs are not known.
       return shard.groups().stream().anyMatch(known -> known.id() == group)
@@ -170,40 +195,49 @@ public final class LeaderReads {
     return own;
   }
 
-  private static ReadReply debts(Shard shard, ReadRequest request, List<ItemId> owing) {
+  private static DebtList debts(Shard shard, DebtsQuestion request, List<ItemId> owing) {
     GroupSpec.Derivation derivation = derivationOf(shard, request.getGroup());
-    ByteWriter out = new ByteWriter(256);
+    DebtList.Builder debts = DebtList.newBuilder();
+    long bytes = 0;
     for (ItemId id : owing) {
       if (!shard.splits().owns(id)) {
         break;
       }
       Rows.Held held = shard.rows().get(id);
       ItemId name = Parents.isParent(id) ? Parents.nameOf(id) : id;
-      requireNonNull(held.row.cell(request.getGroup()).owed()).writeTo(out.sized(name.utf8()));
-      out.varint(derivation == null ? 0 : 1);
+      ByteWriter owed = new ByteWriter(32);
+      requireNonNull(held.row.cell(request.getGroup()).owed()).writeTo(owed);
+      DebtList.Debt.Builder debt =
+          DebtList.Debt.newBuilder()
+              .setId(ByteString.copyFrom(name.utf8()))
+              .setVersion(owed.toByteString());
       if (derivation != null) {
         Configuration configuration = requireNonNull(shard.configuration());
-        out.sized(
-            derivation
-                .inputsIn(input ->
-                    Conversions.asConfigured(
-                        configuration,
-                        requireNonNull(configuration.group(input)),
-                        held.row.cell(input).valueOrEmpty(held)))
-                .bytes());
+        debt.setInputs(
+            ByteString.copyFrom(
+                derivation
+                    .inputsIn(input ->
+                        Conversions.asConfigured(
+                            configuration,
+                            requireNonNull(configuration.group(input)),
+                            held.row.cell(input).valueOrEmpty(held)))
+                    .bytes()));
       }
-      if (out.size() > MAX_REPLY_BYTES) {
+      DebtList.Debt whole = debt.build();
+      debts.addDebts(whole);
+      bytes += whole.getSerializedSize();
+      if (bytes > MAX_REPLY_BYTES) {
         break;
       }
     }
-    return reply(shard).setPayload(out.toByteString()).build();
+    return debts.build();
   }
 
-  public static ReadReply notices(Shard shard, ReadRequest request) {
+  public static NoticeList notices(Shard shard, NoticesQuestion request) {
     // What a child took from its parent has no notices.
     if (request.getAfter()
         < Math.max(shard.changes().tail(), shard.splits().lineage().getOpenedAt())) {
-      return reply(shard).setTooOld(true).build();
+      return NoticeList.newBuilder().setTooOld(true).build();
     }
     ByteWriter out = new ByteWriter(256);
     int room = request.getLimit();
@@ -224,46 +258,32 @@ public final class LeaderReads {
         room -= notices.size();
       }
     }
-    return reply(shard).setPayload(out.toByteString()).build();
+    return NoticeList.newBuilder().setNotices(out.toByteString()).build();
   }
 
-  /** The age of the first change after a sequence. */
-  public static ReadReply age(Shard shard, long after, long nowNanos) {
-    ByteWriter out = new ByteWriter(16);
-    if (after >= shard.changes().tail() && after < shard.sequence()) {
-      out.varint(nowNanos - shard.changes().appliedAtNanos(after + 1));
+  public static ChangeAge age(Shard shard, long sequence, long nowNanos) {
+    ChangeAge.Builder age = ChangeAge.newBuilder();
+    if (sequence > shard.changes().tail() && sequence <= shard.sequence()) {
+      age.setNanos(nowNanos - shard.changes().appliedAtNanos(sequence));
     }
-    return reply(shard).setPayload(out.toByteString()).build();
+    return age.build();
   }
 
-  public static ReadReply status(ShardLeader leader, String noRoom) {
-    return reply(leader.shard())
-        .setStanding(leader.standing().toBuilder().setNoRoom(noRoom))
-        .build();
+  public static Standing status(ShardLeader leader, String noRoom) {
+    return leader.standing().toBuilder().setNoRoom(noRoom).build();
   }
 
-  private static ReadReply.Builder reply(Shard shard) {
-    return ReadReply.newBuilder().setSequence(shard.sequence());
-  }
-
-  /**
-   * A sequence that covers the answers to the links set up to the one asked about; 0 if none does
-   * yet. With {@code with_parents}, the links that await a backfill count too.
-   */
-  public static CompletableFuture<ReadReply> linkedThrough(
-      ShardLeader leader, ReadRequest request) {
+  public static CompletableFuture<UInt64Value> linkedThrough(
+      ShardLeader leader, LinkedQuestion request) {
     // A leader that was deposed may not know of a backfill.
-    return (request.getWithParents() ? leader.readBarrier() : CompletableFuture.allOf())
+    return (request.getEveryLink() ? leader.readBarrier() : CompletableFuture.allOf())
         .thenApply(_ ->
-            ReadReply.newBuilder()
-                .setSequence(
-                    leader.links().linkedThrough(request.getAfter(), request.getWithParents()))
-                .build());
+            UInt64Value.of(
+                leader.links().linkedThrough(request.getSequence(), request.getEveryLink())));
   }
 
-  /** Its sequence is 0 unless the linked groups of the index that is asked about are built. */
-  public static ReadReply linksBuilt(ShardLeader leader, ReadRequest request) {
-    boolean built = leader.links().isBuilt(request.getAfter(), leader.released());
-    return ReadReply.newBuilder().setSequence(built ? leader.released() : 0).build();
+  public static BoolValue linksBuilt(ShardLeader leader, LinksBuiltQuestion request) {
+    long cut = leader.released();
+    return BoolValue.of(leader.links().isBuilt(request.getIndex(), cut) && cut > 0);
   }
 }

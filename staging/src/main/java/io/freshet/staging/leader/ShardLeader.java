@@ -239,12 +239,17 @@ public final class ShardLeader {
     }
   }
 
+  public int number() {
+    return number;
+  }
+
   Standing standing() {
     long now = env.loop().nanoTime();
     Lineage lineage = shard.splits().lineage();
     Standing.Builder standing =
         Standing.newBuilder()
             .setLeader(env.self().address())
+            .setSequence(shard.sequence())
             .setReleased(released)
             // It may have applied what it took over late, in a replay or a catch-up.
             .setUndated(released < headWhenElected)

@@ -8,8 +8,9 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.Loop;
 import io.freshet.staging.wire.ExportCursor;
-import io.freshet.staging.wire.ReadReply;
-import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.ExportPage;
+import io.freshet.staging.wire.ExportQuestion;
+import io.freshet.staging.wire.RowPage;
 import io.freshet.staging.wire.ShardState;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -68,24 +69,27 @@ public final class ShardExports {
   }
 
   /** The reply is {@code too_old} if this replica does not have the cursor's snapshot. */
-  public CompletableFuture<ReadReply> page(Shard shard, ReadRequest request) {
+  public CompletableFuture<ExportPage> page(int number, Shard shard, ExportQuestion request) {
     return request.hasCursor()
-        ? read(shard, request, request.getCursor())
-        : shard.writeBack().thenCompose(_ -> begin(shard, request));
+        ? read(number, shard, request, request.getCursor())
+        : shard.writeBack().thenCompose(_ -> begin(number, shard, request));
   }
 
-  private CompletableFuture<ReadReply> begin(Shard shard, ReadRequest request) {
+  private CompletableFuture<ExportPage> begin(int number, Shard shard, ExportQuestion request) {
     Pinned pinned = new Pinned(shard);
     ShardState state = ShardFormat.stateOf(pinned.get(ShardFormat.STATE_KEY));
     if (request.hasBuildsOn() && !leadsThrough(state, request.getBuildsOn())) {
       release(pinned);
-      return completedFuture(ReadReply.newBuilder().setDiverged(true).build());
+      return completedFuture(ExportPage.newBuilder().setDiverged(true).build());
     }
     long sequence = state.getSequence();
-    keep(new Key(request.getShard(), sequence), pinned);
+    keep(new Key(number, sequence), pinned);
     long mark = LogHash.markAt(state.getLogHash(), sequence);
     return read(
-        shard, request, ExportCursor.newBuilder().setSequence(sequence).setMark(mark).build());
+        number,
+        shard,
+        request,
+        ExportCursor.newBuilder().setSequence(sequence).setMark(mark).build());
   }
 
   /** A folder that was put back from an older copy uses the same sequences for other writes. */
@@ -101,20 +105,21 @@ public final class ShardExports {
     }
   }
 
-  private CompletableFuture<ReadReply> read(Shard shard, ReadRequest request, ExportCursor at) {
-    Key key = new Key(request.getShard(), at.getSequence());
+  private CompletableFuture<ExportPage> read(
+      int number, Shard shard, ExportQuestion request, ExportCursor at) {
+    Key key = new Key(number, at.getSequence());
     Pinned pinned = snapshots.get(key);
     if (pinned == null || !pinned.shard.equals(shard)) {
-      return completedFuture(ReadReply.newBuilder().setTooOld(true).build());
+      return completedFuture(ExportPage.newBuilder().setTooOld(true).build());
     }
     pinned.usedAtNanos = loop.nanoTime();
     snapshots.putLast(key, pinned);
     return at.getInWriters()
         ? Futures.supply(loop, worker, () -> writers(pinned, at))
-        : rows(pinned, request.getAfter(), at);
+        : rows(pinned, request.getChangedAfter(), at);
   }
 
-  private CompletableFuture<ReadReply> rows(Pinned pinned, long after, ExportCursor at) {
+  private CompletableFuture<ExportPage> rows(Pinned pinned, long after, ExportCursor at) {
     return fetcher
         .scan(
             pinned.shard,
@@ -124,16 +129,16 @@ public final class ShardExports {
             PAGE_ROWS,
             RowFetcher.Extent.WHOLE_ROWS_AND_PARENTS)
         .thenApply(page ->
-            ReadReply.newBuilder()
-                .setSequence(at.getSequence())
-                .setPayload(page.getRows())
+            ExportPage.newBuilder()
+                .setRows(RowPage.newBuilder().setAsOf(at.getSequence()).setRows(page.getRows()))
                 .setCursor(
                     at.toBuilder().setFrom(page.getNext()).setInWriters(page.getNext().isEmpty()))
                 .build());
   }
 
-  private static ReadReply writers(Pinned pinned, ExportCursor at) {
-    ReadReply.Builder reply = ReadReply.newBuilder().setSequence(at.getSequence());
+  private static ExportPage writers(Pinned pinned, ExportCursor at) {
+    ExportPage.Builder reply =
+        ExportPage.newBuilder().setRows(RowPage.newBuilder().setAsOf(at.getSequence()));
     ByteString next = WriterWindows.export(pinned, at.getFrom(), reply::addWriters);
     if (next != null) {
       reply.setCursor(at.toBuilder().setFrom(next));

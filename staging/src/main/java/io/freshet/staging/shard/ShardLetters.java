@@ -11,6 +11,9 @@ import io.freshet.model.ItemId;
 import io.freshet.model.RowKeys;
 import io.freshet.staging.LetterStore;
 import io.freshet.staging.wire.LetterBatch;
+import io.freshet.staging.wire.LetterCount;
+import io.freshet.staging.wire.LetterList;
+import io.freshet.staging.wire.LetterSources;
 import java.util.Arrays;
 import java.util.List;
 
@@ -57,37 +60,47 @@ public final class ShardLetters {
     keys.put(home, new ByteWriter(16).varint(letters).varint(bytes).toByteArray());
   }
 
-  /** The source's size, then its letters from a position on. */
-  public ByteString read(String source, String from, int limit) {
+  public LetterCount count(String source) {
+    LetterStore.Size size = size(home(source));
+    return LetterCount.newBuilder().setLetters(size.letters()).setBytes(size.bytes()).build();
+  }
+
+  /** The source's letters from a position on, or as many as fit in a reply. */
+  public LetterList read(String source, String from, int limit) {
     byte[] home = home(source);
-    LetterStore.Size size = size(home);
-    ByteWriter out = new ByteWriter(64).varint(size.letters()).varint(size.bytes());
+    LetterList.Builder found = LetterList.newBuilder();
     // A scan of nothing would still step over every letter that was lately removed.
-    int wanted = (int) Math.min(limit, size.letters());
+    int wanted = (int) Math.min(limit, size(home).letters());
     if (wanted > 0) {
+      long bytes = 0;
       for (byte[] key : keys.keys(key(home, from), pastLetters(home), wanted)) {
-        out.sized(Arrays.copyOfRange(key, home.length, key.length))
-            .sized(requireNonNull(keys.get(key)));
-        if (out.size() > MAX_REPLY_BYTES) {
+        byte[] content = requireNonNull(keys.get(key));
+        found
+            .addLettersBuilder()
+            .setPosition(new String(key, home.length, key.length - home.length, UTF_8))
+            .setContent(ByteString.copyFrom(content));
+        bytes += key.length + content.length;
+        if (bytes > MAX_REPLY_BYTES) {
           break;
         }
       }
     }
-    return out.toByteString();
+    return found.build();
   }
 
   /** The names of the sources that have letters here. */
-  public ByteString sources() {
-    ByteWriter out = new ByteWriter(64);
+  public LetterSources sources() {
+    LetterSources.Builder found = LetterSources.newBuilder();
     byte[] from = {PREFIX};
     while (true) {
       List<byte[]> next = keys.keys(from, new byte[] {PREFIX + 1}, 1);
       if (next.isEmpty()) {
-        return out.toByteString();
+        return found.build();
       }
       byte[] home = next.getFirst();
       if (size(home).letters() > 0) {
-        out.sized(RowKeys.idAfter(1, Arrays.copyOf(home, home.length - 1)).utf8());
+        found.addNames(
+            new String(RowKeys.idAfter(1, Arrays.copyOf(home, home.length - 1)).utf8(), UTF_8));
       }
       from = pastLetters(home);
     }

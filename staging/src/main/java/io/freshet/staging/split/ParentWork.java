@@ -18,7 +18,7 @@ import io.freshet.staging.wire.Filling;
 import io.freshet.staging.wire.Handover;
 import io.freshet.staging.wire.MovedRows;
 import io.freshet.staging.wire.Pull;
-import io.freshet.staging.wire.ReadReply;
+import io.freshet.staging.wire.Pulled;
 import io.freshet.staging.wire.SplitStep;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -62,7 +62,7 @@ final class ParentWork {
   }
 
   /** The answer has no fill if the child must ask again. */
-  CompletableFuture<ReadReply> answer(Pull pull) {
+  CompletableFuture<Pulled> answer(Pull pull) {
     Handover last = shard.splits().last();
     boolean outdated = last != null && pull.getChild() <= last.getChild() && !isSealedFor(pull);
     // A child takes every row from its first hash upwards, so an earlier child's must be gone. The
@@ -72,7 +72,7 @@ final class ParentWork {
         || early
         || shard.sequence() < pull.getAt().getThrough()
         || shard.splits().isFilling()) {
-      return completedFuture(ReadReply.getDefaultInstance());
+      return completedFuture(Pulled.getDefaultInstance());
     }
     CompletableFuture<?> sealed =
         pull.hasSeal() && !isSealedFor(pull) ? seal(pull) : completedFuture(true);
@@ -80,8 +80,8 @@ final class ParentWork {
         .thenCompose(_ -> scan(pull))
         .thenApply(fill ->
             shard.isClosed()
-                ? ReadReply.getDefaultInstance()
-                : ReadReply.newBuilder().setFill(withWriteTimes(finish(pull, fill))).build());
+                ? Pulled.getDefaultInstance()
+                : Pulled.newBuilder().setFill(withWriteTimes(finish(pull, fill))).build());
   }
 
   private Fill.Builder withWriteTimes(Fill.Builder fill) {

@@ -2,6 +2,7 @@ package io.freshet.staging.split;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.MessageLite;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Placement;
@@ -20,10 +21,11 @@ import io.freshet.staging.shard.SplitState;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.Filling;
 import io.freshet.staging.wire.Handover;
+import io.freshet.staging.wire.Inquiry;
+import io.freshet.staging.wire.InquiryReply;
 import io.freshet.staging.wire.Lineage;
 import io.freshet.staging.wire.Pull;
-import io.freshet.staging.wire.ReadReply;
-import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.Pulled;
 import io.freshet.staging.wire.Redirect;
 import io.freshet.staging.wire.ShardState;
 import io.freshet.staging.wire.SplitStep;
@@ -125,15 +127,15 @@ public final class Splits {
   }
 
   /** The answer to a read, unless the shard's range is not the one that the request means. */
-  public static ReadReply checked(Shard shard, ReadRequest request, ReadReply answer) {
+  public static InquiryReply checked(Shard shard, Inquiry request, MessageLite answer) {
     if (!request.hasSplits()
         || (request.getSplits() == shard.splits().handovers() && !shard.splits().isFilling())) {
-      return answer;
+      return InquiryReply.newBuilder().setAnswer(answer.toByteString()).build();
     }
     // A replica that knows less than the sender has been deposed.
     return request.getSplits() < shard.splits().handovers()
-        ? ReadReply.newBuilder().setMoved(true).build()
-        : ReadReply.newBuilder().setRedirect(Redirect.getDefaultInstance()).build();
+        ? InquiryReply.newBuilder().setMoved(true).build()
+        : InquiryReply.newBuilder().setRedirect(Redirect.getDefaultInstance()).build();
   }
 
   public void elected(int number, ShardLeader leader) {
@@ -145,7 +147,7 @@ public final class Splits {
     replicas.report(number, null);
   }
 
-  public CompletableFuture<ReadReply> answer(int number, Pull pull) {
+  public CompletableFuture<Pulled> answer(int number, Pull pull) {
     return requireNonNull(terms.get(number)).parent.answer(pull);
   }
 

@@ -13,7 +13,7 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.staging.leader.LeaderReads;
 import io.freshet.staging.wire.LogEntry;
-import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.NoticesQuestion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -121,8 +121,9 @@ class NoticesTest {
   }
 
   private List<String> noticesAfter(long sequence, int limit) {
-    ReadRequest request = ReadRequest.newBuilder().setAfter(sequence).setLimit(limit).build();
-    ByteReader in = new ByteReader(LeaderReads.notices(lone.shard, request).getPayload());
+    NoticesQuestion request =
+        NoticesQuestion.newBuilder().setAfter(sequence).setLimit(limit).build();
+    ByteReader in = new ByteReader(LeaderReads.notices(lone.shard, request).getNotices());
     List<String> notices = new ArrayList<>();
     while (in.hasMore()) {
       in.varint();

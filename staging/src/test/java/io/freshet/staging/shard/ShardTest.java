@@ -33,8 +33,8 @@ import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.LogEntry;
-import io.freshet.staging.wire.ReadReply;
-import io.freshet.staging.wire.ReadRequest;
+import io.freshet.staging.wire.RowPage;
+import io.freshet.staging.wire.ScanQuestion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -315,12 +315,14 @@ class ShardTest {
   private void checkScan(SortedMap<ItemId, Row> model, long after) {
     RowFetcher fetcher = new RowFetcher(env);
     List<Staging.Item> scanned = new ArrayList<>();
-    ReadRequest.Builder request = ReadRequest.newBuilder().setAfter(after).setLimit(9);
+    ScanQuestion.Builder request = ScanQuestion.newBuilder().setChangedAfter(after).setLimit(9);
     do {
-      ReadReply reply = world.await(LeaderReads.scan(fetcher, shard, request.build()));
+      RowPage reply =
+          world.await(
+              LeaderReads.scan(fetcher, shard, request.build(), RowFetcher.Extent.WHOLE_ROWS));
       scanned.addAll(ReadReplies.toPage(reply).items());
-      request.setId(reply.getNext());
-    } while (!request.getId().isEmpty());
+      request.setFrom(reply.getNext());
+    } while (!request.getFrom().isEmpty());
     assertThat(scanned)
         .isEqualTo(
             model.entrySet().stream()
