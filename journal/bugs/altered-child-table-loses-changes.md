@@ -1,6 +1,6 @@
 # altered-child-table-loses-changes
 
-Status: open
+Status: fixed
 Rank: 1
 
 After `ALTER COLUMN TYPE` on a child table under load, its changes from around that moment are missing until the new snapshot has ended, and a deleted block then stays.
@@ -13,8 +13,20 @@ The statements rewrote the table while random transactions changed several table
 
 ## The cause
 
-It is not known. A small version on one node did not show it.
+A change of type starts a new epoch, which inherits the commits that the last one had not staged. Those from before the `ALTER` have the old types.
+The reader dropped each inherited change of a child table that was not exactly as mapped, because "the snapshot makes up for it". It staged the same transaction's rows of other tables, though.
+So the transaction was torn, and a new block was not in force, until the snapshot came. A snapshot cannot make up for a `DELETE` of a block at all, because nothing inferred lifts a takedown.
+It needs commits that are not yet staged when the table is altered, which is why a small, idle case passed. A table that was replaced, or got a full replica identity, lost changes in the same way.
+
+A wrong guess was that the rewrite is not MVCC-safe. Only `Lookahead` reads under an older snapshot, and it ignores missing rows.
 
 ## The fix
 
-There is none yet.
+Children now follow the rule of all other tables: no inherited change is left to the snapshot, and what the log does not tell is owed.
+A key's text names its child whatever its type, so a `DELETE` counts. A child with a value of another type is pending until it has been read, which hides its item if the group can hide.
+If the log lacks the key, all children of the items that it names are read again.
+
+A change that names neither a known key nor an item is still left to the sweep. That takes a new primary key, or a replica identity that stops holding the item's id. The source is stale meanwhile, and such a block stands.
+
+`PostgresAlterTest` holds the snapshot back, and also runs random transactions through rewrites. Seven of its eight cases failed before the fix; the eighth alters a table that has one row for each item.
+`NormalisedSchemaTest` rewrites every kind of table on three nodes.

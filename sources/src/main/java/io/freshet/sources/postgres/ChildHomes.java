@@ -12,6 +12,7 @@ import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.WriteStep;
 import io.freshet.staging.Origin;
+import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -48,6 +49,7 @@ final class ChildHomes {
 
   private final Session session;
   private final Relations relations;
+  private final TableNames names;
   private final Deque<Departure> departures = new ArrayDeque<>();
 
   /** By group and key, the items that may list a child after the changes taken so far. */
@@ -59,6 +61,7 @@ final class ChildHomes {
   ChildHomes(Session session) {
     this.session = session;
     relations = new Relations(session.tables);
+    names = new TableNames(session);
   }
 
   static boolean areNeeded(Table table) {
@@ -67,7 +70,7 @@ final class ChildHomes {
   }
 
   /** Call it with each round of messages, before any of them is applied. */
-  void readAhead(List<PgOutput.Message> messages) throws InterruptedException {
+  void readAhead(List<PgOutput.Message> messages) throws SQLException, InterruptedException {
     Map<Integer, Round> rounds = new LinkedHashMap<>();
     for (PgOutput.Message message : messages) {
       switch (message) {
@@ -80,7 +83,7 @@ final class ChildHomes {
             when transaction.commit() >= session.epoch.acknowledged() -> {
           Version version = session.epoch.versionOf(transaction, ++rowChanges);
           for (Layout layout : relations.layouts(change.oid())) {
-            if (areNeeded(layout.table()) && layout.isAsMapped() && layout.flaw() == null) {
+            if (layout.namesChild(change) && layout.usesOwnRows() && isLive(layout)) {
               Round round = rounds.computeIfAbsent(layout.table().group().id(), _ -> new Round());
               note(round, layout, change, version);
             }
@@ -93,6 +96,13 @@ final class ChildHomes {
     for (Map.Entry<Integer, Round> round : rounds.entrySet()) {
       settle(session.tableOf(round.getKey()), round.getValue());
     }
+  }
+
+  /** The reader gives the epoch up over a change of its own that is not as mapped. */
+  private boolean isLive(Layout layout) throws SQLException {
+    return session.epoch.inherits(transaction.commit())
+        ? names.standingOf(layout, transaction) == TableNames.Standing.LIVE
+        : layout.isAsMapped() && layout.flaw() == null;
   }
 
   private static void note(Round round, Layout layout, PgOutput.RowChange change, Version version) {

@@ -45,8 +45,8 @@ record Layout(
                 .formatted(table.name(), columns.get(i).quoted());
       } else if (indexes[i] >= 0 && relation.types().get(indexes[i]) != columns.get(i).type()) {
         retyped = true;
-        // Only the id's text is still of use, as the name of the row to read.
-        indexes[i] = i == 0 ? indexes[i] : -1;
+        // Only the text of the id and of a child's key is still of use, as the row's name.
+        indexes[i] = i == 0 || i >= table.endOfFields() ? indexes[i] : -1;
       }
     }
     return new Layout(table, relation, indexes, namesRows, retyped, flaw);
@@ -84,6 +84,20 @@ record Layout(
   /** An insert has its whole row, whatever the replica identity. */
   boolean names(PgOutput.RowChange change) {
     return namesRows || (change.inserts() && indexes[0] >= 0);
+  }
+
+  /** Whether the log gives the key of the child that is changed, and the item that it has now. */
+  boolean namesChild(PgOutput.RowChange change) {
+    ChildKey key = table.childKey();
+    return key != null
+        && !key.isMissing()
+        && (change.inserts() ? relation.columns() : relation.identity()).containsAll(key.columns())
+        && (change.after() == null || indexes[0] >= 0);
+  }
+
+  /** Whether own rows know the children's items: as the table is now, or as it was in the log. */
+  boolean usesOwnRows() {
+    return ChildHomes.areNeeded(table) || !relation.identity().contains(table.mapping().idColumn());
   }
 
   boolean isWhole() {

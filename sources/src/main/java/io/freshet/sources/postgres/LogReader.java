@@ -118,11 +118,13 @@ final class LogReader implements AutoCloseable {
     // A round that is read ahead is parsed before its relations have been applied.
     Relations parsed = new Relations(session.tables);
     PgOutput log = new PgOutput(stream, text, parsed::mappedColumns);
-    boolean readsAhead = session.tables.stream().anyMatch(ChildHomes::areNeeded);
+    boolean needsHomes = session.tables.stream().anyMatch(ChildHomes::areNeeded);
+    boolean hasChildren = session.tables.stream().anyMatch(table -> table.childKey() != null);
     long handedOver = 0;
     while (true) {
       PgOutput.Message message = log.next(sent.isEmpty() && hot.isEmpty());
       boolean idle = message == null;
+      boolean readsAhead = needsHomes || (hasChildren && epoch.inherits(committed));
       long began = System.nanoTime();
       long bytes = 0;
       List<PgOutput.Message> round = new ArrayList<>();
@@ -260,12 +262,12 @@ final class LogReader implements AutoCloseable {
       }
       TableNames.Standing standing =
           inherited ? names.standingOf(layout, transaction) : TableNames.Standing.LIVE;
+      if (standing == TableNames.Standing.IDLE) {
+        continue;
+      }
       if (layout.table().childKey() != null) {
-        // The snapshot makes up for an inherited change that is in any doubt.
-        if (layout.isAsMapped() && layout.flaw() == null && standing == TableNames.Standing.LIVE) {
-          applyToChild(layout, change, version);
-        }
-      } else if (layout.names(change) && standing != TableNames.Standing.IDLE) {
+        applyToChild(layout, change, version, standing);
+      } else if (layout.names(change)) {
         apply(layout, change, version, standing);
       }
     }
@@ -320,18 +322,23 @@ final class LogReader implements AutoCloseable {
     makeRoomIn(held);
   }
 
-  private void applyToChild(Layout layout, PgOutput.RowChange change, Version version)
+  /** No change is left to the snapshot: what the log does not tell of it is owed. */
+  private void applyToChild(
+      Layout layout, PgOutput.RowChange change, Version version, TableNames.Standing standing)
       throws IOException, InterruptedException {
     firstEdit = Math.min(firstEdit, ordinal);
     Table.Tuple before = layout.tuple(change.before(), null, version);
     Table.Tuple after = layout.tuple(change.after(), before, version);
-    if (after != null && after.values()[0] != null) {
+    if (after != null && layout.indexes()[0] >= 0 && after.values()[0] != null) {
       var _ = idOf(after);
     }
     boolean lacksBase =
         !layout.isWhole() || epoch.inherits(transaction.commit()) || !session.holdsOnlyThisEpoch();
     try {
-      for (HeldChange held : children.of(before, after, change.inserts(), ordinal, lacksBase)) {
+      for (HeldChange held :
+          standing == TableNames.Standing.LIVE && layout.namesChild(change)
+              ? children.of(layout, before, after, change.inserts(), lacksBase)
+              : LoggedChildren.toReadAgain(before, after)) {
         items.add(held);
       }
     } catch (InvalidInputException e) {

@@ -9,50 +9,57 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.json.FieldsReader;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the log's changes of a child table into changes of the items that they concern. */
 record LoggedChildren(Session session, ChildHomes homes) {
+  /** Has all children of the items that a change names read again. */
+  static List<HeldChange> toReadAgain(Table.@Nullable Tuple before, Table.@Nullable Tuple after) {
+    Table.Tuple row = requireNonNull(before != null ? before : after);
+    long ordinal = row.place().part(Epoch.ORDINAL_PART);
+    return Stream.concat(Stream.ofNullable(before), Stream.ofNullable(after))
+        .flatMap(each -> Stream.ofNullable(each.item()))
+        .distinct()
+        .map(id -> HeldChange.ofAllChildren(id, row.table().group().id(), ordinal))
+        .toList();
+  }
+
   /**
-   * What one change does to each item.
+   * What one change that {@linkplain Layout#namesChild names its child} does to each item.
    *
    * @param lacksBase whether staging may hold other values than those that it leaves out
    */
   List<HeldChange> of(
+      Layout layout,
       Table.@Nullable Tuple before,
       Table.@Nullable Tuple after,
       boolean inserts,
-      long ordinal,
       boolean lacksBase) {
     Table.Tuple old = requireNonNull(before != null ? before : after);
-    ChildKey key = requireNonNull(old.table().childKey());
+    long ordinal = old.place().part(Epoch.ORDINAL_PART);
     int group = old.table().group().id();
     ItemId item = after == null ? null : after.item();
     List<HeldChange> changes = new ArrayList<>();
-    if (key.isMissing()) {
-      Stream.concat(Stream.ofNullable(old.item()), Stream.ofNullable(item))
-          .distinct()
-          .forEach(id -> changes.add(HeldChange.ofAllChildren(id, group, ordinal)));
-      return changes;
-    }
     String oldKey = old.childKey();
     String newKey = after == null ? null : after.childKey();
-    List<ItemId> former =
-        inserts
-            ? List.of()
-            : key.needsOwnRows()
-                ? homes.of(group, oldKey)
-                : Optional.ofNullable(old.item()).stream().toList();
+    boolean usesOwnRows = layout.usesOwnRows();
+    Set<ItemId> former = new LinkedHashSet<>();
+    if (!inserts) {
+      former.addAll(usesOwnRows ? homes.of(group, oldKey) : List.of());
+      Optional.ofNullable(old.item()).ifPresent(former::add);
+    }
     boolean keepsKey = oldKey.equals(newKey);
     for (ItemId home : former) {
       if (!keepsKey || !home.equals(item)) {
         changes.add(HeldChange.ofChild(home, group, ordinal, oldKey, null, false));
       }
     }
-    if (key.needsOwnRows()) {
+    if (usesOwnRows) {
       homes.moved(group, oldKey, null);
       if (newKey != null) {
         homes.moved(group, newKey, item);

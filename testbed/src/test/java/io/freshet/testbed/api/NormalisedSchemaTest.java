@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,7 +64,8 @@ class NormalisedSchemaTest {
         CompletableFuture<?> writes =
             CompletableFuture.runAsync(this::transactUntilOver, Thread::startVirtualThread);
         CompletableFuture<?> reads =
-            CompletableFuture.runAsync(() -> watch(cluster), Thread::startVirtualThread);
+            CompletableFuture.runAsync(
+                () -> watch(cluster, _ -> false), Thread::startVirtualThread);
         try {
           strike(cluster, node);
         } finally {
@@ -86,6 +88,39 @@ class NormalisedSchemaTest {
         Caller.Run restore = node.command("restore", folder.resolve("backup"));
         assertThat(restore.exitCode()).as(restore.toString()).isZero();
         expectTheJoinOnceLostRowsAreApproved(node);
+      }
+    }
+  }
+
+  @Test
+  void transactionsStayWholeWhileTablesAreRewritten() throws Exception {
+    try (PostgresServer server = PostgresServer.start("fsync=off")) {
+      postgres = server;
+      postgres.execute(DATABASE, RandomSchema.TABLES);
+      transact(1500);
+      try (LocalCluster cluster = start("cluster", 3, draft())) {
+        Caller node = new Caller(cluster.url(0));
+        expectTheJoin(node);
+        CompletableFuture<?> writes =
+            CompletableFuture.runAsync(this::transactUntilOver, Thread::startVirtualThread);
+        // A row that the log has with its former types is pending until it has been read.
+        CompletableFuture<?> reads =
+            CompletableFuture.runAsync(
+                () -> watch(cluster, group -> group.has("pending")), Thread::startVirtualThread);
+        try {
+          Random random = new Random(seed);
+          for (String rewrite : RandomSchema.REWRITES) {
+            Thread.sleep(random.nextInt(3000));
+            postgres.execute(DATABASE, rewrite);
+          }
+        } finally {
+          isOver = true;
+        }
+        writes.join();
+        reads.join();
+
+        assertThat(wholeItemsSeen).hasValueGreaterThan(1000);
+        expectTheJoin(node);
       }
     }
   }
@@ -160,7 +195,7 @@ class NormalisedSchemaTest {
   }
 
   /** One transaction gives three tables an edition, so no read may show two. */
-  private void watch(LocalCluster cluster) {
+  private void watch(LocalCluster cluster, Predicate<JsonNode> isExcused) {
     List<Caller> nodes = cluster.urls().stream().map(Caller::new).toList();
     for (int turn = 0; !isOver; turn++) {
       Caller.Answer answer;
@@ -172,13 +207,22 @@ class NormalisedSchemaTest {
       for (JsonNode hit :
           answer.status() == 200 ? answer.json().path("hits") : List.<JsonNode>of()) {
         JsonNode groups = hit.path("groups");
-        long edition = groups.at("/catalog/fields/edition").asLong();
-        assertThat(groups.at("/stock/fields/edition").asLong(-1)).as("%s", hit).isEqualTo(edition);
-        assertThat(groups.at("/parts/fields/edition").valueStream().map(JsonNode::asLong))
-            .as("%s", hit)
-            .hasSize((int) (edition % 3) + 1)
-            .containsOnly(edition);
         assertThat(groups.at("/blocks/fields/region").toString()).doesNotContain("world");
+        if (isExcused.test(groups.path("catalog"))) {
+          continue;
+        }
+        long edition = groups.at("/catalog/fields/edition").asLong();
+        if (!isExcused.test(groups.path("stock"))) {
+          assertThat(groups.at("/stock/fields/edition").asLong(-1))
+              .as("%s", hit)
+              .isEqualTo(edition);
+        }
+        if (!isExcused.test(groups.path("parts"))) {
+          assertThat(groups.at("/parts/fields/edition").valueStream().map(JsonNode::asLong))
+              .as("%s", hit)
+              .hasSize((int) (edition % 3) + 1)
+              .containsOnly(edition);
+        }
         wholeItemsSeen.incrementAndGet();
       }
     }

@@ -53,6 +53,24 @@ final class RandomSchema {
       where not banned and not exists (select from blocks where video_id = v.id and region = 'world')
       """;
 
+  /** Each gives its table a new file, and leaves the join as it is. */
+  static final List<String> REWRITES =
+      List.of(
+          "alter table parts alter edition type int using edition + 0",
+          "alter table blocks alter region type varchar(20) using region || ''",
+          "alter table offers alter id type bigint, alter price type float8",
+          "alter table stock alter edition type int",
+          "alter table networks alter name type varchar(30)",
+          "cluster parts using parts_pkey",
+          "alter table votes alter stars type bigint",
+          "alter table blocks add luck float default random()",
+          "alter table captions alter starts type int",
+          "alter table tags alter tag type varchar(30)",
+          "vacuum full videos",
+          "alter table videos alter edition type int",
+          "alter table blocks alter id type bigint",
+          "alter table parts alter edition type int using edition + 0");
+
   private final Random random;
   private long edition;
 
