@@ -31,3 +31,8 @@ Fetches are nearly half of a batch's messages. They could ride on the next batch
 
 A change's messages were, for each round of a shard: 5.8 for Raft, 5.3 for the cut, 4.4 for publications, 4 for writes and 1.4 for the control group. An idle machine's own agents take about 6% of a core, which at this rate is 290 µs of the 600.
 So fewer messages in a round cannot reach the target alone. It also takes fewer rounds.
+
+## Does a fleet come back under load?
+
+The [mend for the collapse](no-collapse.md) has only been simulated. On one machine, 24 starting nodes share their cores and their page cache, so they cannot show how long a fleet needs.
+This takes 24 small machines with few items: one is frozen, then a zone, and then all are killed while the traffic waits.
