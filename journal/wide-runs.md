@@ -36,3 +36,15 @@ So fewer messages in a round cannot reach the target alone. It also takes fewer 
 
 The [mend for the collapse](no-collapse.md) has only been simulated. On one machine, 24 starting nodes share their cores and their page cache, so they cannot show how long a fleet needs.
 This takes 24 small machines with few items: one is frozen, then a zone, and then all are killed while the traffic waits.
+
+One run of `65fd0bef`, with 2 million items, 20,000 changes, 11,000 bulk rows and 3,000 searches a second. Every check of the answers passed.
+
+| Fault | Worst freshness | Slowest search |
+|---|---|---|
+| One machine frozen for 12 s; then another | **1.2 s**; 0.33 s | Under 0.3 s |
+| A zone frozen for 20 s | 1.2 s | 0.48 s, and 0.79 s as it woke |
+| A zone cut off for 20 s | 1.4 s | 0.87 s, and 0.67 s as it came back |
+
+Of 510,000 searches, 198 were refused, some of them as the cut-off zone came back.
+
+After all 24 were killed and started again under that load, freshness was within 5 s again after 35 s, and every search took under 500 ms after 48 s. Meanwhile 119,000 searches were refused or failed, which is 40 seconds' worth. The fleet did not collapse.
