@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.level.Release;
 import io.freshet.storage.Location;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -162,7 +163,7 @@ public final class Main {
   static final class JarVersion implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"freshet " + Main.class.getPackage().getImplementationVersion()};
+      return new String[] {"freshet " + Release.THIS.name()};
     }
   }
 }

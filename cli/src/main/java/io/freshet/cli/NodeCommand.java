@@ -10,6 +10,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.server.Server;
 import io.freshet.server.ServerSettings;
 import io.freshet.server.security.NodeCredentials;
@@ -157,7 +158,10 @@ public class NodeCommand implements Subcommand {
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "freshet-stop"));
     Optional<Throwable> failure = server.awaitStop();
     if (failure.isPresent()) {
-      throw new CommandException("the node has stopped itself: " + failure.get());
+      Throwable cause = failure.get();
+      throw new CommandException(
+          "the node has stopped itself: "
+              + (cause instanceof UnavailableException ? cause.getMessage() : cause));
     }
     return 0;
   }

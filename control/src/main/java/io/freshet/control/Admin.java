@@ -54,6 +54,15 @@ public interface Admin {
   /** Says whether shards are split as nodes join and items pile up. */
   CompletableFuture<Void> setAutomaticSplits(boolean automatic);
 
+  /** By this node's map, and at once. */
+  Upgrade upgrade();
+
+  /**
+   * Raises the cluster to the level that all its nodes have, after which none can go back.
+   * Completes once every live node has reached it.
+   */
+  CompletableFuture<Void> finishUpgrade();
+
   /** The copies on live nodes that have not caught up, in words, as the control leader sees it. */
   CompletableFuture<List<String>> missingCopies();
 

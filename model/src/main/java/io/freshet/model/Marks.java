@@ -87,6 +87,7 @@ public record Marks(
   private static final int HAS_REPLACED_AT = 131072;
   private static final int HAS_SEEN_AT = 262144;
   private static final int HAS_LINEAGE = 524288;
+  private static final int KNOWN_FLAGS = 20;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     if (Objects.equals(newGiven, given) && Objects.equals(newShown, shown)) {
@@ -258,6 +259,10 @@ public record Marks(
 
   public static Marks readFrom(ByteReader in) {
     int flags = in.varint32();
+    if (flags >>> KNOWN_FLAGS != 0) {
+      // Marks have no length, so whatever follows them would be misread.
+      throw new IllegalStateException("a cell has marks that this release does not know");
+    }
     Draft read = new Draft();
     read.given = (flags & HAS_GIVEN) != 0 ? Version.readFrom(in) : null;
     read.shown = (flags & HAS_SHOWN) != 0 ? Version.readFrom(in) : null;

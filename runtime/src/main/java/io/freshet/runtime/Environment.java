@@ -1,5 +1,6 @@
 package io.freshet.runtime;
 
+import io.freshet.runtime.level.Level;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -17,7 +18,8 @@ public record Environment(
     Disk disk,
     MemoryBudget memory,
     MeterRegistry meters,
-    Set<Defence> defences) {
+    Set<Defence> defences,
+    Level level) {
   public NodeId self() {
     return rpc.self();
   }

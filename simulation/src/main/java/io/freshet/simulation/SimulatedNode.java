@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.level.Level;
+import io.freshet.runtime.level.Release;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.runtime.rpc.TransportRpc;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,6 +29,7 @@ public final class SimulatedNode {
   private long wallOffsetMillis = START_OF_TIME.toEpochMilli();
   private long heapBytes = 256 << 20;
   private Costs costs = Costs.FREE;
+  private Release release = Release.THIS;
   private @Nullable Run latest;
 
   SimulatedNode(World world, NodeId id, SplittableRandom random) {
@@ -90,7 +93,8 @@ public final class SimulatedNode {
             disk.mount(),
             new MemoryBudget(heapBytes, loop::nanoTime),
             meters,
-            world.defences());
+            world.defences(),
+            new Level(release, release.oldestLevel(), _ -> {}, loop));
     latest = new Run(loop, workers, environment);
     return environment;
   }
@@ -98,6 +102,13 @@ public final class SimulatedNode {
   /** Sets the heap of its later processes. A tiny one makes caches and logs reach their bounds. */
   public void setHeapBytes(long heapBytes) {
     this.heapBytes = heapBytes;
+  }
+
+  /**
+   * Sets the release of its later processes. They learn their level only from the cluster's map.
+   */
+  public void setRelease(Release release) {
+    this.release = release;
   }
 
   /** Sets what work costs this process and later ones. */

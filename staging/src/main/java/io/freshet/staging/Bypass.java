@@ -133,7 +133,14 @@ public final class Bypass implements Rpc {
   /** The node's environment, with this in place of its own {@link Rpc}. */
   public Environment environment() {
     return new Environment(
-        env.loop(), env.workers(), this, env.disk(), env.memory(), env.meters(), env.defences());
+        env.loop(),
+        env.workers(),
+        this,
+        env.disk(),
+        env.memory(),
+        env.meters(),
+        env.defences(),
+        env.level());
   }
 
   /** Every node must name the same calls. Their handlers may see the carrier as the caller. */

@@ -152,6 +152,12 @@ public final class LocalCluster implements AutoCloseable {
     process(node).awaitExit(System.nanoTime() + STOP_LIMIT.toNanos());
   }
 
+  /** Asks a node to stop, and says whether it has done so within 30 seconds. */
+  public boolean stopOne(int node) {
+    process(node).handle().ifPresent(ProcessHandle::destroy);
+    return process(node).awaitExit(System.nanoTime() + STOP_LIMIT.toNanos());
+  }
+
   /** Ends all nodes at the same moment. */
   public void killAll() {
     handles().forEach(ProcessHandle::destroyForcibly);

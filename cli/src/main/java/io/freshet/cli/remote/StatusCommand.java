@@ -79,7 +79,7 @@ public final class StatusCommand extends RemoteCommand {
                     liveness(status, node)
                         + (node.path("slow").asBoolean() ? ", slow" : "")
                         + drainage(node))
-            .properties("url", "zone", "roles"));
+            .properties("url", "zone", "roles", "release"));
     section(
         status.path("shards"),
         new TextTable()
@@ -91,6 +91,10 @@ public final class StatusCommand extends RemoteCommand {
                         ? "%,d".formatted(shard.path("cut").asLong())
                         : "unknown")
             .properties("staging", "search"));
+    JsonNode control = status.path("control");
+    if (control.path("target_level").asInt(0) > control.path("level").asInt(0)) {
+      say("An upgrade is unfinished; see 'freshet upgrade status'.");
+    }
     JsonNode splitting = status.path("splitting");
     section(
         splitting.path("splits"),

@@ -18,6 +18,7 @@ import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Split;
 import io.freshet.control.wire.StoredLayout;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.level.Release;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards empty until the first placement
  * @param epochs who keeps the cut, by range of shards
  * @param gaps the sources' open gaps, encoded
+ * @param level whose formats the nodes write
  */
 public record Layout(
     long version,
@@ -50,7 +52,8 @@ public record Layout(
     Retired retired,
     List<Shard> shards,
     List<Epoch> epochs,
-    ByteString gaps) {
+    ByteString gaps,
+    int level) {
   public static final Layout NONE =
       new Layout(
           0,
@@ -63,7 +66,8 @@ public record Layout(
           Retired.getDefaultInstance(),
           List.of(),
           List.of(),
-          ByteString.EMPTY);
+          ByteString.EMPTY,
+          Release.FIRST_LEVEL);
   private static final int MAX_RETIRED = 2000;
   private static final int FORMAT = 1;
 
@@ -100,7 +104,8 @@ public record Layout(
         delta.hasRetired() ? delta.getRetired() : base.retired,
         replaced(base.shards, delta.getShardsList(), Shard::getNumber, shard -> shard),
         replaced(base.epochs, delta.getEpochsList(), Epoch::getRange, epoch -> epoch),
-        delta.hasGaps() ? delta.getGaps() : base.gaps);
+        delta.hasGaps() ? delta.getGaps() : base.gaps,
+        Math.max(delta.getLevel(), base.level));
   }
 
   private NavigableMap<String, Member> membersWith(Delta delta) {
@@ -144,6 +149,7 @@ public record Layout(
         .addAllShards(shards)
         .addAllEpochs(epochs)
         .setGaps(gaps)
+        .setLevel(level)
         .build();
   }
 

@@ -54,6 +54,8 @@ public final class Planner {
       if (!connectors.equals(layout.connectors())) {
         delta.setConnectors(connectors);
       }
+    } else if (!shards.isEmpty()) {
+      delta.setLevel(Levels.first(layout));
     }
     return delta.build();
   }

@@ -8,8 +8,10 @@ import io.freshet.control.Admin;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.Role;
+import io.freshet.control.Upgrade;
 import io.freshet.control.layout.FurtherCopies;
 import io.freshet.control.layout.Layout;
+import io.freshet.control.layout.Levels;
 import io.freshet.control.layout.SplitPlanner;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Copies;
@@ -132,11 +134,25 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<Void> install(Configuration next) {
+    return editEverywhere(layout -> configured(layout, next));
+  }
+
+  @Override
+  public Upgrade upgrade() {
+    return Levels.upgradeOf(local.latest());
+  }
+
+  @Override
+  public CompletableFuture<Void> finishUpgrade() {
+    return editEverywhere(Levels::finish);
+  }
+
+  private CompletableFuture<Void> editEverywhere(Function<Layout, Delta.Builder> change) {
     return Futures.onLoop(
         env.loop(),
         () -> {
           long deadline = env.loop().nanoTime() + SPREAD_LIMIT.toNanos();
-          return edit(layout -> configured(layout, next), MAX_ATTEMPTS)
+          return edit(change, MAX_ATTEMPTS)
               .thenCompose(version -> awaitEverywhere(version, deadline))
               .thenRun(() -> {});
         });
@@ -157,13 +173,31 @@ public final class AdminClient implements Admin {
           "this change needs a second index, which cannot be built while a shard is being split;"
               + " apply it again once `freshet status` shows no split");
     }
+    if (env.level().release().newestLevel() > layout.level()
+        && !layout.shards().isEmpty()
+        && !textsOf(present).containsAll(textsOf(next))) {
+      // Every node parses the text as it applies it, and one that fails at that must stop.
+      throw new InvalidInputException(
+          "an upgrade is unfinished, and this node cannot tell whether the older release reads this"
+              + " configuration; apply it through a node of that release, or after `freshet upgrade finish`");
+    }
     return layout.change().setConfiguration(encoded);
+  }
+
+  private static List<String> textsOf(@Nullable Configuration configuration) {
+    return configuration == null
+        ? List.of()
+        : Stream.concat(
+                configuration.indexes().stream(),
+                Stream.ofNullable(configuration.transition().previous()))
+            .flatMap(named -> Stream.of(named.yaml(), named.servedYaml()))
+            .toList();
   }
 
   private CompletableFuture<Long> awaitEverywhere(long version, long deadlineNanos) {
     if (env.loop().nanoTime() - deadlineNanos > 0) {
       throw new UnavailableException(
-          "the configuration is stored, but some live node has not confirmed it yet");
+          "the change is stored, but some live node has not confirmed it yet");
     }
     return link.call(Request.newBuilder().setOldestVersion(true), CALL_LIMIT)
         .thenCompose(oldest ->

@@ -78,6 +78,9 @@ public final class Heartbeats {
             .setZone(
                 settings.zone().isEmpty() ? address.replaceFirst(":\\d+$", "") : settings.zone())
             .setUrl(settings.url())
+            .setRelease(env.level().release().name())
+            .setOldestLevel(env.level().release().oldestLevel())
+            .setNewestLevel(env.level().release().newestLevel())
             .build();
     firstConfiguration = first == null ? ByteString.EMPTY : first.encode();
     link.onNewTarget(this::beatSoon);

@@ -47,6 +47,7 @@ public final class LocalLayout implements ClusterView {
     worker = env.workers().serial("control");
     saved = MapFile.read(env.disk());
     latest = saved;
+    var _ = env.level().reach(saved.level());
     env.rpc().joinCluster(saved.cluster());
     map = ClusterMaps.with(ClusterMaps.EMPTY, saved.whole());
     saved.members().values().forEach(this::noteAbsence);
@@ -114,7 +115,8 @@ public final class LocalLayout implements ClusterView {
     long before = latest.version();
     boolean concernsThisNode = false;
     for (Delta delta : deltas) {
-      if (latest.isFollowedBy(delta)) {
+      // What follows a higher level may be unreadable here, and must not enter an unmarked folder.
+      if (latest.isFollowedBy(delta) && env.level().reach(delta.getLevel())) {
         concernsThisNode |= concernsThisNode(delta);
         latest = latest.with(delta);
         recent.add(delta);

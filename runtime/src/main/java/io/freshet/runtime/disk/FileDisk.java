@@ -7,6 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.freshet.runtime.Disk;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.ScratchFile;
+import io.freshet.runtime.level.Release;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -36,18 +37,19 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   /**
-   * Makes or takes over a folder. It refuses one that is in use, or of an unknown format.
+   * Makes or takes over a folder. It refuses one that is in use, or of a level that the release
+   * lacks.
    *
    * @param storeMemoryBytes what all its stores together may use for their cache and write buffers
    */
-  public static FileDisk open(Path folder, long storeMemoryBytes) {
+  public static FileDisk open(Path folder, Release release, long storeMemoryBytes) {
     return Io.call(
         "use the data folder",
         folder,
         () -> {
           DurableFiles.createFolders(folder.toAbsolutePath());
           Path root = folder.toRealPath();
-          FolderClaim claim = FolderClaim.take(root);
+          FolderClaim claim = FolderClaim.take(root, release);
           try {
             removeAll(root.resolve(TRASH));
             DurableFiles.createFolders(root.resolve(TRASH));
@@ -57,6 +59,16 @@ public final class FileDisk implements Disk, AutoCloseable {
             throw failure;
           }
         });
+  }
+
+  /** The level with which the folder is marked. */
+  public int level() {
+    return claim.level();
+  }
+
+  /** Durably closes the folder to the releases that lack a level. */
+  public void markLevel(int level) {
+    Io.run("mark the level of", root, () -> claim.mark(level));
   }
 
   @Override

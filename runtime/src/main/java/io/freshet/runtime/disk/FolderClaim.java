@@ -2,6 +2,8 @@ package io.freshet.runtime.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
+import io.freshet.runtime.level.Release;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,27 +12,25 @@ import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** One node's hold on a data folder whose format it knows. */
+/** One node's hold on a data folder whose level its release has. */
 final class FolderClaim implements AutoCloseable {
   static final String FORMAT_FILE = "FORMAT";
 
-  private static final String FORMAT = "freshet data 3";
-
-  /** Up to release 0.3.0, and of 0.4.0. Those releases refuse any other, and then touch nothing. */
-  private static final Set<String> EARLIER_FORMATS = Set.of("freshet data 1", "freshet data 2");
+  private static final String BEFORE_LEVEL = "freshet data ";
 
   /** Closing any channel to a file drops this process's lock on it, so none may be opened twice. */
   private static final Set<Path> CLAIMED = ConcurrentHashMap.newKeySet();
 
   private final Path folder;
   private final FileChannel lock;
+  private int level;
 
   private FolderClaim(Path folder, FileChannel lock) {
     this.folder = folder;
     this.lock = lock;
   }
 
-  static FolderClaim take(Path folder) throws IOException {
+  static FolderClaim take(Path folder, Release release) throws IOException {
     if (!CLAIMED.add(folder)) {
       throw inUse();
     }
@@ -42,8 +42,9 @@ final class FolderClaim implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw inUse();
       }
-      checkFormat(folder.resolve(FORMAT_FILE));
-      return new FolderClaim(folder, lock);
+      FolderClaim claim = new FolderClaim(folder, lock);
+      claim.readLevel(release);
+      return claim;
     } catch (IOException refused) {
       if (lock != null) {
         lock.close();
@@ -57,15 +58,48 @@ final class FolderClaim implements AutoCloseable {
     return new IOException("another node is using it");
   }
 
-  private static void checkFormat(Path file) throws IOException {
-    if (!Files.exists(file) || EARLIER_FORMATS.contains(Files.readString(file).strip())) {
-      DurableFiles.replace(file, (FORMAT + "\n").getBytes(UTF_8));
+  int level() {
+    return level;
+  }
+
+  void mark(int reached) throws IOException {
+    DurableFiles.replace(
+        folder.resolve(FORMAT_FILE), (BEFORE_LEVEL + reached + "\n").getBytes(UTF_8));
+    level = reached;
+  }
+
+  /**
+   * Only a folder that is new, or from before there were rolling upgrades, is marked at a start.
+   */
+  private void readLevel(Release release) throws IOException {
+    Path file = folder.resolve(FORMAT_FILE);
+    if (!Files.exists(file)) {
+      mark(release.oldestLevel());
+      return;
     }
-    String found = Files.readString(file).strip();
-    if (!found.equals(FORMAT)) {
+    String format = Files.readString(file).strip();
+    Integer found =
+        format.startsWith(BEFORE_LEVEL)
+            ? Ints.tryParse(format.substring(BEFORE_LEVEL.length()))
+            : null;
+    if (found == null || found < 1) {
       throw new IOException(
-          "its format is '%s', and this version of Freshet reads only '%s' and earlier ones"
-              .formatted(found, FORMAT));
+          "its format is '%s', which %s does not know".formatted(format, release));
+    }
+    level = Math.max(found, Release.FIRST_LEVEL);
+    if (!release.speaks(level)) {
+      throw new IOException(
+          "its format is '%s', of level %d, and this %s is too %s"
+              .formatted(
+                  format,
+                  found,
+                  release,
+                  level > release.newestLevel()
+                      ? "old for that. A finished upgrade cannot be undone, so start the newer release"
+                      : "new for that. Upgrade to each release in between, and finish each upgrade"));
+    }
+    if (level > found) {
+      mark(level);
     }
   }
 

@@ -47,7 +47,7 @@ final class Connection extends ByteToMessageDecoder {
   private final Channel channel;
   private final Loop loop;
   private Owner owner;
-  private String toldCluster = "";
+  private Hello told = Hello.getDefaultInstance();
   private boolean preambleRead;
   private boolean greeted;
   private boolean established;
@@ -83,13 +83,17 @@ final class Connection extends ByteToMessageDecoder {
     return channel.isWritable();
   }
 
-  /** The cluster that the last hello named. */
-  String toldCluster() {
-    return toldCluster;
+  /** Whether the last hello named the same cluster and level. */
+  boolean hasTold(Hello hello) {
+    return told.getCluster().equals(hello.getCluster()) && told.getLevel() == hello.getLevel();
+  }
+
+  int toldLevel() {
+    return told.getLevel();
   }
 
   void greet(Hello hello) {
-    toldCluster = hello.getCluster();
+    told = hello;
     channel.writeAndFlush(Frames.encode(channel.alloc(), HELLO, hello));
   }
 

@@ -31,7 +31,9 @@ final class Frames {
   static final int MAX_HEADER_BYTES = 10 + Byte.MAX_VALUE;
 
   private static final int MARK = 0x46525348;
-  private static final int VERSION = 2;
+
+  /** Of the framing alone. Releases agree on their messages by the levels in their hellos. */
+  private static final int VERSION = 3;
 
   /** A kind's code is its place here. */
   private static final List<Header.Kind> KINDS =

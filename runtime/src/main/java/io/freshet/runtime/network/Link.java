@@ -66,6 +66,9 @@ final class Link implements Connection.Owner {
       waiting.add(frame);
       waitingBytes += bytes;
     } else {
+      if (current.toldLevel() != transport.level()) {
+        current.greet(transport.hello(peer, lane));
+      }
       current.send(frame);
     }
     return bytes;
@@ -77,17 +80,18 @@ final class Link implements Connection.Owner {
   }
 
   /**
-   * Ends a connection to another cluster, or tells the peer of this node's before anything else.
+   * Ends a connection to an unfit peer, or tells it this node's cluster and level before anything
+   * else.
    */
-  void checkCluster() {
+  void checkPeer() {
     if (current == null) {
       return;
     }
+    String clash = transport.takeIn(peerHello);
     Hello own = transport.hello(peer, lane);
-    String clash = transport.clashWith(peerHello);
     if (clash != null) {
       current.close(clash, true);
-    } else if (!own.getCluster().equals(current.toldCluster())) {
+    } else if (!current.hasTold(own)) {
       current.greet(own);
     }
   }
@@ -112,12 +116,13 @@ final class Link implements Connection.Owner {
   public void greeted(Connection connection, Hello hello) {
     String refusal =
         hello.getFrom().equals(peer.address())
-            ? transport.clashWith(hello)
+            ? transport.takeIn(hello)
             : "the node there goes by the address " + hello.getFrom();
     if (refusal != null) {
       connection.close(refusal, true);
     } else if (connection.equals(current)) {
-      peerHello = peerHello.toBuilder().setCluster(hello.getCluster()).build();
+      peerHello =
+          peerHello.toBuilder().setCluster(hello.getCluster()).setLevel(hello.getLevel()).build();
     } else if (connection.equals(dialled())) {
       dial = null;
       adopt(connection, hello, null);
@@ -146,7 +151,7 @@ final class Link implements Connection.Owner {
     connection.establish(this);
     current = connection;
     peerHello = hello;
-    checkCluster();
+    checkPeer();
     waiting.forEach(connection::send);
     clearWaiting();
     if (replaced != null) {

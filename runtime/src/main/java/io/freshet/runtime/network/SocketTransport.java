@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.MessageLite;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.level.Level;
 import io.freshet.runtime.rpc.Header;
 import io.freshet.runtime.rpc.Lane;
 import io.freshet.runtime.rpc.Transport;
@@ -35,6 +36,7 @@ public final class SocketTransport implements Transport {
   private record Key(NodeId peer, Lane lane) {}
 
   private final NodeId self;
+  private final Level level;
   private final Loop loop;
   private final Sockets sockets;
   private final Counter sentBytes;
@@ -50,8 +52,14 @@ public final class SocketTransport implements Transport {
 
   /** {@code loop} runs on {@code eventLoop}. */
   public SocketTransport(
-      NodeId self, Loop loop, EventLoop eventLoop, @Nullable PeerTls tls, MeterRegistry meters) {
+      NodeId self,
+      Level level,
+      Loop loop,
+      EventLoop eventLoop,
+      @Nullable PeerTls tls,
+      MeterRegistry meters) {
     this.self = self;
+    this.level = level;
     this.loop = loop;
     this.sockets = new Sockets(loop, eventLoop, tls);
     this.meters = meters;
@@ -74,12 +82,19 @@ public final class SocketTransport implements Transport {
   @Override
   public void joinCluster(String id) {
     cluster = id;
-    links.values().forEach(Link::checkCluster);
+    links.values().forEach(Link::checkPeer);
   }
 
-  /** Why this node must not speak with the sender of a hello, or null if it may. */
-  @Nullable String clashWith(Hello hello) {
-    return Transport.clash(self, cluster, new NodeId(hello.getFrom()), hello.getCluster());
+  /** Learns the level of a hello, and gives why this node must not speak with its sender, if so. */
+  @Nullable String takeIn(Hello hello) {
+    if (Hellos.shareCluster(introduction(), hello) && !level.reach(hello.getLevel())) {
+      return "%s cannot follow its cluster to level %d".formatted(self, hello.getLevel());
+    }
+    return Hellos.clash(introduction(), hello);
+  }
+
+  int level() {
+    return level.current();
   }
 
   @Override
@@ -102,13 +117,19 @@ public final class SocketTransport implements Transport {
   }
 
   Hello hello(NodeId peer, Lane lane) {
+    return introduction().toBuilder().setTo(peer.address()).setLarge(lane == Lane.LARGE).build();
+  }
+
+  private Hello introduction() {
     return Hello.newBuilder()
         .setFrom(self.address())
-        .setTo(peer.address())
-        .setLarge(lane == Lane.LARGE)
         .setRun(run)
         .setDials(dials)
         .setCluster(cluster)
+        .setLevel(level.current())
+        .setRelease(level.release().name())
+        .setOldestLevel(level.release().oldestLevel())
+        .setNewestLevel(level.release().newestLevel())
         .build();
   }
 
@@ -146,14 +167,14 @@ public final class SocketTransport implements Transport {
       Lane lane = hello.getLarge() ? Lane.LARGE : Lane.LIVE;
       String refusal =
           hello.getTo().equals(self.address())
-              ? clashWith(hello)
+              ? takeIn(hello)
               : "it knows this node by another address than " + self;
       if (refusal == null) {
         link(peer, lane).offered(connection, hello);
       } else {
         connection.greet(hello(peer, lane));
         connection.close(refusal, true);
-        if (clashWith(hello) != null) {
+        if (Hellos.clashOfClusters(introduction(), hello) != null) {
           receiver().refused(peer);
         }
       }

@@ -1,6 +1,7 @@
 package io.freshet.runtime.system;
 
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.level.Release;
 import io.freshet.runtime.network.PeerTls;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -15,4 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param tls null for plain connections
  */
 public record RuntimeSettings(
-    NodeId self, InetSocketAddress bind, Path data, @Nullable PeerTls tls) {}
+    NodeId self, InetSocketAddress bind, Path data, @Nullable PeerTls tls, Release release) {
+  public RuntimeSettings(NodeId self, InetSocketAddress bind, Path data, @Nullable PeerTls tls) {
+    this(self, bind, data, tls, Release.THIS);
+  }
+}

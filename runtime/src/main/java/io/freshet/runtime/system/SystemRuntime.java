@@ -4,6 +4,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.disk.FileDisk;
+import io.freshet.runtime.level.Level;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.runtime.network.SocketTransport;
@@ -45,11 +46,14 @@ public final class SystemRuntime implements AutoCloseable {
       Set<Defence> defences,
       Consumer<Throwable> onFailure) {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    FileDisk disk = FileDisk.open(settings.data(), HeapShare.STORES.of(heapBytes));
+    FileDisk disk =
+        FileDisk.open(settings.data(), settings.release(), HeapShare.STORES.of(heapBytes));
     NettyLoop loop = new NettyLoop(onFailure);
     try {
+      Level level = new Level(settings.release(), disk.level(), disk::markLevel, loop);
       SocketTransport transport =
-          new SocketTransport(settings.self(), loop, loop.eventLoop(), settings.tls(), meters);
+          new SocketTransport(
+              settings.self(), level, loop, loop.eventLoop(), settings.tls(), meters);
       Rpc rpc = loop.compute(() -> TransportRpc.over(transport, loop, meters));
       transport.listen(settings.bind());
       ThreadWorkers workers = new ThreadWorkers(loop);
@@ -61,7 +65,8 @@ public final class SystemRuntime implements AutoCloseable {
               disk,
               new MemoryBudget(heapBytes, loop::nanoTime),
               meters,
-              defences);
+              defences,
+              level);
       return new SystemRuntime(loop, workers, disk, environment);
     } catch (RuntimeException failure) {
       loop.close();

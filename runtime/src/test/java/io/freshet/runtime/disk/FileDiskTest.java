@@ -10,6 +10,7 @@ import io.freshet.runtime.Disk;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.KeyValueStore.Write;
 import io.freshet.runtime.StoreException;
+import io.freshet.runtime.level.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -37,7 +38,7 @@ class FileDiskTest {
 
   @BeforeEach
   void open() {
-    disk = FileDisk.open(folder, MEMORY);
+    disk = FileDisk.open(folder, Release.THIS, MEMORY);
   }
 
   @AfterEach
@@ -76,7 +77,7 @@ class FileDiskTest {
     note.write(bytes(1));
     note.write(bytes(2));
     close();
-    try (FileDisk another = FileDisk.open(other, MEMORY)) {
+    try (FileDisk another = FileDisk.open(other, Release.THIS, MEMORY)) {
       assertThat(another.note("FileDiskTest").read()).containsExactly(2);
       assertThat(another.note("never written").read()).isEmpty();
     }
@@ -195,7 +196,7 @@ class FileDiskTest {
 
   @Test
   void aSecondNodeIsRefusedTheFolder() {
-    assertThatThrownBy(() -> FileDisk.open(folder, MEMORY))
+    assertThatThrownBy(() -> FileDisk.open(folder, Release.THIS, MEMORY))
         .hasMessageContainingAll(folder.toString(), "another node is using it");
   }
 
@@ -204,6 +205,27 @@ class FileDiskTest {
     close();
     Files.writeString(folder.resolve("FORMAT"), "freshet data 4\n");
     assertThatThrownBy(this::open).hasMessageContaining("its format is 'freshet data 4'");
+  }
+
+  @Test
+  void aNewerReleaseLeavesTheFolderToTheOlderUntilItIsMarked() throws IOException {
+    close();
+    Release older = new Release("older", 3, 3);
+    Release newer = new Release("newer", 3, 4);
+    Release newest = new Release("newest", 4, 5);
+    Files.writeString(folder.resolve("FORMAT"), "freshet data 2\n");
+    assertThatThrownBy(() -> FileDisk.open(folder, newest, MEMORY)).hasMessageContaining("too new");
+    assertThat(folder.resolve("FORMAT")).hasContent("freshet data 2");
+    FileDisk.open(folder, newer, MEMORY).close();
+    assertThat(folder.resolve("FORMAT")).hasContent("freshet data 3");
+    FileDisk.open(folder, older, MEMORY).close();
+    try (FileDisk finished = FileDisk.open(folder, newer, MEMORY)) {
+      finished.markLevel(4);
+    }
+    assertThatThrownBy(() -> FileDisk.open(folder, older, MEMORY)).hasMessageContaining("too old");
+    try (FileDisk later = FileDisk.open(folder, newest, MEMORY)) {
+      assertThat(later.level()).isEqualTo(4);
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.level.Release;
 import io.freshet.runtime.network.PeerTls;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.pkitesting.CertificateBuilder;
@@ -74,12 +75,23 @@ class SystemRuntimeTest {
   }
 
   private Environment start(int port, PeerTls tls) {
+    return start(port, tls, Release.THIS);
+  }
+
+  private Environment startIn(String cluster, int oldestLevel, int newestLevel) throws IOException {
+    Environment node = start(freePort(), null, new Release("x", oldestLevel, newestLevel));
+    join(node, cluster);
+    return node;
+  }
+
+  private Environment start(int port, PeerTls tls, Release release) {
     RuntimeSettings settings =
         new RuntimeSettings(
             new NodeId("127.0.0.1:" + port),
             new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
             folder.resolve("node" + running.size()),
-            tls);
+            tls,
+            release);
     SystemRuntime runtime =
         SystemRuntime.start(
             settings, new SimpleMeterRegistry(), EnumSet.allOf(Defence.class), failure::complete);
@@ -225,6 +237,65 @@ class SystemRuntimeTest {
 
   private static void join(Environment node, String cluster) {
     CompletableFuture.runAsync(() -> node.rpc().joinCluster(cluster), node.loop()).join();
+  }
+
+  private static void reach(Environment node, int level) {
+    CompletableFuture.runAsync(() -> node.level().reach(level), node.loop()).join();
+  }
+
+  @Test
+  void aPeerMarksItsFolderBeforeItHearsAnythingOfAHigherLevel() throws IOException {
+    Environment a = startIn("one", 3, 4);
+    Environment b = startIn("one", 3, 4);
+    Rpc.Signal<BytesValue> news = new Rpc.Signal<>("news", BytesValue.parser());
+    CompletableFuture<Integer> heardAt = new CompletableFuture<>();
+    b.rpc().listen(news, (_, _) -> heardAt.complete(b.level().current()));
+    awaitEcho(a, b);
+    reach(a, 4);
+    assertThat(b.level().current()).isEqualTo(3);
+    a.rpc().send(b.self(), news, HELLO);
+    assertThat(heardAt.join()).isEqualTo(4);
+    assertThat(folder.resolve("node1/FORMAT")).hasContent("freshet data 4");
+  }
+
+  @Test
+  void aPeerThatCannotMarkItsFolderStopsAndHearsNothing() throws IOException {
+    Environment a = startIn("one", 3, 4);
+    Environment b = startIn("one", 3, 4);
+    awaitEcho(a, b);
+    Files.createDirectory(folder.resolve("node1/.FORMAT.new"));
+    reach(a, 4);
+    assertThatThrownBy(echo(a, b)::join).hasCauseInstanceOf(UnavailableException.class);
+    assertThat(b.level().current()).isEqualTo(3);
+    assertThat(failure.join()).hasMessageContaining("mark the level");
+  }
+
+  @Test
+  void aMemberThatIsTooOldStopsItself() throws IOException {
+    Environment newer = startIn("one", 3, 4);
+    Environment older = startIn("one", 3, 3);
+    awaitEcho(newer, older);
+    reach(newer, 4);
+    var _ = echo(newer, older);
+    assertThat(failure.join()).hasMessageContainingAll("level 4", "too old");
+    assertThat(folder.resolve("node1/FORMAT")).hasContent("freshet data 3");
+  }
+
+  @Test
+  void aNewcomerIsRefusedUnlessItSpeaksTheLevelOfTheCluster() throws IOException {
+    Environment member = startIn("one", 4, 5);
+    assertThatThrownBy(echo(startIn("", 3, 3), member)::join).hasMessageContaining("too old");
+    assertThatThrownBy(echo(startIn("", 5, 6), member)::join).hasMessageContaining("too new");
+    Environment marked = startIn("", 4, 5);
+    reach(marked, 5);
+    assertThatThrownBy(echo(marked, member)::join).hasMessageContaining("too new");
+    Environment fit = startIn("", 3, 4);
+    awaitEcho(fit, member);
+    assertThat(fit.level().current()).isEqualTo(3);
+    join(fit, "one");
+    assertThat(fit.level().current()).isEqualTo(4);
+    assertThat(member.level().current()).isEqualTo(4);
+    assertThat(failure).isNotDone();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.freshet.search.index;
 
 import io.freshet.model.ByteReader;
+import io.freshet.runtime.level.ByLevel;
 import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,11 +28,13 @@ final class CheckpointFile {
   private static final String FORMAT = "FreshetIndex";
   private static final int VERSION = 15;
 
+  private static final ByLevel<Integer> WRITTEN = ByLevel.of(VERSION);
+
   private CheckpointFile() {}
 
   /**
    * The progress, and what each part wrote about its files. Null if the folder has no checkpoint,
-   * or one in the format of an earlier release.
+   * or one from before the oldest level of this release.
    */
   static @Nullable ByteReader read(Path folder) throws IOException {
     if (!Files.exists(folder.resolve(NAME))) {
@@ -39,7 +42,7 @@ final class CheckpointFile {
     }
     try (Directory directory = new MMapDirectory(folder);
         IndexInput in = directory.openInput(NAME, IOContext.READONCE)) {
-      CodecUtil.checkHeader(in, FORMAT, VERSION, VERSION);
+      CodecUtil.checkHeader(in, FORMAT, WRITTEN.oldest(), VERSION);
       CodecUtil.checksumEntireFile(in);
       in.seek(CodecUtil.headerLength(FORMAT));
       byte[] description = new byte[in.readVInt()];
@@ -51,11 +54,11 @@ final class CheckpointFile {
     }
   }
 
-  static void write(Path folder, byte[] description) throws IOException {
+  static void write(Path folder, byte[] description, int level) throws IOException {
     Files.deleteIfExists(folder.resolve(UNFINISHED));
     try (Directory directory = new MMapDirectory(folder)) {
       try (IndexOutput out = NewFile.create(folder.resolve(UNFINISHED))) {
-        CodecUtil.writeHeader(out, FORMAT, VERSION);
+        CodecUtil.writeHeader(out, FORMAT, WRITTEN.at(level));
         out.writeVInt(description.length);
         out.writeBytes(description, description.length);
 

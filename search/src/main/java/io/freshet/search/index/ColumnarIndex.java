@@ -290,7 +290,7 @@ final class ColumnarIndex implements ShardIndex {
           saving.write().run();
           saving.snapshot().release();
           saveRecords.run();
-          CheckpointFile.write(folder, parts.toByteArray());
+          CheckpointFile.write(folder, parts.toByteArray(), node.level.getAsInt());
           return saving.snapshot();
         });
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /** What a node's indexes share: threads, a clock, and a heap that is divided among them. */
@@ -42,7 +43,11 @@ final class NodeResources {
 
   private final long heapBytes;
 
-  NodeResources(Lanes lanes, LongSupplier nanoTime, long heapBytes) {
+  /** The level whose formats are written. */
+  final IntSupplier level;
+
+  NodeResources(Lanes lanes, LongSupplier nanoTime, long heapBytes, IntSupplier level) {
+    this.level = level;
     this.lanes = lanes;
     this.nanoTime = nanoTime;
     this.heapBytes = heapBytes;

@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.level.Release;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.Lanes;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +42,14 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   private final NodeResources resources;
 
   public ShardIndexes(Environment environment) {
-    this(environment.disk().folder(FOLDER), environment.heapBytes());
+    this(environment.disk().folder(FOLDER), environment.heapBytes(), environment.level()::current);
   }
 
   public ShardIndexes(Path root, long heapBytes) {
+    this(root, heapBytes, Release.THIS::newestLevel);
+  }
+
+  private ShardIndexes(Path root, long heapBytes, IntSupplier level) {
     this.root = root;
     Lanes lanes =
         new Lanes(
@@ -52,7 +58,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
             lane(task -> new PoliteThread("index-merges", task)),
             lane(named("index-checkpoints")),
             keep(Executors.newFixedThreadPool(2, named("index-urgent"))));
-    resources = new NodeResources(lanes, System::nanoTime, heapBytes);
+    resources = new NodeResources(lanes, System::nanoTime, heapBytes, level);
   }
 
   private static ThreadFactory named(String name) {

@@ -1,6 +1,7 @@
 package io.freshet.search.index;
 
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.level.Release;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.Lanes;
 import java.io.IOException;
@@ -31,7 +32,8 @@ final class SteppedNode {
                 lanes.get(3)::add,
                 lanes.get(4)::add),
             () -> now,
-            heapBytes);
+            heapBytes,
+            Release.THIS::newestLevel);
   }
 
   ShardIndex open(Path folder) throws IOException {

@@ -134,7 +134,8 @@ final class TestCluster implements AutoCloseable, ClusterView {
                   real.disk(),
                   real.memory(),
                   real.meters(),
-                  real.defences()),
+                  real.defences(),
+                  real.level()),
               this,
               (search, asked, held, deadline, reply) -> {
                 if (rankingsToFail > 0) {

@@ -10,6 +10,7 @@ import io.freshet.server.routes.admin.ErasureRoutes;
 import io.freshet.server.routes.admin.KeyRoutes;
 import io.freshet.server.routes.admin.RestoreRoutes;
 import io.freshet.server.routes.admin.SourceRoutes;
+import io.freshet.server.routes.admin.UpgradeRoutes;
 import io.freshet.server.routes.read.ExplainRoutes;
 import io.freshet.server.routes.read.FeedRoutes;
 import io.freshet.server.routes.read.QueryRoutes;
@@ -64,6 +65,7 @@ public final class Api {
       gateway.addAll(new ErasureRoutes(backend).routes());
       gateway.addAll(new ReloadRoutes(backend).routes());
       gateway.addAll(new ClusterRoutes(backend.admin()).routes());
+      gateway.addAll(new UpgradeRoutes(backend.admin()).routes());
       gateway.addAll(new SourceRoutes(backend).routes());
       gateway.addAll(new BackupRoutes(backend).routes());
       gateway.addAll(new RestoreRoutes(backend).routes());

@@ -166,7 +166,8 @@ final class Understudy implements Closeable {
         whole.disk(),
         new MemoryBudget(whole.heapBytes() / HEAP_DIVISOR, whole.loop()::nanoTime),
         whole.meters(),
-        whole.defences());
+        whole.defences(),
+        whole.level());
   }
 
   private static <T> T await(CompletableFuture<T> work) {

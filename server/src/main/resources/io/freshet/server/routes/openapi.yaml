@@ -638,6 +638,28 @@ paths:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/upgrade:
+    get:
+      operationId: getUpgrade
+      summary: The cluster's level, each node's release, and what keeps an upgrade from being finished.
+      x-roles: [monitor]
+      responses:
+        "200":
+          description: How far the upgrade is.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/upgrade/finish:
+    post:
+      operationId: finishUpgrade
+      summary: Raises the cluster to its nodes' newest level. The older release cannot run in it afterwards.
+      x-roles: [admin]
+      responses:
+        "200":
+          description: Every live node has reached the level.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/backup:
     get:
       operationId: startBackup
@@ -1346,6 +1368,26 @@ components:
         reason: {type: string}
         event: {type: string}
         at: {type: string, format: date-time}
+    Upgrade:
+      type: object
+      additionalProperties: false
+      required: [level, target_level, obstacles, nodes]
+      properties:
+        level: {type: integer, description: The level whose formats the nodes write.}
+        target_level: {type: integer, description: It is above `level` while an upgrade is unfinished.}
+        obstacles: {$ref: "#/components/schemas/Names"}
+        nodes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              id: {type: string}
+              release: {type: string}
+              oldest_level: {type: integer}
+              newest_level: {type: integer}
+              alive: {type: boolean}
+
     Usage:
       type: object
       additionalProperties: false
@@ -1384,6 +1426,8 @@ components:
             staging_copies: {type: integer}
             search_copies: {type: integer}
             moving: {type: integer}
+            level: {type: integer}
+            target_level: {type: integer, description: It is above `level` while an upgrade is unfinished.}
         splitting:
           type: object
           additionalProperties: false
@@ -1414,6 +1458,7 @@ components:
               draining: {type: boolean}
               duties_left: {type: array, items: {type: string}, description: "Only for a draining node. It may be stopped once there are none."}
               speed: {type: integer, description: "How fast one of its cores is, to compare with other nodes."}
+              release: {type: string}
               slow: {type: boolean, description: "It is much slower than most nodes, and is given less."}
         shards:
           type: array

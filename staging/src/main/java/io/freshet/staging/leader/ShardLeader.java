@@ -344,7 +344,7 @@ public final class ShardLeader {
     if (writes.isEmpty() && newer == null && !shard.awaitsUpgrade()) {
       return;
     }
-    LogEntry.Builder entry = LogEntry.newBuilder().setFormat(ShardFormat.VERSION);
+    LogEntry.Builder entry = LogEntry.newBuilder();
     entry.setStamp(shard.logHash().stamp()).setConfiguration(configuration);
     writes.forEach(write -> entry.addBatches(write.batch()));
     proposing = true;
@@ -358,7 +358,7 @@ public final class ShardLeader {
     Futures.guard(
         env.loop(),
         replica
-            .propose(entry.build().toByteString())
+            .propose(ShardFormat.encode(entry, env.level()))
             .handle((decisions, failure) -> {
               proposing = false;
               if (failure != null) {

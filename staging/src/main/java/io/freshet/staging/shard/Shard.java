@@ -599,7 +599,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     long bytes = Math.min(changedBytes(), cacheBytes.getAsLong());
     ShardState.Builder state =
         ShardState.newBuilder()
-            .setFormat(ShardFormat.VERSION)
+            .setFormat(ShardFormat.writtenAt(env.level()))
             .setSequence(sequence())
             .setItems(items)
             .setLivingRows(livingRows())

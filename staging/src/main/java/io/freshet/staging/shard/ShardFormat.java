@@ -2,6 +2,8 @@ package io.freshet.staging.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.freshet.runtime.level.ByLevel;
+import io.freshet.runtime.level.Level;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.ShardState;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The versions of a shard's log entries and stored state. Reading an unknown one throws. */
 public final class ShardFormat {
-  /** The version of the log's entries and of the store's keys. */
+  /** The newest version of the log's entries and of the store's keys. */
   public static final int VERSION = 7;
 
   /** The store of an earlier one may list debts that no row has. */
@@ -22,9 +24,20 @@ public final class ShardFormat {
   /** The store of an earlier one holds all its large values plain. */
   static final int FIRST_WITH_PACKED_VALUES = 7;
 
+  private static final ByLevel<Integer> WRITTEN = ByLevel.of(VERSION);
+
   static final byte[] STATE_KEY = {'s'};
 
   private ShardFormat() {}
+
+  static int writtenAt(Level level) {
+    return WRITTEN.at(level.current());
+  }
+
+  /** The entry's format also says by which {@link Edition} of the rules it is decided. */
+  public static ByteString encode(LogEntry.Builder entry, Level level) {
+    return entry.setFormat(writtenAt(level)).build().toByteString();
+  }
 
   public static ShardState stateOf(byte @Nullable [] stored) {
     try {

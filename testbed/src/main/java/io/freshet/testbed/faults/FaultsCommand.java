@@ -93,7 +93,7 @@ public final class FaultsCommand implements Subcommand {
   @Option(
       names = "--upgrade-from",
       paramLabel = "DIR",
-      description = "The lib folder of an earlier release, on which the nodes of upgrade start.")
+      description = "The lib folder of an earlier release, on which the nodes of an upgrade start.")
   private @Nullable Path earlier;
 
   @Option(
@@ -169,7 +169,7 @@ public final class FaultsCommand implements Subcommand {
     if (fault == Fault.FULL_DISK && smallDisk == null) {
       return "--small-disk";
     }
-    if (fault == Fault.UPGRADE && earlier == null) {
+    if (fault.changesRelease() && earlier == null) {
       return "--upgrade-from";
     }
     if ((fault.needsMainLoad() && workload == Workload.SWEEPS)
@@ -194,13 +194,14 @@ public final class FaultsCommand implements Subcommand {
         fault == Fault.FULL_DISK && smallDisk != null
             ? Files.createTempDirectory(smallDisk, "faults-")
             : null;
-    Path first = fault == Fault.UPGRADE && earlier != null ? earlier.toRealPath() : null;
+    Path first = fault.changesRelease() && earlier != null ? earlier.toRealPath() : null;
     List<String> roles =
         wide ? Nodes.Layout.WIDE : separateRoles ? Nodes.Layout.SEPARATE : Nodes.Layout.COMBINED;
     if (fault.movesReplicas()) {
       roles = Nodes.Layout.withSpare(roles);
     }
-    Trial.Load load = first == null ? load() : load().without(Feature.REUSE, Feature.RANKING);
+    Trial.Load load =
+        fault != Fault.UPGRADE ? load() : load().without(Feature.REUSE, Feature.RANKING);
     Nodes.Layout layout = new Nodes.Layout(roles, port, tls, without, small, first);
     LocalTrial trial =
         new LocalTrial(List.of(fault), layout, load, Duration.ofSeconds(seconds), !untimed);

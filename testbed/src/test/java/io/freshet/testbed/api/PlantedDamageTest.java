@@ -334,7 +334,14 @@ class PlantedDamageTest {
               return reply;
             });
     return new Environment(
-        env.loop(), env.workers(), rpc, env.disk(), env.memory(), env.meters(), env.defences());
+        env.loop(),
+        env.workers(),
+        rpc,
+        env.disk(),
+        env.memory(),
+        env.meters(),
+        env.defences(),
+        env.level());
   }
 
   private Audits audits() {

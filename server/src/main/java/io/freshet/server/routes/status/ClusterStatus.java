@@ -7,6 +7,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
+import io.freshet.control.Upgrade;
 import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +57,13 @@ record ClusterStatus(
   private static final int MAX_PROBLEMS = 50;
   private static final Set<String> WORKING_SOURCE_STATES = Set.of("snapshot", "running");
 
-  record Control(@Nullable String leader, int stagingCopies, int searchCopies, int moving) {}
+  record Control(
+      @Nullable String leader,
+      int stagingCopies,
+      int searchCopies,
+      int moving,
+      int level,
+      int targetLevel) {}
 
   /** Only a draining node has {@code dutiesLeft}, and it may be stopped once there are none. */
   record Node(
@@ -67,7 +75,8 @@ record ClusterStatus(
       boolean draining,
       @Nullable List<String> dutiesLeft,
       int speed,
-      boolean slow) {}
+      boolean slow,
+      String release) {}
 
   /**
    * The leader and the numbers are absent for a shard that did not answer, and the cut until a new
@@ -123,6 +132,7 @@ record ClusterStatus(
       ClusterMap map,
       Staleness staleness,
       ControlStatus control,
+      Upgrade upgrade,
       Splitting splitting,
       List<String> ownProblems,
       List<String> missingCopies,
@@ -177,6 +187,8 @@ record ClusterStatus(
             .distinct()
             .limit(MAX_PROBLEMS)
             .toList();
+    Map<String, String> releases =
+        upgrade.nodes().stream().collect(Collectors.toMap(Upgrade.Node::id, Upgrade.Node::release));
     return new ClusterStatus(
         problems.isEmpty(),
         answered.size() < statuses.size() || !undated.isEmpty(),
@@ -189,9 +201,13 @@ record ClusterStatus(
             Objects.toString(control.leader(), null),
             control.stagingCopies(),
             control.searchCopies(),
-            control.moving()),
+            control.moving(),
+            upgrade.level(),
+            upgrade.targetLevel()),
         splitting,
-        map.nodes().values().stream().map(info -> node(info, control)).toList(),
+        map.nodes().values().stream()
+            .map(info -> node(info, control, releases.getOrDefault(info.id().address(), "")))
+            .toList(),
         shards,
         groups,
         sources == null ? List.of() : sources,
@@ -203,7 +219,7 @@ record ClusterStatus(
     return WORKING_SOURCE_STATES.contains(source.state());
   }
 
-  private static Node node(NodeInfo info, ControlStatus control) {
+  private static Node node(NodeInfo info, ControlStatus control, String release) {
     List<String> roles =
         info.roles().stream().sorted().map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
     return new Node(
@@ -215,7 +231,8 @@ record ClusterStatus(
         info.draining(),
         control.dutiesLeft().get(info.id()),
         info.speed(),
-        info.slow());
+        info.slow(),
+        release);
   }
 
   private static Shard shard(Placement placement, Staging.@Nullable ShardStatus status) {

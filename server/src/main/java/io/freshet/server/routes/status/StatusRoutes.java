@@ -71,6 +71,7 @@ public final class StatusRoutes {
                         map,
                         backend.staleness(),
                         control,
+                        backend.admin().upgrade(),
                         splitting.join(),
                         causes.join(),
                         Stream.concat(

@@ -76,6 +76,10 @@ public final class Operator {
         .require("ask for " + shards + " shards");
   }
 
+  public Http.Reply finishUpgrade() {
+    return http.call(http.pick(), "POST", "/v1/upgrade/finish", new byte[0]);
+  }
+
   /** Starts a node's drain, or undoes it. */
   public void drain(String address, boolean on) {
     String path = "/v1/nodes/" + address + "/drain";

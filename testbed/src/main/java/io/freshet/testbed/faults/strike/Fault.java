@@ -25,6 +25,7 @@ public enum Fault {
   REBOOT_ALL,
   ROLLING_RESTART,
   UPGRADE,
+  ROLLING_UPGRADE,
   KILL_POSTGRES,
   KILL_KAFKA,
   LOSE_SLOT,
@@ -67,6 +68,10 @@ public enum Fault {
   public boolean isTimed() {
     return compareTo(FREEZE_SEARCH) <= 0
         || EnumSet.of(CUT_ONE_LINK, CUT_LINKS_IN_TURN, FAILING_DISK).contains(this);
+  }
+
+  public boolean changesRelease() {
+    return this == UPGRADE || this == ROLLING_UPGRADE;
   }
 
   public boolean needsConnectors() {

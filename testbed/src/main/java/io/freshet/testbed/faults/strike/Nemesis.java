@@ -90,6 +90,7 @@ public final class Nemesis {
       case KILL_ALL -> crashAll();
       case ROLLING_RESTART -> nodes.all().forEach(blows::restartGently);
       case UPGRADE -> upgrade();
+      case ROLLING_UPGRADE -> new RollingUpgrade(nodes, operator, blows).run();
       case KILL_POSTGRES -> sources.crashPostgres();
       case KILL_KAFKA -> sources.crashKafka();
       case LOSE_SLOT -> sources.loseSlot();
@@ -157,7 +158,7 @@ public final class Nemesis {
     blows.start(all);
   }
 
-  /** Nodes of different releases do not run together. */
+  /** Releases before 0.5.0 do not run together with any other. */
   private void upgrade() {
     blows.hold();
     nodes.all().forEach(blows::stop);

@@ -43,6 +43,7 @@ public final class Nodes implements AutoCloseable {
    * @param port the first one, or 0 for free ones
    * @param smallDisk where the first staging node keeps its data, if not with the others
    * @param earlier the {@code lib} folder of a release that each node runs until it is upgraded
+   * @param later the class path that a node runs from then on
    */
   public record Layout(
       List<String> roles,
@@ -50,7 +51,18 @@ public final class Nodes implements AutoCloseable {
       boolean tls,
       @Nullable Defence without,
       @Nullable Path smallDisk,
-      @Nullable Path earlier) {
+      @Nullable Path earlier,
+      String later) {
+    public Layout(
+        List<String> roles,
+        int port,
+        boolean tls,
+        @Nullable Defence without,
+        @Nullable Path smallDisk,
+        @Nullable Path earlier) {
+      this(roles, port, tls, without, smallDisk, earlier, OWN_CLASS_PATH);
+    }
+
     public static final List<String> COMBINED =
         Collections.nCopies(3, "control,staging,assembler,search,gateway,source");
     public static final List<String> SEPARATE =
@@ -76,6 +88,8 @@ public final class Nodes implements AutoCloseable {
       return Stream.concat(roles.stream(), Stream.of(staging)).toList();
     }
   }
+
+  private static final String OWN_CLASS_PATH = System.getProperty("java.class.path");
 
   private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
   private final Set<Integer> upgraded = new HashSet<>();
@@ -158,9 +172,17 @@ public final class Nodes implements AutoCloseable {
     });
   }
 
-  /** From its next start, the node runs this program's own version. */
+  /** From its next start, the node runs the later release. */
   void upgrade(int node) {
     upgraded.add(node);
+  }
+
+  void rollBack(int node) {
+    upgraded.remove(node);
+  }
+
+  boolean isRunning(int node) {
+    return processes.containsKey(node) && processes.get(node).isRunning();
   }
 
   public void start(int node) {
@@ -170,8 +192,8 @@ public final class Nodes implements AutoCloseable {
     command.add("-Xmx" + Math.min(1024, LocalCluster.heapMib(all().size())) + "m");
     command.add("-XX:ActiveProcessorCount=2");
     command.add("-Djdk.net.hosts.file=" + dir.resolve("hosts" + node));
-    command.addAll(
-        List.of("-cp", earlier == null ? System.getProperty("java.class.path") : earlier + "/*"));
+    String first = earlier == null ? OWN_CLASS_PATH : earlier + "/*";
+    command.addAll(List.of("-cp", upgraded.contains(node) ? layout.later() : first));
     command.addAll(
         layout.without() == null
             ? List.of(Main.class.getName(), "node")

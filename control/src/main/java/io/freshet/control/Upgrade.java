@@ -1,0 +1,19 @@
+package io.freshet.control;
+
+import java.util.List;
+
+/**
+ * How far a rolling upgrade is.
+ *
+ * @param level whose formats the nodes write
+ * @param targetLevel the newest that any node has
+ * @param obstacles why it cannot be finished now, in words
+ */
+public record Upgrade(int level, int targetLevel, List<String> obstacles, List<Node> nodes) {
+  /** A node that is down is as it was last heard of. */
+  public record Node(String id, String release, int oldestLevel, int newestLevel, boolean alive) {}
+
+  public boolean isUnfinished() {
+    return targetLevel > level;
+  }
+}

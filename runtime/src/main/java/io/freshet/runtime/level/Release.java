@@ -1,0 +1,33 @@
+package io.freshet.runtime.level;
+
+import static java.util.Objects.requireNonNullElse;
+
+/**
+ * A build of Freshet, and the levels whose formats it can read and write.
+ *
+ * @param name only for people, since nothing is decided by it
+ */
+public record Release(String name, int oldestLevel, int newestLevel) {
+  /** That of release 0.5.0. The upgrade from an earlier one stops the cluster. */
+  public static final int FIRST_LEVEL = 3;
+
+  private static final int OLDEST_LEVEL = 3;
+  private static final int NEWEST_LEVEL = 3;
+
+  public static final Release THIS =
+      new Release(
+          requireNonNullElse(Release.class.getPackage().getImplementationVersion(), "unpackaged"),
+          OLDEST_LEVEL,
+          NEWEST_LEVEL);
+
+  public boolean speaks(int level) {
+    return oldestLevel <= level && level <= newestLevel;
+  }
+
+  @Override
+  public String toString() {
+    return oldestLevel == newestLevel
+        ? "release %s (level %d)".formatted(name, newestLevel)
+        : "release %s (levels %d to %d)".formatted(name, oldestLevel, newestLevel);
+  }
+}
