@@ -143,6 +143,11 @@ public sealed interface Change {
       return sourceMillis != 0 && sourceMillis % 1000 == 0;
     }
 
+    /** The latest time that the stated one may stand for. */
+    public long latestMillis() {
+      return sourceMillis + (hasRoundedTime() ? 999 : 0);
+    }
+
     /** A snapshot's row has a time, and no position in the log. */
     public boolean isSnapshotAfter(Place event) {
       return sourcePosition == 0

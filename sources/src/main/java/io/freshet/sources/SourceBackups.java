@@ -8,6 +8,7 @@ import io.freshet.sources.kafka.Checkpoint;
 import io.freshet.sources.kafka.CheckpointStore;
 import io.freshet.sources.kafka.Doubts;
 import io.freshet.sources.kafka.Epochs;
+import io.freshet.sources.kafka.Floors;
 import io.freshet.sources.postgres.IdSpelling;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
@@ -101,6 +102,19 @@ public final class SourceBackups {
     GroupSpec group = configuration.group(name);
     if (group != null) {
       restoreTime(context.lastCompleteImport(group.id()), value);
+    }
+  }
+
+  public Optional<JsonNode> floors(GroupSpec group) throws InterruptedException {
+    return Optional.ofNullable(Floors.stored(context, group.id()).get())
+        .map(Json.MAPPER::valueToTree);
+  }
+
+  public void restoreFloors(String name, JsonNode value) throws InterruptedException {
+    GroupSpec group = configuration.group(name);
+    if (group != null) {
+      Floors saved = Json.MAPPER.treeToValue(value, Floors.class);
+      Floors.stored(context, group.id()).update(_ -> saved);
     }
   }
 

@@ -1116,7 +1116,7 @@ components:
       items:
         type: object
         required: [kind, name, value]
-        properties: {kind: {enum: [checkpoint, epoch, gap, import, key, letter, spelling, writer]}, name: {type: string}, value: {type: object}}
+        properties: {kind: {enum: [checkpoint, epoch, floors, gap, import, key, letter, spelling, writer]}, name: {type: string}, value: {type: object}}
     Version:
       oneOf:
         - {type: integer, minimum: 0}

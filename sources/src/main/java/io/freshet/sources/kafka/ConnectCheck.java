@@ -59,7 +59,40 @@ final class ConnectCheck {
         .toList();
   }
 
-  private static List<Problem> problemsOf(String topic, List<Connector> all) {
+  /** Connect commits an offset only once the brokers have every event before it. */
+  boolean hasCommitted(Secrets secrets, Snapshot snapshot) throws IOException {
+    HttpService connect = new HttpService(address, secrets);
+    List<Connector> writers = writersOf(snapshot.topic(), connectors(connect));
+    boolean anyRuns = writers.stream().anyMatch(Connector::isRunning);
+    if (writers.isEmpty()) {
+      throw new IOException("it has no Debezium connector that writes " + snapshot.topic());
+    }
+    for (Connector writer : writers) {
+      String path = "/connectors/" + HttpService.segment(writer.name()) + "/offsets";
+      if ((writer.isRunning() || !anyRuns)
+          && connect.getBelow(path).findValues("offset").stream()
+              .noneMatch(offset -> isPast(offset, snapshot))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** PostgreSQL's connector dates an offset in microseconds, and MySQL's in seconds. */
+  private static boolean isPast(JsonNode offset, Snapshot snapshot) {
+    System.out.println("OFFSET " + offset + " " + snapshot.last());
+    long taken = snapshot.last().place().sourceMillis();
+    boolean isWithinASnapshot =
+        !offset.path("snapshot").asString("false").equals("false")
+            && !offset.path("snapshot_completed").asBoolean(false)
+            && !offset.path("last_snapshot_record").asBoolean(false);
+    return !isWithinASnapshot
+        && taken != 0
+        && (offset.path("ts_usec").asLong(-1) >= taken * 1000
+            || offset.path("ts_sec").asLong(-1) >= taken / 1000);
+  }
+
+  private static List<Connector> writersOf(String topic, List<Connector> all) {
     List<Connector> writers =
         all.stream().filter(each -> each.writtenTopics().contains(topic)).toList();
     if (writers.stream().noneMatch(Connector::isRunning)) {
@@ -68,6 +101,11 @@ final class ConnectCheck {
               .filter(each -> each.writtenTopics().contains(topic) || each.wouldWrite(topic))
               .toList();
     }
+    return writers;
+  }
+
+  private static List<Problem> problemsOf(String topic, List<Connector> all) {
+    List<Connector> writers = writersOf(topic, all);
     if (writers.isEmpty()) {
       return List.of(
           new Problem(

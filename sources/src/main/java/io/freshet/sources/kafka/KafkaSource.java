@@ -98,6 +98,8 @@ public final class KafkaSource implements Source {
   final PaddedIds paddedIds;
   final boolean isOnlyWriter;
   final boolean mayMissLives;
+  final boolean isDebezium;
+  final @Nullable ConnectCheck connectCheck;
   final String name;
 
   /** The most that may read its partitions at once. */
@@ -109,8 +111,6 @@ public final class KafkaSource implements Source {
   private final PartitionErrands lent = new PartitionErrands(this);
   private final Map<String, String> properties;
   private final Setting block;
-  private final @Nullable ConnectCheck connectCheck;
-  private final boolean isDebezium;
 
   /**
    * @throws InvalidInputException naming the cause and the place

@@ -135,19 +135,18 @@ record OutdatedLetters(KafkaSource source, Context context, DeadLetters letters)
     if (!letter.hasMark(MARK) || target == null || removes || (mayHide && change == null)) {
       return reading;
     }
-    ReadEvent read = (ReadEvent) reading.event();
-    Reading withdrawal =
-        Reading.of(
-            new ReadEvent(
-                read.event(),
-                read.inStream(),
-                Set.of(Trait.ROW_IS_GONE),
-                UnsureNulls.NONE,
-                null,
-                null),
-            new Change.Withdraw(target.id(), target.group(), null, null));
+    Reading withdrawal = withdrawalOf(reading, target);
     Reading first = mayHide ? reading : reading.first();
     return first == null ? withdrawal : withdrawal.after(first);
+  }
+
+  /** Ends the row that an event has brought, at that event's own place. */
+  static Reading withdrawalOf(Reading reading, Target target) {
+    ReadEvent read = (ReadEvent) reading.event();
+    return Reading.of(
+        new ReadEvent(
+            read.event(), read.inStream(), Set.of(Trait.ROW_IS_GONE), UnsureNulls.NONE, null, null),
+        new Change.Withdraw(target.id(), target.group(), null, null));
   }
 
   /** Names what such a withdrawal ends: nothing but the letter's own row, or an earlier state. */

@@ -138,6 +138,11 @@ final class PartitionErrands {
     private final Map<TopicPartition, Progress> progress = new HashMap<>();
     private final Set<TopicPartition> left = new HashSet<>();
 
+    /** Where the partitions were known to end when {@link #floors} was loaded. */
+    private final Map<TopicPartition, Long> knownEnds = new HashMap<>();
+
+    private Floors floors = Floors.NONE;
+
     Turn(Resting reader, Sink sink, Context context, Activity activity, List<Spot> starts) {
       consumer = reader.consumer();
       limit = reader.limit();
@@ -194,6 +199,9 @@ final class PartitionErrands {
         leave(partition);
         return;
       }
+      if (source.isDebezium && reached.offset() > knownEnds.getOrDefault(partition, 0L)) {
+        loadFloors(partition, reached.offset());
+      }
       Decoder decoder =
           new Decoder(
               source,
@@ -210,6 +218,12 @@ final class PartitionErrands {
       at.moveTo(reached);
     }
 
+    /** The sweep of a floor that is raised later waits for all that the partition holds now. */
+    private void loadFloors(TopicPartition partition, long reached) throws InterruptedException {
+      knownEnds.put(partition, reached + consumer.currentLag(partition).orElse(0));
+      floors = Floors.load(context, source);
+    }
+
     private boolean stageIfPlain(Decoder.Decoded decoded, long sentAt, Progress at)
         throws InterruptedException {
       KafkaEvent event = decoded.event();
@@ -221,7 +235,8 @@ final class PartitionErrands {
         return false;
       }
       ReadEvent read = (ReadEvent) decoded.reading().event();
-      if (read.is(ReadEvent.Trait.OF_SNAPSHOT) && !snapshots.knowsAllOf(read, sentAt)) {
+      if (floors.above(source, read) != null
+          || (read.is(ReadEvent.Trait.OF_SNAPSHOT) && !snapshots.knowsAllOf(read, sentAt))) {
         return false;
       }
       at.after(read, event.key());

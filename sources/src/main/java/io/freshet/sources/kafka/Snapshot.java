@@ -43,6 +43,11 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
     return first.onDemand() || last.onDemand();
   }
 
+  /** By the database's clock. */
+  boolean wasTakenBefore(long millis) {
+    return last.place().sourceMillis() != 0 && last.place().latestMillis() < millis;
+  }
+
   boolean mayHaveLostRowsIn(Gap gap) {
     return !isMove(gap) && gap.openedAtMillis() >= Math.min(first.sentAt(), first.readAt());
   }

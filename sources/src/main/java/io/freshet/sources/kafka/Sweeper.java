@@ -1,5 +1,8 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.ItemId;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.DeadLetters;
@@ -9,12 +12,12 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.kafka.common.TopicPartition;
@@ -29,13 +32,7 @@ final class Sweeper {
   private static final Duration IDLE = Duration.ofMillis(200);
   private static final long LOOK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** An event may reach its partition so much sooner than earlier ones reach theirs. */
-  private static final long STRAGGLERS_MILLIS = 10_000;
-
   private static final int PAGE = 100;
-
-  /** A truncation that is swept once more, for the rows that were still on their way. */
-  private record Repeat(Truncation truncation, long atNanos) {}
 
   final SnapshotLog snapshots;
 
@@ -50,8 +47,8 @@ final class Sweeper {
   private final AtomicLong calls = new AtomicLong();
   private final AtomicLong choresRead = new AtomicLong(1);
   private final Lock namelessLock = new ReentrantLock();
-  private final Queue<Snapshot> postponed = new ConcurrentLinkedQueue<>();
-  private final Queue<Repeat> repeats = new ArrayDeque<>();
+  private final Queue<SnapshotArrival> postponed = new ConcurrentLinkedQueue<>();
+  private final AtomicReference<@Nullable Floors> floors = new AtomicReference<>();
   private volatile long answered;
   private volatile long choresSettled;
   private volatile long namelessSettled;
@@ -118,10 +115,27 @@ final class Sweeper {
     }
   }
 
+  Floors floors() throws InterruptedException {
+    if (floors.get() == null) {
+      floors.compareAndSet(null, Floors.load(context, source));
+    }
+    return requireNonNull(floors.get());
+  }
+
+  /** Does for rows that came after a truncation's sweep what that would have done. */
+  void sweepUnder(Floors.Floor floor, Set<ItemId> ids, Topics topics) throws InterruptedException {
+    Truncation truncation = Truncation.of(floor, source, topics);
+    endLetters(truncation);
+    reloads.sweep(truncation).runOver(ids);
+  }
+
   /** What it has yet to do; null if nothing. */
   @Nullable String work() {
-    if (choresSettled < choresRead.get() || !postponed.isEmpty()) {
+    if (choresSettled < choresRead.get()) {
       return "looking for rows that were truncated, or deleted without their ids, or that a snapshot lacks";
+    }
+    if (!postponed.isEmpty()) {
+      return "a snapshot lacks rows, which may still be on their way to a quiet partition";
     }
     return isOwed() ? "looking for deletes that were compacted away unread" : null;
   }
@@ -142,6 +156,7 @@ final class Sweeper {
       }
       mayBeAsking |= doChores();
       if (looks) {
+        mayBeAsking |= settlePostponed();
         mayBeAsking |= reloads.fromLookup();
         lookAt = System.nanoTime() + LOOK_GAP_NANOS;
       }
@@ -177,18 +192,6 @@ final class Sweeper {
       settleSnapshots();
       choresSettled = read;
     }
-    Snapshot due = postponed.peek();
-    if (due != null && !isEarly(due, System.currentTimeMillis())) {
-      awaitOtherPartitions();
-      settle(due, false);
-      postponed.remove();
-      hasWork = true;
-    }
-    if (!repeats.isEmpty() && System.nanoTime() - repeats.element().atNanos() > 0) {
-      awaitOtherPartitions();
-      var _ = reloads.sweep(repeats.element().truncation()).run(Sweep.Scope.GONE);
-      repeats.remove();
-    }
     if (call > answered) {
       reloads.fromCompactedTopics(false);
       answered = call;
@@ -196,33 +199,33 @@ final class Sweeper {
     return hasWork;
   }
 
+  /** One that is postponed is not yet noted as judged, so a start finds it again. */
   private void settleSnapshots() throws InterruptedException {
     Set<Snapshot.Marker> ends = snapshots.unjudgedEnds();
     if (!ends.isEmpty()) {
-      long now = System.currentTimeMillis();
       awaitOtherPartitions();
       for (Snapshot snapshot : snapshots.endingAt(ends)) {
-        if (postponed.isEmpty()) {
-          settle(snapshot, isEarly(snapshot, now));
-        } else if (!postponed.contains(snapshot)) {
-          // They keep their order, since the one that is judged last stays noted.
-          postponed.add(snapshot);
+        // They keep their order, since the one that is judged last stays noted.
+        if (postponed.isEmpty() && reloads.fromSnapshot(snapshot, snapshots, false, true)) {
+          snapshots.noteJudged(snapshot);
+        } else if (postponed.stream().noneMatch(each -> each.snapshot.equals(snapshot))) {
+          postponed.add(new SnapshotArrival(source, activity, snapshot));
         }
       }
     }
   }
 
-  /** One that waits is not yet noted as judged, so a start finds it again. */
-  private void settle(Snapshot snapshot, boolean isEarly) throws InterruptedException {
-    if (reloads.fromSnapshot(snapshot, snapshots, false, isEarly)) {
-      snapshots.noteJudged(snapshot);
-    } else {
-      postponed.add(snapshot);
+  /** Says whether it has settled one. */
+  private boolean settlePostponed() throws InterruptedException {
+    SnapshotArrival next = postponed.peek();
+    if (next == null || !next.isComplete()) {
+      return false;
     }
-  }
-
-  private static boolean isEarly(Snapshot snapshot, long nowMillis) {
-    return nowMillis - snapshot.last().readAt() < STRAGGLERS_MILLIS;
+    awaitOtherPartitions();
+    var _ = reloads.fromSnapshot(next.snapshot, snapshots, false, false);
+    snapshots.noteJudged(next.snapshot);
+    postponed.remove();
+    return true;
   }
 
   /** The event waits as a dead letter until its rows are withdrawn, so it outlasts a crash. */
@@ -236,7 +239,7 @@ final class Sweeper {
         for (Letter letter : page) {
           Event event = source.reread(context, List.of(letter)).getFirst().event();
           if (letter.group() == source.group.id() && event instanceof ReadEvent truncation) {
-            settle(Truncation.of(truncation, source, topics), approved);
+            settle(truncation, topics, approved);
           }
           letters.remove(List.of(letter));
         }
@@ -244,24 +247,32 @@ final class Sweeper {
     }
   }
 
-  private void settle(Truncation truncation, boolean approved) throws InterruptedException {
-    new OutdatedLetters(source, context, letters)
-        .afterTruncation(row -> truncation.judge(row) == Evidence.Verdict.GONE);
+  private void settle(ReadEvent event, Topics topics, boolean approved)
+      throws InterruptedException {
+    Truncation truncation = Truncation.of(event, source, topics);
+    if (truncation.ofTopic().size() > 1) {
+      floors.set(Floors.raise(context, source, event));
+      // An event that any reader has taken without the floor is in its partition by now.
+      awaitOtherPartitions();
+    }
+    endLetters(truncation);
     Sweep.Tally tally =
         reloads.sweep(truncation).run(approved ? Sweep.Scope.GONE_AND_UNSURE : Sweep.Scope.GONE);
-    if (!approved && truncation.ofTopic().size() > 1) {
-      repeats.add(new Repeat(truncation, System.nanoTime() + STRAGGLERS_MILLIS * 1_000_000));
-    }
     if (!approved && tally.unsure() > 0) {
-      questions.askAboutTruncation(truncation.event());
+      questions.askAboutTruncation(event);
     }
     if (!approved && truncation.isOfUnlistedTable()) {
       gaps.report(
-          "unlisted:" + truncation.event().event().position(),
-          truncation.event(),
+          "unlisted:" + event.event().position(),
+          event,
           "a table that is not among the source's tables was truncated. If it is one of them under a"
               + " new name, send this event again with the old name. Then discard this letter");
     }
+  }
+
+  private void endLetters(Truncation truncation) throws InterruptedException {
+    new OutdatedLetters(source, context, letters)
+        .afterTruncation(row -> truncation.judge(row) == Evidence.Verdict.GONE);
   }
 
   /** An event is in one partition, and the rows before it may still be unread in the others. */

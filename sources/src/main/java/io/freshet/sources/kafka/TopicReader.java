@@ -55,6 +55,7 @@ final class TopicReader {
   private final Sweeper sweeper;
   private final Gaps gaps;
   private final Sink sink;
+  private final LateRows lateRows;
   private final Bases bases;
   private final StoredCheck check;
   private final Damage damage = new Damage();
@@ -82,6 +83,7 @@ final class TopicReader {
     this.gaps = gaps;
     behindSnapshot = new BehindSnapshot(source.reader, MAX_WAITING_BYTES);
     sink = new Sink(context, Origin.live(activity.name()), activity);
+    lateRows = new LateRows(source, context, activity, sweeper, sink);
     bases = new Bases(source, activity.secrets());
     check = new StoredCheck(context, source.group, sweeper::callFor, bases);
     limit = new PollLimit(source.pollsMany());
@@ -96,6 +98,7 @@ final class TopicReader {
   void run() throws InterruptedException {
     Admin admin = source.admin(activity.secrets());
     try (sink;
+        lateRows;
         bases;
         lender;
         Topics topics = new Topics(admin, source.topics, activity);
@@ -104,7 +107,7 @@ final class TopicReader {
       Map<TopicPartition, OffsetAndMetadata> skippedFrom = Map.of();
       while (!topics.haveChanged() && !behindSnapshot.mustReadAgain() && !mustPollFewer) {
         List<Reading> readings = poll(topics);
-        Future<?> staged = stageInTheirTurn(readings, ends);
+        Future<?> staged = stageInTheirTurn(readings, topics, ends);
         if (behindSnapshot.beginsToSkip()) {
           skippedFrom = offsets();
         }
@@ -299,32 +302,32 @@ final class TopicReader {
   }
 
   /** The future completes once all that has passed is durable. */
-  private Future<?> stageInTheirTurn(List<Reading> readings, TopicEnds ends)
+  private Future<?> stageInTheirTurn(List<Reading> readings, Topics topics, TopicEnds ends)
       throws InterruptedException {
     for (List<Reading> part : BehindSnapshot.parts(readings)) {
       List<Target> targets = behindSnapshot.toRead(part);
       if (!targets.isEmpty()) {
         sink.flush();
       }
-      stage(behindSnapshot.passed(part, Target.read(context, targets, cell -> cell)));
+      stage(behindSnapshot.passed(part, Target.read(context, targets, cell -> cell)), topics);
     }
     if (!behindSnapshot.isEmpty()) {
-      stage(behindSnapshot.overdue(System.nanoTime(), ends.readUpTo(consumer)));
+      stage(behindSnapshot.overdue(System.nanoTime(), ends.readUpTo(consumer)), topics);
     }
     return sink.send();
   }
 
-  private void stage(List<Reading> readings) throws InterruptedException {
+  private void stage(List<Reading> readings, Topics topics) throws InterruptedException {
     int from = 0;
     for (int creation : creationsThatMayFollowANamelessDelete(readings)) {
-      take(readings.subList(from, creation));
+      take(readings.subList(from, creation), topics);
       from = creation;
       if (sweeper.mayHaveNamelessDeletes()) {
         sink.flush();
         sweeper.settleNamelessDeletes();
       }
     }
-    take(readings.subList(from, readings.size()));
+    take(readings.subList(from, readings.size()), topics);
   }
 
   private List<Integer> creationsThatMayFollowANamelessDelete(List<Reading> readings)
@@ -346,17 +349,13 @@ final class TopicReader {
     return reading.event() instanceof ReadEvent read && read.isChore();
   }
 
-  private void take(List<Reading> readings) throws InterruptedException {
+  private void take(List<Reading> readings, Topics topics) throws InterruptedException {
     for (List<Reading> left = readings; !left.isEmpty(); ) {
       List<Reading> part = left.subList(0, StoredCheck.together(left));
       if (part.stream().anyMatch(StoredCheck::isNeeded)) {
         sink.flush();
       }
-      for (Reading reading : source.paddedIds.passed(context, check.passed(part))) {
-        for (Reading each : reading.parts()) {
-          sink.take(each);
-        }
-      }
+      lateRows.take(source.paddedIds.passed(context, check.passed(part)), topics);
       left = left.subList(part.size(), left.size());
     }
     if (readings.stream().anyMatch(TopicReader::isChore)) {

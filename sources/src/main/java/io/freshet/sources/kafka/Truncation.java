@@ -23,18 +23,26 @@ import tools.jackson.databind.JsonNode;
  * @param ofTopic the streams of the event's topic
  * @param listed the tables that the source lists, as places name them
  */
-record Truncation(ReadEvent event, Set<Long> ofTopic, Set<Integer> listed) implements Evidence {
+record Truncation(Change.Place place, Set<Long> ofTopic, Set<Integer> listed) implements Evidence {
   /** What a table's name is made of, from its last part to its first. */
   private static final List<String> NAME_PARTS = List.of("table", "schema", "db", "name");
 
   static Truncation of(ReadEvent event, KafkaSource source, Topics topics) {
     return new Truncation(
-        event,
+        event.inStream(),
         topics.streams(event.event().topic()::equals).keySet(),
         source.tables.stream()
             .map(name -> source.reader.read(renamed(event.event(), name)).event())
             .map(other -> requireNonNull(other.inStream()).table())
             .collect(Collectors.toSet()));
+  }
+
+  /** For the ids of late rows, which are all of the floor's own table. */
+  static Truncation of(Floors.Floor floor, KafkaSource source, Topics topics) {
+    return new Truncation(
+        floor.place(),
+        topics.streams(floor.topic()::equals).keySet(),
+        source.tables.isEmpty() ? Set.of() : Set.of(floor.place().table()));
   }
 
   /** A listed name takes the parts that it leaves out from the event. */
@@ -52,7 +60,7 @@ record Truncation(ReadEvent event, Set<Long> ofTopic, Set<Integer> listed) imple
 
   /** Whether the truncated table may be a listed one under a new name. */
   boolean isOfUnlistedTable() {
-    return !listed.isEmpty() && !listed.contains(event.inStream().table());
+    return !listed.isEmpty() && !listed.contains(place.table());
   }
 
   @Override
@@ -66,19 +74,17 @@ record Truncation(ReadEvent event, Set<Long> ofTopic, Set<Integer> listed) imple
 
   /** The place of a snapshot's row has no position, so the cell tells how far its row has come. */
   private boolean hasComePastIt(Change.Place row, Lineage.Logged logged) {
-    long readBy = row.sourceMillis() + (row.hasRoundedTime() ? 999 : 0);
     return row.sourcePosition() == 0
-        && event.inStream().sourcePosition() != 0
-        && (row.madeAt(logged.millis(), logged.position()).wasMadeAfter(event.inStream())
-            || row.madeAt(readBy, logged.snapshot()).wasMadeAfter(event.inStream()));
+        && place.sourcePosition() != 0
+        && (row.madeAt(logged.millis(), logged.position()).wasMadeAfter(place)
+            || row.madeAt(row.latestMillis(), logged.snapshot()).wasMadeAfter(place));
   }
 
   Verdict judge(Change.Place row) {
-    Change.Place truncation = event.inStream();
-    if (truncation.isBefore(row) || row.wasMadeAfter(truncation)) {
+    if (place.isBefore(row) || row.wasMadeAfter(place)) {
       return Verdict.KEPT;
     }
-    if (row.table() != truncation.table()) {
+    if (row.table() != place.table()) {
       boolean isInTopic = ofTopic.contains(row.stream());
       if (listed.contains(row.table()) || (!isInTopic && row.table() != 0)) {
         return Verdict.KEPT;
@@ -87,13 +93,13 @@ record Truncation(ReadEvent event, Set<Long> ofTopic, Set<Integer> listed) imple
         return Verdict.UNSURE;
       }
     }
-    return row.liesBefore(truncation) || truncation.wasMadeAfter(row)
+    return row.liesBefore(place) || place.wasMadeAfter(row)
         ? Verdict.GONE
         : Verdict.UNSURE;
   }
 
   @Override
   public Change stating(Change.Withdraw withdrawal, Cell cell) {
-    return event.placed(withdrawal);
+    return new Change.Placed(withdrawal, place);
   }
 }

@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public record Sweep(
     Context context, Activity activity, GroupSpec group, Evidence evidence, Standing standing) {
   private static final int ROWS_PER_PAGE = 10_000;
   private static final int WITHDRAWALS_AT_ONCE = 1000;
+  private static final int ANY_SHARD = -1;
 
   /** What a pass withdraws. */
   public enum Scope {
@@ -104,16 +106,37 @@ public record Sweep(
     Staging.Page rows =
         Task.await(
             context.staging().scanMarks(cursor.shard(), group.id(), cursor.from(), ROWS_PER_PAGE));
+    Map<ItemId, Row> named = new LinkedHashMap<>();
+    for (Staging.Item item : rows.items()) {
+      // An item's copy of its parent follows the parent by itself.
+      if ((group.link() != null) == (item.parentName() != null)) {
+        named.put(requireNonNullElse(item.parentName(), item.id()), item.row());
+      }
+    }
+    return new Page(sweep(named, cursor.shard(), scope), after(cursor.shard(), rows));
+  }
+
+  /** Withdraws what is gone among these ids alone. The evidence must not go by shards. */
+  public void runOver(Set<ItemId> ids) throws InterruptedException {
+    Map<ItemId, Row> rows = new LinkedHashMap<>();
+    Target.read(context, ids.stream().map(id -> new Target(id, group.id())).toList())
+        .forEach((target, row) -> rows.put(target.id(), row));
+    var _ = sweep(rows, ANY_SHARD, Scope.GONE);
+  }
+
+  private Tally sweep(Map<ItemId, Row> rows, int shard, Scope scope)
+      throws InterruptedException {
     Multiset<Verdict> verdicts = HashMultiset.create();
     Map<ItemId, Cell> gone = new LinkedHashMap<>();
-    for (Staging.Item item : rows.items()) {
-      Cell cell = item.row().cell(group.id());
-      if (!isRowOfGroup(item)) {
+    for (Map.Entry<ItemId, Row> row : rows.entrySet()) {
+      // A tombstone may keep another group's row for the id's next item.
+      if (owns() && row.getValue().isDeleted()) {
         continue;
       }
-      ItemId id = requireNonNullElse(item.parentName(), item.id());
+      ItemId id = row.getKey();
+      Cell cell = row.getValue().cell(group.id());
       if (cell.owed() != null || Context.claimsRow(group, owns(), cell)) {
-        Verdict verdict = evidence.judge(id, cell, cursor.shard());
+        Verdict verdict = evidence.judge(id, cell, shard);
         verdicts.add(verdict);
         if (verdict == Verdict.GONE
             || (verdict == Verdict.UNSURE && scope == Scope.GONE_AND_UNSURE)) {
@@ -129,12 +152,8 @@ public record Sweep(
         withdraw(ImmutableMap.copyOf(some));
       }
     }
-    return new Page(
-        new Tally(
-            verdicts.count(Verdict.KEPT),
-            verdicts.count(Verdict.GONE),
-            verdicts.count(Verdict.UNSURE)),
-        after(cursor.shard(), rows));
+    return new Tally(
+        verdicts.count(Verdict.KEPT), verdicts.count(Verdict.GONE), verdicts.count(Verdict.UNSURE));
   }
 
   private @Nullable Cursor after(int shard, Staging.Page rows) throws InterruptedException {
@@ -142,15 +161,6 @@ public record Sweep(
       return new Cursor(shard, rows.next());
     }
     return context.hasShard(shard + 1) ? new Cursor(shard + 1, null) : null;
-  }
-
-  /**
-   * An item's copy of its parent follows the parent by itself. A tombstone may keep another group's
-   * row for the id's next item.
-   */
-  private boolean isRowOfGroup(Staging.Item item) {
-    return (group.link() != null) == (item.parentName() != null)
-        && !(owns() && item.row().isDeleted());
   }
 
   /**

@@ -110,7 +110,7 @@ public final class LogOrder {
     }
     long latest = Math.max(held.sourceMillis(), last.millis());
     boolean isEarlier =
-        millis + (place.hasRoundedTime() ? 999 : 0) < latest
+        place.latestMillis() < latest
             || (millis <= latest && isBelowLastChange());
     boolean isPassed =
         Math.max(event.position(), event.commit()) <= Math.max(last.position(), last.snapshot());

@@ -134,6 +134,10 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
                   cell, "the item has been written since this delete, which names no version");
           case Change.DeleteLatest _ -> withFloors(new WriteRules(step).decideByVersions(stated));
           case Change.Delete delete -> delete(delete, cell);
+          case Change.Withdraw withdraw when endsItsOwnEvent(withdraw, cell) ->
+              decide(
+                  change.around(
+                      new Change.Withdraw(change.id(), cell.group(), cell.version(), null)));
           case Change.Amend amend
               when (cell.marks().gone() && amend.version().isAfter(cell.latest()))
                   || startsAgain(change, amend, cell) ->
@@ -152,6 +156,14 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
             && deletedAt == null
             && !place.isAt(cell.marks().lastCreation());
     return mayBeAheadOfADelete ? new Inheritance(step).afterCreation(decision) : decision;
+  }
+
+  /** A withdrawal that has examined nothing is for the value that its own event has just left. */
+  private boolean endsItsOwnEvent(Change.Withdraw withdraw, Cell cell) {
+    return step.edition().isSince05()
+        && withdraw.examined() == null
+        && cell.version() != null
+        && place.isAt(cell.marks().valueAt());
   }
 
   private Decision withFloors(Decision deleted) {

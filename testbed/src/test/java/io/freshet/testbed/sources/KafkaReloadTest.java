@@ -9,7 +9,9 @@ import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.staging.Origin;
+import io.freshet.model.json.Json;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,6 +64,72 @@ class KafkaReloadTest extends KafkaFixture {
 
     assertThat(shown("gone", "late")).containsExactly("withdrawn", "{}");
     assertThat(rig.appliedTo("late")).noneMatch(Change.Withdraw.class::isInstance);
+  }
+
+  @Test
+  void rowsThatTrickleInLongAfterTheLastAreNeverWithdrawn() throws Exception {
+    start(CATALOG);
+    snapshot("a", "late", "b", "c", "d", "gone");
+    settle();
+    snapshot("a", "b", "c", "e", "d");
+    for (int i = 0; i < 15; i++) {
+      row(1, "true", "slow" + i);
+      Thread.sleep(1000);
+    }
+    assertThat(rig.sources.wholeAsOfNanos()).isEmpty();
+    row(1, "true", "late");
+    settle();
+
+    assertThat(shown("gone", "late")).containsExactly("withdrawn", "{}");
+    assertThat(rig.appliedTo("late")).noneMatch(Change.Withdraw.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sweepThatCanAskConnectWaitsForItsOffsetOrALaterChange(boolean commits) throws Exception {
+    AtomicReference<String> offset = new AtomicReference<>("{'ts_usec':1001000}");
+    AtomicLong asked = new AtomicLong();
+    try (JsonServer connect =
+        new JsonServer(request -> {
+          String reply = "{'c':{'info':{'config':{'topic.prefix':'c'}},'topics':['%s']}}".formatted(topic);
+          if (request.uri().endsWith("/offsets")) {
+            reply = "{'offsets':[{'offset':" + offset.get() + "}]}";
+            asked.incrementAndGet();
+          }
+          return new JsonServer.Reply(200, Json.MAPPER.readTree(reply.replace('\'', '"')));
+        })) {
+      start(CATALOG + ", connect: {url: '" + connect.url() + "'}");
+      snapshot("a", "late", "b", "c", "d", "gone");
+      settle();
+      snapshot("a", "b", "c", "e", "d");
+      Rig.eventually(() -> assertThat(asked).hasValueGreaterThan(6));
+      offset.set("{'ts_usec':1002000,'snapshot':'INITIAL','snapshot_completed':false}");
+      Rig.eventually(() -> assertThat(asked).hasValueGreaterThan(12));
+      assertThat(rig.sources.wholeAsOfNanos()).isEmpty();
+      row(1, "true", "late");
+      producer.flush();
+      if (commits) {
+        offset.set("{'ts_usec':1002000}");
+      } else {
+        insert(1, "later");
+      }
+      settle();
+
+      assertThat(shown("gone", "late")).containsExactly("withdrawn", "{}");
+      assertThat(rig.appliedTo("late")).noneMatch(Change.Withdraw.class::isInstance);
+    }
+  }
+
+  @Test
+  void rowThatComesAfterTheSweepIsServedAgain() throws Exception {
+    start(CATALOG);
+    snapshot("a", "late", "b", "c");
+    settle();
+    snapshot("a", "c", "b");
+    rig.expect("late", "catalog", "withdrawn");
+    row(1, "true", "late");
+
+    rig.expect("late", "catalog", "{}");
   }
 
   @Test

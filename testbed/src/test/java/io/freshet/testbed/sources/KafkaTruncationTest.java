@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.sources.DeadLetter;
+import io.freshet.model.config.GroupSpec;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import tools.jackson.databind.JsonNode;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,18 +38,84 @@ class KafkaTruncationTest extends KafkaFixture {
     settle();
   }
 
-  @Test
-  void earlierRowThatReachesItsPartitionAfterTheSweepIsWithdrawnToo() {
-    start(CATALOG);
-    change(0, "c", 1, "early", "'title':null");
-    send(0, null, "{'op':'t','source':{'lsn':3,'ts_ms':3}}");
-    rig.expect("early", "catalog", "withdrawn");
-    awaitCaughtUp();
-    change(1, "c", 2, "late", "'title':null");
-    change(1, "c", 4, "later", "'title':null");
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog", "verdict"})
+  void earlierRowThatComesAfterTheSweepAndARestartIsNeverServed(String group) {
+    String settings = CATALOG.replace("catalog", group);
+    String row =
+        group.equals("catalog") ? "'title':'shown','body':'%s'" : "'state':'shown','reason':'%s'";
+    start(settings);
+    truncateAt(10);
+    truncateAt(1);
+    restart(yaml(settings));
+    List<String> states = new CopyOnWriteArrayList<>();
+    rig.afterEachChange = _ -> states.add(rig.shown("late", group));
+    change(1, "c", 2, "late", row.formatted("first"));
+    change(1, "u", 3, "late", row.formatted("second"));
+    change(1, "u", 4, "late", row.formatted("__debezium_unavailable_value"));
+    change(1, "c", 5, "again", row.formatted("old"));
+    change(1, "c", 11, "again", row.formatted("new"));
+    settle();
+    readAgain(settings);
 
-    rig.expect("late", "catalog", "withdrawn");
-    assertThat(rig.shown("later", "catalog")).isEqualTo("{}");
+    assertThat(states).isNotEmpty().noneMatch(state -> state.contains("shown"));
+    assertThat(rig.shown("late", group)).isEqualTo(group.equals("catalog") ? "withdrawn" : "{}");
+    assertThat(rig.shown("again", group)).contains("new");
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @Test
+  void lateDeleteTakedownAndPardonCountAsIfTheyHadComeInTime() {
+    start(CATALOG.replace("catalog", "verdict"));
+    truncateAt(10);
+    change(1, "c", 1, "hidden", "'state':'taken_down','reason':null");
+    change(1, "c", 2, "pardoned", "'state':'taken_down','reason':null");
+    change(1, "c", 3, "deleted", "'state':'taken_down','reason':null");
+    settle();
+    change(1, "u", 4, "pardoned", "'state':'ok','reason':null");
+    change(1, "d", 5, "deleted", "'state':null,'reason':null");
+    settle();
+
+    assertThat(rig.shown("hidden", "verdict")).contains("taken_down");
+    assertThat(rig.letters("events")).hasSize(3).allMatch(it -> it.reason().contains("it stands"));
+    System.out.println("LATE " + rig.shown("pardoned", "verdict") + rig.shown("deleted", "verdict"));
+  }
+
+  @Test
+  void floorSparesOtherTablesANewLogAndASnapshotOfTheSameSecond() {
+    start(CATALOG + ", tables: [videos, films]");
+    String row =
+        "{'op':'%s','after':{'id':'%s','title':null},'source':{'table':'%s','lsn':%d,'ts_ms':%d}}";
+    send(0, null, row.formatted("t", "", "videos", 50, 5500));
+    settle();
+    send(1, null, row.formatted("r", "copied before", "videos", 49, 4000));
+    send(1, null, row.formatted("c", "film", "films", 49, 4000));
+    send(1, null, row.formatted("r", "copied after", "videos", 50, 5000));
+    send(1, null, row.formatted("c", "moved", "videos", 1, 9001));
+    settle();
+
+    assertThat(shown("copied before", "film", "copied after", "moved"))
+        .containsExactly("withdrawn", "{}", "{}", "{}");
+  }
+
+  @Test
+  void backupHoldsTheFloor() throws Exception {
+    start(CATALOG);
+    truncateAt(10);
+    GroupSpec group = rig.node.configuration().group("catalog");
+    JsonNode saved = rig.sources.backups().floors(group).orElseThrow();
+    rig.node.metadata().delete("sources/floors/" + group.id()).join();
+    rig.sources.backups().restoreFloors("catalog", saved);
+    restart(yaml(CATALOG));
+    change(1, "c", 2, "late", "'title':null");
+    settle();
+
+    assertThat(shown("late")).containsOnly("withdrawn");
+  }
+
+  private void truncateAt(int position) {
+    send(0, null, "{'op':'t','source':{'lsn':%d,'ts_ms':%1$d}}".formatted(position));
+    settle();
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source on the topics that a real Debezium fills from a real database. */
@@ -104,9 +105,9 @@ class RealDebeziumTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"postgres", "mysql"})
-  void secondSnapshotWithdrawsARowThatWentInSilence(String kind) throws Exception {
-    String name = kind + "_again";
+  @CsvSource({"postgres, false", "mysql, false", "postgres, true", "mysql, true"})
+  void secondSnapshotWithdrawsARowThatWentInSilence(String kind, boolean asksConnect) throws Exception {
+    String name = kind + "_again_" + asksConnect;
     try (CapturedDatabase database =
         kind.equals("mysql") ? new CapturedMySql() : new CapturedPostgres()) {
       String rows = "insert into items values ('a', 'x'), ('b', 'x'), ('c', 'x')";
@@ -118,7 +119,8 @@ class RealDebeziumTest {
       broker.createTopic(topic, 3);
       Map<String, String> settings = Map.of("snapshot.mode", "always");
       connect.capture(name, database, settings);
-      try (Rig rig = startOn(topic)) {
+      String address = asksConnect ? ", connect: {url: '" + connect.url() + "'}" : "";
+      try (Rig rig = startOn(topic, address)) {
         rig.expect("gone", "catalog", "{'title':'x'}");
         connect.remove(name);
         database.execute("truncate table items; " + rows);
@@ -136,14 +138,18 @@ class RealDebeziumTest {
   }
 
   private Rig startOn(String topic) {
+    return startOn(topic, "");
+  }
+
+  private Rig startOn(String topic, String more) {
     String yaml =
         """
         owner: catalog
         groups: {catalog: {fields: {title: text}}}
         sources:
-          items: {type: kafka, brokers: "%s", topic: %s, group: catalog, format: debezium}
+          items: {type: kafka, brokers: "%s", topic: %s, group: catalog, format: debezium%s}
         """
-            .formatted(broker.address(), topic);
+            .formatted(broker.address(), topic, more);
     return new Rig(yaml, folder).start();
   }
 

@@ -91,6 +91,40 @@ class SpreadReadingTest {
     }
   }
 
+  @Test
+  void noReaderServesARowFromBeforeATruncationThatIsLongDone() throws IOException {
+    try (KafkaBroker broker = new KafkaBroker();
+        KafkaProducer<String, String> producer = broker.producer();
+        LocalCluster cluster = start();
+        Http http = new Http(cluster.urls(), Duration.ofSeconds(30))) {
+      broker.createTopic("items", 6);
+      long early = position;
+      position += 1_000_000;
+      send(producer, "c", -1, "2", "false");
+      addSource(
+          cluster,
+          "{type: kafka, brokers: '%s', topic: items, group: catalog, format: debezium}"
+              .formatted(broker.address()));
+      expectCounts(http, 0, 1);
+      send(producer, "t", 0, "0", "false");
+      expectCounts(http, 0, 0);
+      for (int node = 0; node < cluster.urls().size(); node++) {
+        cluster.kill(node);
+      }
+      IntStream.range(0, ROWS).forEach(id -> send(producer, "c", id, "1", "false"));
+      position = early;
+      IntStream.range(0, 1000).forEach(id -> send(producer, "c", ROWS + id, "2", "false"));
+      producer.flush();
+      for (int node = 0; node < cluster.urls().size(); node++) {
+        cluster.restart(node);
+      }
+      cluster.awaitServing();
+      awaitOtherReader(cluster, http);
+
+      expectCounts(http, ROWS, 0);
+    }
+  }
+
   private void send(
       KafkaProducer<String, String> producer, String op, int id, String value, String snapshot) {
     position += op.equals("r") ? 0 : 100;

@@ -30,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 final class BackupState {
   private static final String CHECKPOINT = "checkpoint";
   private static final String EPOCH = "epoch";
+  private static final String FLOORS = "floors";
   private static final String GAP = "gap";
   private static final String IMPORT = "import";
   private static final String KEY = "key";
@@ -110,6 +111,7 @@ final class BackupState {
         sources
             .completeImport(group)
             .ifPresent(value -> entries.add(new Entry(IMPORT, group.name(), value)));
+        sources.floors(group).ifPresent(value -> entries.add(new Entry(FLOORS, group.name(), value)));
       }
       sources
           .gaps()
@@ -146,6 +148,7 @@ final class BackupState {
         switch (entry.kind()) {
           case CHECKPOINT -> sources.restoreCheckpoint(entry.name(), entry.value());
           case EPOCH -> sources.restoreEpoch(entry.name(), entry.value());
+          case FLOORS -> sources.restoreFloors(entry.name(), entry.value());
           case GAP -> sources.restoreGap(entry.value());
           case IMPORT -> sources.restoreCompleteImport(entry.name(), entry.value());
           case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
@@ -158,7 +161,7 @@ final class BackupState {
                   Names.unknown(
                       "kind",
                       entry.kind(),
-                      List.of(CHECKPOINT, EPOCH, GAP, IMPORT, KEY, LETTER, SPELLING, WRITER)));
+                      List.of(CHECKPOINT, EPOCH, FLOORS, GAP, IMPORT, KEY, LETTER, SPELLING, WRITER)));
         }
       }
       for (Map.Entry<String, List<JsonNode>> source : letters.entrySet()) {

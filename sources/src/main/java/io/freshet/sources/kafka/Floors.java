@@ -1,0 +1,73 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.model.Change;
+import io.freshet.model.LogEvent;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Stored;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last truncation of each table that fills a group, as the control group keeps it. A producer
+ * writes its partitions in no common order, so an earlier event may come at any time after.
+ */
+public record Floors(List<Floor> tables) {
+  static final Floors NONE = new Floors(List.of());
+
+  /** Where a truncation stands in its database's log. */
+  public record Floor(String source, String topic, Change.Place place) {
+    private boolean isOfTable(KafkaSource reader, ReadEvent event) {
+      return source.equals(reader.name)
+          && topic.equals(event.event().topic())
+          && (reader.tables.isEmpty() || place.table() == event.inStream().table());
+    }
+  }
+
+  public static Stored<Floors> stored(Context context, int group) {
+    return new Stored<>(context.metadata(), "sources/floors/" + group, Floors.class);
+  }
+
+  static Floors load(Context context, KafkaSource source) throws InterruptedException {
+    return Objects.requireNonNullElse(stored(context, source.group.id()).get(), NONE);
+  }
+
+  /** Returns once the floor is durable. A copy of an earlier truncation lowers none. */
+  static Floors raise(Context context, KafkaSource source, ReadEvent truncation)
+      throws InterruptedException {
+    return stored(context, source.group.id())
+        .update(now -> Objects.requireNonNullElse(now, NONE).with(source, truncation));
+  }
+
+  private Floors with(KafkaSource source, ReadEvent truncation) {
+    Floor raised = new Floor(source.name, truncation.event().topic(), truncation.inStream());
+    boolean isEarlier =
+        tables.stream()
+            .filter(floor -> floor.isOfTable(source, truncation))
+            .anyMatch(floor -> floor.place.followsInLogOrTime(raised.place));
+    Stream<Floor> others = tables.stream().filter(floor -> !floor.isOfTable(source, truncation));
+    return isEarlier ? this : new Floors(Stream.concat(others, Stream.of(raised)).toList());
+  }
+
+  /** The floor that the event lies under; null if its row may still be there. */
+  @Nullable Floor above(KafkaSource source, ReadEvent event) {
+    LogEvent log = event.log();
+    // Positions start again in a new database, and only a time tells its events from late ones.
+    if (log == null || event.inStream().sourceMillis() == 0) {
+      return null;
+    }
+    for (Floor floor : tables) {
+      if (floor.isOfTable(source, event) && floor.place.wasMadeAfter(latest(event, log))) {
+        return floor;
+      }
+    }
+    return null;
+  }
+
+  /** The place of a snapshot's row has no position, and perhaps a rounded time. */
+  private static Change.Place latest(ReadEvent event, LogEvent log) {
+    Change.Place place = event.inStream();
+    return log.isOfSnapshot() ? place.madeAt(place.latestMillis(), log.position()) : place;
+  }
+}

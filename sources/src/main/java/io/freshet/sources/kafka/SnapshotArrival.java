@@ -1,0 +1,97 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.model.LogEvent;
+import io.freshet.sources.support.Activity;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Finds out when all of a snapshot's rows are in their topic. A producer keeps its order only
+ * within a partition, so the last row speaks for its own alone. Another has its rows once it shows
+ * a later change, and all have once Kafka Connect has committed the snapshot's end.
+ *
+ * <p>Without Connect's address, nothing tells a quiet partition from a stalled one, and silence
+ * must do: see journal/late-partitions.md. One thread uses it.
+ */
+final class SnapshotArrival {
+  private static final long SILENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Brokers that leave a look unanswered for so long may have kept the producer waiting too. */
+  private static final long OUTAGE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** How many of a partition's last offsets a look reads. */
+  private static final int TAIL = 16;
+
+  final Snapshot snapshot;
+
+  private final KafkaSource source;
+  private final Activity activity;
+  private final Set<TopicPartition> unproven;
+  private final Map<TopicPartition, Long> newestRows = new HashMap<>();
+  private long lookedAt = System.nanoTime();
+  private long silentSince = lookedAt;
+
+  SnapshotArrival(KafkaSource source, Activity activity, Snapshot snapshot) {
+    this.source = source;
+    this.activity = activity;
+    this.snapshot = snapshot;
+    try (Topics topics = source.topics(activity)) {
+      Map<Long, TopicPartition> streams = topics.streams(snapshot.topic()::equals);
+      streams.remove(snapshot.last().place().stream());
+      unproven = new HashSet<>(streams.values());
+    }
+  }
+
+  /** Takes one more look. Call it about once a second. */
+  boolean isComplete() throws InterruptedException {
+    long began = System.nanoTime();
+    readTails();
+    if (unproven.isEmpty()) {
+      return true;
+    }
+    if (source.connectCheck == null) {
+      return began - silentSince >= SILENCE_NANOS;
+    }
+    try {
+      return source.connectCheck.hasCommitted(activity.secrets(), snapshot);
+    } catch (IOException e) {
+      activity.problem(
+          "cannot ask Kafka Connect whether it has sent the whole snapshot: "
+              + Activity.describe(e));
+      return false;
+    }
+  }
+
+  private void readTails() throws InterruptedException {
+    Map<TopicPartition, Long> before = Map.copyOf(newestRows);
+    try (TopicScan scan = new TopicScan(source, activity.secrets())) {
+      Map<TopicPartition, Long> from = new HashMap<>(scan.oldest(unproven));
+      scan.ends(unproven).forEach((partition, end) -> from.merge(partition, end - TAIL, Math::max));
+      scan.read(from, event -> note((ReadEvent) source.reader.read(event).event()));
+    }
+    long now = System.nanoTime();
+    if (!newestRows.equals(before) || now - lookedAt > OUTAGE_NANOS) {
+      silentSince = now;
+    }
+    lookedAt = now;
+  }
+
+  /** A later snapshot's row proves nothing: a crash may have lost the rest of this one. */
+  private void note(ReadEvent read) {
+    LogEvent log = read.log();
+    TopicPartition partition = new TopicPartition(snapshot.topic(), read.event().partition());
+    if (read.is(ReadEvent.Trait.OF_SNAPSHOT)) {
+      newestRows.merge(partition, read.event().offset(), Math::max);
+    } else if (log != null
+        && !log.isOfSnapshot()
+        && (source.tables.isEmpty() || read.inStream().table() == snapshot.table())
+        && snapshot.wasTakenBefore(read.inStream().sourceMillis())) {
+      unproven.remove(partition);
+    }
+  }
+}
