@@ -22,11 +22,22 @@ An incremental snapshot's row has Connect's time, and a lone tombstone has none.
 
 There is none for a source without a `life`. If the row's delete is in its topic, the row goes within 5 seconds, or replies name its source. Only a delete that Debezium has not sent is missed in silence, like any other change that it holds back.
 
-One part is mended. The owner's delete that came behind the snapshot's new item left no mark unless the old row was already there, so that row landed when it came later.
+Two parts are mended. The owner's delete that came behind the snapshot's new item left no mark unless the old row was already there, so that row landed when it came later.
+And MySQL dates a snapshot in whole seconds, so a row that was staged before a delete of the same second outlasted it, though the positions showed their order. They now decide.
+
+What is left is of two kinds:
+
+| The owner's delete | Why the row shows |
+|---|---|
+| Is lost, or comes after the new item's row | The id's events did not arrive in order. This is the proof above. |
+| Comes in order, but a blocking, repeated or incremental snapshot may have read the other row after it, or the delete is a lone tombstone | In doubt the row is kept. That is a guess. |
+
+For a blocking or a repeated snapshot the guess could be avoided, since the other table's stream will bring either the row's delete or its insert. The group could be pending until then.
+That is not built. MySQL logs no cascade, so such a group could stay pending for good. Dropping the row instead would let a read go back, if it was the new item's.
 
 ## The test
 
-`SnapshotLivesTest` has the mended part. With a `life` in each table, `ModelDatabaseTest` and `DebeziumRandomTest` allow no such read.
+`SnapshotLivesTest` and `RoundedSnapshotTest` have the mended parts. With a `life` in each table, `ModelDatabaseTest` and `DebeziumRandomTest` allow no such read.
 
 ## The cost
 

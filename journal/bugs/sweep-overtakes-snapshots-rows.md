@@ -1,9 +1,9 @@
 # sweep-overtakes-snapshots-rows
 
-Status: open
+Status: a limit
 Rank: 2
 
-After a repeated snapshot of Debezium's, its last few rows can be withdrawn for a moment, if their partition is written over ten seconds after the last row's.
+Without Kafka Connect's address, a repeated snapshot's rows are withdrawn until they come, if Debezium sends nothing to their partitions for ten seconds after its last row.
 
 ## Who found it, and how it showed
 
@@ -17,13 +17,16 @@ Two more runs failed on a busy machine before the change below, in ways that fit
 
 ## The fix
 
-It is only narrowed. A sweep that finds rows missing from a topic with several partitions waits until ten seconds after the last row was read, reads every partition to its end, and counts again.
-No event says that a partition has all of a snapshot's rows, so a producer that stalls for longer can still cause it.
+A sweep that finds rows missing waits for a later change in each other partition, or for the offset that Kafka Connect commits. Replies name the source meanwhile. With `connect`, no timer is left.
+
+Without it, the events cannot tell a quiet partition from a stalled one: [late partitions](../late-partitions.md) has the proof. Ten seconds of silence then count, which the guarantees state as an assumption.
+Each row that trickles in starts them again, and so does an outage of the partition.
 
 ## The test
 
-`KafkaReloadTest.rowThatReachesItsPartitionAfterTheSnapshotsLastIsNeverWithdrawn`, which failed without the fix.
+In `KafkaReloadTest`, `rowsThatTrickleInLongAfterTheLastAreNeverWithdrawn` and `sweepThatCanAskConnectWaitsForItsOffsetOrALaterChange` failed without the fix.
+`RealDebeziumTest` reads the offsets of real connectors. No test covers the outage.
 
 ## The cost
 
-Rows that are really gone are withdrawn up to ten seconds later, and a gap that waits for that ends as much later.
+With `connect` and a quiet topic, rows that are really gone are withdrawn after up to a minute, and a gap ends as much later.

@@ -1,9 +1,9 @@
 # truncation-overtakes-insert
 
-Status: open
+Status: fixed
 Rank: 2
 
-A row that was inserted just before a truncation stays served, if its event reaches its partition over ten seconds late, or is late while the connector restarts.
+A row that was inserted just before a truncation stayed served, if its event reached its partition after the sweep.
 
 ## Who found it, and how it showed
 
@@ -15,13 +15,13 @@ The sweep waited for what the other partitions held when the truncation was read
 
 ## The fix
 
-It is only narrowed. A truncation in a topic with several partitions is swept again after ten seconds. That is kept in memory only, so a connector that restarts in those seconds, or a producer that stalls for longer, can still leave the row.
-A floor for each table that staging checks with every event would close both holes.
+A second sweep after ten seconds only narrowed it, and is gone. The truncation is now a durable floor of its table, which every reader checks and a backup holds.
+An event under the floor is staged and withdrawn in one step. [Late partitions](../late-partitions.md) has the options.
 
 ## The test
 
-`KafkaTruncationTest.earlierRowThatReachesItsPartitionAfterTheSweepIsWithdrawnToo`, which failed without the fix.
+`KafkaTruncationTest.earlierRowThatComesAfterTheSweepAndARestartIsNeverServed`, and `SpreadReadingTest.noReaderServesARowFromBeforeATruncationThatIsLongDone` for lent partitions. Both failed without the fix.
 
 ## The cost
 
-A second pass through the group for each truncation.
+With several partitions, a truncation's sweep starts up to a second later. A reader of a lent partition asks the control group once each time that it passes the end that it knew.

@@ -80,7 +80,6 @@ final class ConnectCheck {
 
   /** PostgreSQL's connector dates an offset in microseconds, and MySQL's in seconds. */
   private static boolean isPast(JsonNode offset, Snapshot snapshot) {
-    System.out.println("OFFSET " + offset + " " + snapshot.last());
     long taken = snapshot.last().place().sourceMillis();
     boolean isWithinASnapshot =
         !offset.path("snapshot").asString("false").equals("false")

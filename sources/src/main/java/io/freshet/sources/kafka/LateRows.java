@@ -18,8 +18,9 @@ import java.util.Set;
 
 /**
  * Takes a reader's events to its sink, but for those under their table's {@linkplain Floors floor}.
- * Such a row is staged and withdrawn in one step. So no query sees it, and its cell refuses every copy,
- * even from a connector that was replaced and does not know the floor. The consumer's thread uses it.
+ * Such a row is staged and withdrawn in one step. So no query sees it, and its cell refuses every
+ * copy, even from a connector that was replaced and does not know the floor. The consumer's thread
+ * uses it.
  */
 final class LateRows implements AutoCloseable {
   private final KafkaSource source;
@@ -65,11 +66,17 @@ final class LateRows implements AutoCloseable {
     if (target != null) {
       ids.add(target.id());
     }
-    if (target != null && wouldBeServed(reading)) {
-      atomic.takeTogether(List.of(reading, OutdatedLetters.withdrawalOf(reading, target)));
-    } else {
+    if (target == null || !wouldBeServed(reading)) {
       atomic.take(reading);
+    } else if (!buildsOnAnEmptiedValue(reading)) {
+      atomic.takeTogether(List.of(reading, OutdatedLetters.withdrawalOf(reading, target)));
     }
+  }
+
+  /** Only the owner keeps its fields when it is withdrawn. */
+  private boolean buildsOnAnEmptiedValue(Reading reading) {
+    return reading.change() instanceof Change.Amend
+        && source.group.id() != context.configuration().owner();
   }
 
   private boolean wouldBeServed(Reading reading) {

@@ -93,9 +93,7 @@ record Truncation(Change.Place place, Set<Long> ofTopic, Set<Integer> listed) im
         return Verdict.UNSURE;
       }
     }
-    return row.liesBefore(place) || place.wasMadeAfter(row)
-        ? Verdict.GONE
-        : Verdict.UNSURE;
+    return row.liesBefore(place) || place.wasMadeAfter(row) ? Verdict.GONE : Verdict.UNSURE;
   }
 
   @Override

@@ -29,7 +29,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,8 +123,7 @@ public record Sweep(
     var _ = sweep(rows, ANY_SHARD, Scope.GONE);
   }
 
-  private Tally sweep(Map<ItemId, Row> rows, int shard, Scope scope)
-      throws InterruptedException {
+  private Tally sweep(Map<ItemId, Row> rows, int shard, Scope scope) throws InterruptedException {
     Multiset<Verdict> verdicts = HashMultiset.create();
     Map<ItemId, Cell> gone = new LinkedHashMap<>();
     for (Map.Entry<ItemId, Row> row : rows.entrySet()) {

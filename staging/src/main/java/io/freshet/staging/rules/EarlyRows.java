@@ -62,7 +62,7 @@ public record EarlyRows(Step step) {
         && group != null
         && cell.hasRow()
         && cell.owed() == null
-        && precedes(cell.marks().valueAt(), lastDelete())
+        && precedes(madeAt(cell, lastDelete()), lastDelete())
         && approves(group, step.valueOf(cell))
         && !step.hidAtLastChange(cell);
   }
@@ -101,7 +101,7 @@ public record EarlyRows(Step step) {
     for (Cell cell : step.row().cells()) {
       if (isStated(cell)
           && !tombstones.isKept(cell)
-          && precedes(cell.marks().valueAt(), step.place())
+          && precedes(madeAt(cell, step.place()), step.place())
           && !outlasts(cell, step.place())) {
         row = new Inheritance(step).without(cell, row);
       }
@@ -129,10 +129,26 @@ public record EarlyRows(Step step) {
             && delete.sourcePosition() != 0
             && delete.sourceMillis() < LogOrder.aheadUntil(cell);
     return (mayBeReadLater
-            || follows(cell.marks().valueAt(), delete)
+            || follows(madeAt(cell, delete), delete)
             || new Lives(step).isOfNextItem(cell))
         && (cell.hasRow() || cell.owed() != null)
         && isStated(cell);
+  }
+
+  /** Where a time is in whole seconds, a snapshot's position shows that a delete came later. */
+  private Change.@Nullable Place madeAt(Cell cell, Change.@Nullable Place delete) {
+    Change.Place row = cell.marks().valueAt();
+    long snapshot = cell.marks().lineage().logged().snapshot();
+    return step.edition().isSince05()
+            && row != null
+            && delete != null
+            && row.sourcePosition() == 0
+            && (row.hasRoundedTime() || delete.hasRoundedTime())
+            && snapshot != 0
+            && snapshot < delete.sourcePosition()
+            && LogOrder.aheadUntil(cell) == 0
+        ? LogOrder.inLog(row, snapshot)
+        : row;
   }
 
   private boolean follows(Change.@Nullable Place event, Change.@Nullable Place delete) {

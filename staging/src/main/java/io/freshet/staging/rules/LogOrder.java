@@ -109,9 +109,7 @@ public final class LogOrder {
       return Verdict.SAME;
     }
     long latest = Math.max(held.sourceMillis(), last.millis());
-    boolean isEarlier =
-        place.latestMillis() < latest
-            || (millis <= latest && isBelowLastChange());
+    boolean isEarlier = place.latestMillis() < latest || (millis <= latest && isBelowLastChange());
     boolean isPassed =
         Math.max(event.position(), event.commit()) <= Math.max(last.position(), last.snapshot());
     if (liesBefore(held) || (millis != 0 && isEarlier && isPassed)) {
@@ -357,9 +355,11 @@ public final class LogOrder {
    */
   Place placeInLog() {
     Place dated = place();
-    return event.isOfSnapshot() && event.position() != 0
-        ? dated.madeAt(dated.sourceMillis() / 1000 * 1000, event.position())
-        : dated;
+    return event.isOfSnapshot() && event.position() != 0 ? inLog(dated, event.position()) : dated;
+  }
+
+  static Place inLog(Place row, long snapshot) {
+    return row.madeAt(row.sourceMillis() / 1000 * 1000, snapshot);
   }
 
   /** A snapshot's row is no older than the changes before it, whatever its clock says. */

@@ -11,6 +11,8 @@ import io.freshet.model.Fields;
 import io.freshet.model.LogEvent;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,19 +29,29 @@ class RoundedSnapshotTest {
   })
   void rowFromTheSecondOfItsItemsDeleteGoesByItsPosition(
       long deletedAt, long readAt, long position, boolean isTheNewItems) {
+    for (int turn = 0; turn <= 2; turn++) {
+      assertThat(keepsRow(deletedAt, readAt, position, turn))
+          .as("after %d of the owner's events", turn)
+          .isEqualTo(isTheNewItems);
+    }
+  }
+
+  private static boolean keepsRow(long deletedAt, long readAt, long position, int turn) {
     Item item = new Item();
     item.configuration =
         Configuration.parse(
             "{owner: catalog, groups: {catalog: {fields: {a: text}}, stats: {fields: {b: text}}}}");
     Change delete = new Change.Delete(A, CATALOG, Version.of(2));
     Change create = new Change.Create(A, CATALOG, Version.of(3), Fields.EMPTY);
-    item.decide(Item.event(delete, new Place(1, 1, deletedAt, 20)), false);
-    item.decide(Item.event(create, new Place(1, 2, deletedAt, 30)), false);
+    List<Change> events = new ArrayList<>();
+    events.add(Item.event(delete, new Place(1, 1, deletedAt, 20)));
+    events.add(Item.event(create, new Place(1, 2, deletedAt, 30)));
 
     LogEvent row =
         new LogEvent(LogEvent.Kind.INITIAL_ROW, LogEvent.Numbering.POSITION, position, 0, false, 0);
-    item.decide(new Change.Placed(put(STATS, position), new Place(2, 1, readAt, 0), row), false);
+    events.add(turn, new Change.Placed(put(STATS, position), new Place(2, 1, readAt, 0), row));
+    events.forEach(event -> item.decide(event, false));
 
-    assertThat(item.row.cell(STATS).hasRow()).isEqualTo(isTheNewItems);
+    return item.row.cell(STATS).hasRow();
   }
 }

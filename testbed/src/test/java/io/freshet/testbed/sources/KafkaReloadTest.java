@@ -8,14 +8,14 @@ import io.freshet.model.Fields;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
-import io.freshet.staging.Origin;
 import io.freshet.model.json.Json;
+import io.freshet.staging.Origin;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -91,7 +91,8 @@ class KafkaReloadTest extends KafkaFixture {
     AtomicLong asked = new AtomicLong();
     try (JsonServer connect =
         new JsonServer(request -> {
-          String reply = "{'c':{'info':{'config':{'topic.prefix':'c'}},'topics':['%s']}}".formatted(topic);
+          String reply =
+              "{'c':{'info':{'config':{'topic.prefix':'c'}},'topics':['%s']}}".formatted(topic);
           if (request.uri().endsWith("/offsets")) {
             reply = "{'offsets':[{'offset':" + offset.get() + "}]}";
             asked.incrementAndGet();

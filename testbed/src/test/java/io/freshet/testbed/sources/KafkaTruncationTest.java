@@ -4,16 +4,16 @@ import static io.freshet.sources.DeadLetter.Selection.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
-import io.freshet.sources.DeadLetter;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.DeadLetter;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import tools.jackson.databind.JsonNode;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A topic has one table unless its source lists several, and what a truncation leaves is said. */
 class KafkaTruncationTest extends KafkaFixture {
@@ -65,20 +65,14 @@ class KafkaTruncationTest extends KafkaFixture {
   }
 
   @Test
-  void lateDeleteTakedownAndPardonCountAsIfTheyHadComeInTime() {
+  void lateTakedownStandsAndIsALetter() {
     start(CATALOG.replace("catalog", "verdict"));
     truncateAt(10);
     change(1, "c", 1, "hidden", "'state':'taken_down','reason':null");
-    change(1, "c", 2, "pardoned", "'state':'taken_down','reason':null");
-    change(1, "c", 3, "deleted", "'state':'taken_down','reason':null");
-    settle();
-    change(1, "u", 4, "pardoned", "'state':'ok','reason':null");
-    change(1, "d", 5, "deleted", "'state':null,'reason':null");
     settle();
 
     assertThat(rig.shown("hidden", "verdict")).contains("taken_down");
-    assertThat(rig.letters("events")).hasSize(3).allMatch(it -> it.reason().contains("it stands"));
-    System.out.println("LATE " + rig.shown("pardoned", "verdict") + rig.shown("deleted", "verdict"));
+    assertThat(rig.letters("events")).singleElement().asString().contains("hidden", "it stands");
   }
 
   @Test

@@ -106,7 +106,8 @@ class RealDebeziumTest {
 
   @ParameterizedTest
   @CsvSource({"postgres, false", "mysql, false", "postgres, true", "mysql, true"})
-  void secondSnapshotWithdrawsARowThatWentInSilence(String kind, boolean asksConnect) throws Exception {
+  void secondSnapshotWithdrawsARowThatWentInSilence(String kind, boolean asksConnect)
+      throws Exception {
     String name = kind + "_again_" + asksConnect;
     try (CapturedDatabase database =
         kind.equals("mysql") ? new CapturedMySql() : new CapturedPostgres()) {

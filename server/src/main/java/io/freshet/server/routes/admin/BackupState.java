@@ -111,7 +111,9 @@ final class BackupState {
         sources
             .completeImport(group)
             .ifPresent(value -> entries.add(new Entry(IMPORT, group.name(), value)));
-        sources.floors(group).ifPresent(value -> entries.add(new Entry(FLOORS, group.name(), value)));
+        sources
+            .floors(group)
+            .ifPresent(value -> entries.add(new Entry(FLOORS, group.name(), value)));
       }
       sources
           .gaps()
@@ -161,7 +163,8 @@ final class BackupState {
                   Names.unknown(
                       "kind",
                       entry.kind(),
-                      List.of(CHECKPOINT, EPOCH, FLOORS, GAP, IMPORT, KEY, LETTER, SPELLING, WRITER)));
+                      List.of(
+                          CHECKPOINT, EPOCH, FLOORS, GAP, IMPORT, KEY, LETTER, SPELLING, WRITER)));
         }
       }
       for (Map.Entry<String, List<JsonNode>> source : letters.entrySet()) {

@@ -1,0 +1,43 @@
+# Late partitions
+
+A producer keeps its order only within a partition. A truncation and a snapshot's last row each lie in one partition, and speak about all of them.
+Both were handled by waiting ten seconds, which left two wrong answers: [a truncated row stayed](bugs/truncation-overtakes-insert.md), and [a live row went for a moment](bugs/sweep-overtakes-snapshots-rows.md).
+
+## A truncation is a floor
+
+The database's time and position say whether an event came before a truncation, so no clock is needed.
+
+| Option | Result |
+|---|---|
+| Sweep again after a time | Any time is too short for some stall. Deleted. |
+| A floor in each shard's state | Not built. It needs a new kind of log entry, and a part in splits, copies and restores. |
+| A floor in the control group, and readers drop what lies under it | A late takedown would be lost. A connector that was replaced, and has not heard yet, could still stage the event. |
+| The same floor, and the event is staged and withdrawn in one atomic write | Chosen. No query sees the row, and its cell then refuses every copy. |
+
+The sweeper waits until the backlog is staged, raises the floor, waits for the partitions' ends again, and sweeps.
+So a first reading keeps its speed, and an event either meets the floor or is staged before the sweep.
+A reader of lent partitions loads the floors after it has learned a partition's end, reads up to that end, and leaves late events to the connector.
+Sending the floors with the order would not do, because the second wait can pass while a loan is out.
+
+Positions start again in a new database, so an event is under a floor only if neither its time nor its position is higher.
+The first attempt made a dead letter of a late update with a placeholder, since the withdrawal had emptied its base. Such an update is now skipped.
+
+A cell that the sweep has marked refuses all earlier events, as it did before. So a late pardon does not lift a takedown that was left standing, and its dead letter says how to.
+
+## A snapshot's end needs evidence
+
+| Evidence | Used |
+|---|---|
+| The partition has the last row | Yes. |
+| The partition shows a change from after the snapshot | Yes. Debezium streams only after its snapshot. |
+| It shows a row of a later snapshot | No. Connect may have crashed, and lost the rest of this one. |
+| Connect has committed an offset at or past the snapshot's end | Yes. It commits only what the brokers have. With the default flush of a minute, two real runs waited for 32 and 36 looks, a second apart. |
+| A missing row's own partition is proven | No. The topic may have got more partitions, or the row another key. |
+
+**The events alone cannot decide the rest.** Let row x be staged from partition 1, and let partition 0 then get a snapshot's first and last row.
+In one history x was deleted unseen, and nothing more will ever come. In the other x is in the snapshot, and its batch waits in the producer for a time T.
+No event counts a snapshot's rows, so until T both topics are the same. Kafka Connect retries without a limit, so T has no bound.
+A rule that ever withdraws x in the first history therefore does so in the second, for some T.
+
+One can only choose the error. To wait for good serves a deleted row on every quiet topic, and never ends a gap. To go on hides a live row, only after a stall, and only until it comes.
+Without `connect` we go on, after ten seconds in which the partitions answered and got no snapshot's row. The old timer ran from the last row, so a producer that was merely slow outlasted it.
