@@ -20,11 +20,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,7 @@ final class Catalog {
   private final Connection connection;
   private final Publication publication;
 
-  private final Set<Source.Problem> problems = new LinkedHashSet<>();
+  private final List<Source.Problem> problems = new ArrayList<>();
   private final List<Source.Problem> misfits = new ArrayList<>();
   private final List<Table> tables = new ArrayList<>();
   private final List<Object> identities = new ArrayList<>();
@@ -94,7 +94,7 @@ final class Catalog {
   private final String files;
   private final String role;
   private final ServerText text;
-  private boolean logHasGaps;
+  private final boolean isServerFit;
 
   /**
    * @param managed whether the connector may create the publication, and add tables to it
@@ -108,17 +108,23 @@ final class Catalog {
     role = value("select quote_ident(current_user)");
     text = ServerText.of(value("show server_encoding"));
     checkServer();
+    isServerFit = problems.isEmpty();
     this.publication = new Publication(connection, publication, managed);
     Map<Integer, List<Object>> shares = new HashMap<>();
     for (TableMapping mapping : mappings) {
       int from = identities.size();
-      readTable(mapping);
+      Table table = readTable(mapping);
+      tables.add(table);
+      if (table.isBroken()) {
+        identities.subList(from, identities.size()).clear();
+        identities.add(List.of("broken", mapping.group().id(), table.oid()));
+      } else {
+        storage.add(Storage.read(connection, table));
+      }
       shares.put(mapping.group().id(), List.copyOf(identities.subList(from, identities.size())));
     }
-    if (problems.isEmpty()) {
-      List<Table> read = List.copyOf(tables);
-      tables.replaceAll(table -> Spelling.settle(table, read));
-    }
+    List<Table> read = List.copyOf(tables);
+    tables.replaceAll(table -> Spelling.settle(table, read));
     tables.forEach(table -> identities.add(Spelling.identity(table)));
     storage.replaceAll(each -> {
       Table table = Table.feeding(each.group(), tables);
@@ -136,7 +142,9 @@ final class Catalog {
    */
   List<Source.Problem> problems(Set<String> planned) {
     // The publication's come first, since a wider replica identity may need them.
-    return Stream.concat(publication.problems(planned).stream(), problems.stream()).toList();
+    return Stream.concat(publication.problems(planned).stream(), problems.stream())
+        .distinct()
+        .toList();
   }
 
   /** What stops no connector: a missing index, and columns of which only NULL fits its field. */
@@ -144,16 +152,39 @@ final class Catalog {
     return misfits;
   }
 
-  /** Whether the log leaves out changes of the tables at present. */
-  boolean logHasGaps() {
-    return logHasGaps || publication.hasGaps();
+  /** The groups whose changes the log may leave out at present. */
+  List<Integer> unlogged() {
+    return tables.stream()
+        .filter(table -> !table.isFollowed() || publication.lacks(table))
+        .map(table -> table.group().id())
+        .toList();
+  }
+
+  /** Whether no table can be read until some of the problems are mended. */
+  boolean stopsAllTables() {
+    return !isServerFit
+        || publication.hasGaps()
+        || publication.stopsWriters()
+        || readable().isEmpty();
   }
 
   /** Whether a session may go on with no change to the server. */
   boolean isSound() {
-    return !logHasGaps() && !publication.stopsWriters() && problems().isEmpty();
+    return !stopsAllTables() && readable().stream().noneMatch(publication::lacks);
   }
 
+  /** The problems with their fixes; empty if there are none. */
+  String complaint() {
+    return problems().stream()
+        .map(problem -> problem.what() + " (" + problem.fix() + ")")
+        .collect(Collectors.joining("; "));
+  }
+
+  List<Table> readable() {
+    return tables.stream().filter(table -> !table.isBroken()).toList();
+  }
+
+  /** One for each mapping, broken or not. */
   List<Table> tables() {
     return tables;
   }
@@ -256,7 +287,7 @@ final class Catalog {
         "ALTER ROLE " + role + " REPLICATION;");
   }
 
-  private void readTable(TableMapping mapping) throws SQLException {
+  private Table readTable(TableMapping mapping) throws SQLException {
     List<Relation> found =
         Database.query(
             connection,
@@ -275,21 +306,13 @@ final class Catalog {
             mapping.table());
     if (found.isEmpty()) {
       require(false, "there is no table " + mapping.table(), "create it, or correct its name");
-      return;
+      return Table.unfollowed(mapping, text);
     }
     Relation table = found.getFirst();
     String name = table.name();
-    requireOfLog(
-        table.logged(), name + " is not a logged table", "map a table that writes to the log");
+    int earlierProblems = problems.size();
+    require(table.logged(), name + " is not a logged table", "map a table that writes to the log");
     require(
-        table.readable(),
-        role + " may not read " + name,
-        "GRANT SELECT ON " + name + " TO " + role + ";");
-    require(
-        !table.filtered(),
-        "row security hides rows of " + name + " from " + role,
-        "ALTER ROLE " + role + " BYPASSRLS;");
-    requireOfLog(
         !table.inherited(),
         "other tables inherit from "
             + name
@@ -300,23 +323,63 @@ final class Catalog {
         table.partitioned() ? readPartitions(table) : new LinkedHashMap<>();
     logged.put(name, attributes);
     ChildKey key = mapping.group().many() ? readChildKey(mapping, table, logged.values()) : null;
-    List<Column> columns = readColumns(mapping, table, attributes, key);
+    List<Column> columns = new ArrayList<>();
+    for (String column :
+        Iterables.concat(
+            List.of(mapping.idColumn()),
+            mapping.columns(),
+            key == null ? List.of() : key.columns())) {
+      Attribute attribute = attributes.get(column);
+      columns.add(
+          attribute == null ? Column.UNREAD : Column.describe(connection, table.oid(), attribute));
+    }
+    checkId(mapping, table, attributes, key);
     logged.forEach((part, ofPart) -> checkIdentity(part, ofPart, mapping.idColumn(), key));
-    Table mapped = new Table(mapping, table.oid(), name, table.plainName(), text, columns, key);
-    tables.add(mapped);
-    storage.add(Storage.read(connection, mapped));
-    identities.add(
-        List.of(
-            table.oid(),
-            mapping.group().id(),
-            publication.cover(mapped, table.partitioned(), table.owned())));
+    Table mapped =
+        new Table(mapping, table.oid(), name, table.plainName(), text, columns, key, false);
+    identify(mapped, publication.cover(mapped, table.partitioned(), table.owned()));
+    boolean logNamesRows =
+        problems.size() == earlierProblems && publication.problemOf(mapped).isEmpty();
+    checkFields(mapping, table, attributes);
+    if (!logNamesRows) {
+      return Table.unfollowed(mapping, text);
+    }
+    return problems.size() == earlierProblems ? mapped : mapped.withoutFields();
+  }
+
+  private void checkFields(
+      TableMapping mapping, Relation table, Map<String, Attribute> attributes) {
+    String name = table.name();
+    require(
+        table.readable(),
+        role + " may not read " + name,
+        "GRANT SELECT ON " + name + " TO " + role + ";");
+    require(
+        !table.filtered(),
+        "row security hides rows of " + name + " from " + role,
+        "ALTER ROLE " + role + " BYPASSRLS;");
+    mapping.columns().forEach(column -> requireColumn(table, column, attributes));
+  }
+
+  private void requireColumn(Relation table, String name, Map<String, Attribute> attributes) {
+    if (!attributes.containsKey(name)) {
+      problems.add(
+          new Source.Problem(
+              table.name() + ": " + Names.unknown("column", name, attributes.keySet()),
+              "add the column, or name the right one under id or columns"));
+    }
+  }
+
+  private void identify(Table mapped, String publishing) {
+    TableMapping mapping = mapped.mapping();
+    identities.add(List.of(mapped.oid(), mapping.group().id(), publishing));
     if (mapping.life() != null) {
       identities.add(List.of("life", mapping.life().id()));
     }
     for (FieldSpec field : mapping.group().fields()) {
       identities.add(List.of(field.id(), field.type(), field.dimensions()));
     }
-    if (columns.size() == mapped.endOfFields() + (key == null ? 0 : key.columns().size())) {
+    if (!mapped.columns().contains(Column.UNREAD)) {
       checkTypes(mapped);
     }
   }
@@ -383,7 +446,7 @@ final class Catalog {
                     row.getLong(1), row.getString(2), row.getString(3), row.getBoolean(4)),
             Long.toString(table.oid()))) {
       String name = partition.name();
-      requireOfLog(
+      require(
           partition.logged(),
           name + " is not a logged table",
           "ALTER TABLE " + name + " SET LOGGED;");
@@ -394,28 +457,12 @@ final class Catalog {
     return columns;
   }
 
-  private List<Column> readColumns(
+  private void checkId(
       TableMapping mapping,
       Relation table,
       Map<String, Attribute> attributes,
-      @Nullable ChildKey key)
-      throws SQLException {
-    List<Column> columns = new ArrayList<>();
-    for (String name :
-        Iterables.concat(
-            List.of(mapping.idColumn()),
-            mapping.columns(),
-            key == null ? List.of() : key.columns())) {
-      Attribute attribute = attributes.get(name);
-      if (attribute == null) {
-        require(
-            false,
-            table.name() + ": " + Names.unknown("column", name, attributes.keySet()),
-            "add the column, or name the right one under id or columns");
-      } else {
-        columns.add(Column.describe(connection, table.oid(), attribute));
-      }
-    }
+      @Nullable ChildKey key) {
+    requireColumn(table, mapping.idColumn(), attributes);
     Attribute id = attributes.get(mapping.idColumn());
     if (id != null) {
       require(
@@ -442,7 +489,6 @@ final class Catalog {
                 "CREATE INDEX ON " + table.name() + " (" + id.quoted() + ");"));
       }
     }
-    return columns;
   }
 
   /** The log must name a deleted row, in a way that does not stop the table's own writers. */
@@ -471,11 +517,6 @@ final class Catalog {
               : "make it a primary key that is not deferrable, or the key of the table's REPLICA IDENTITY USING INDEX");
     }
     publication.checkIdentity(table, attributes.values());
-  }
-
-  private void requireOfLog(boolean holds, String problem, String fix) {
-    logHasGaps |= !holds;
-    require(holds, problem, fix);
   }
 
   private void require(boolean holds, String problem, String fix) {

@@ -28,6 +28,16 @@ record Column(
     CaseFolding equality,
     CaseFolding folding,
     @Nullable String operatorSchema) {
+  /** Holds a column's place in a broken table. The log lacks it, as it does a virtual one. */
+  static final Column UNREAD =
+      new Column(
+          new Attribute("", "", "v", false, false),
+          new SqlText.Shape("text", false),
+          0,
+          "",
+          CaseFolding.NONE,
+          CaseFolding.NONE,
+          null);
 
   /**
    * The chain leads through domains and arrays to the type of one value. The parts are all the

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -40,6 +39,7 @@ final class Connector implements Running {
   final Errands errands;
 
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final BrokenTables broken;
   private final Task task;
   private volatile boolean closed;
 
@@ -49,6 +49,7 @@ final class Connector implements Running {
     this.context = context;
     this.activity = activity;
     slots = new Slots(context, activity.name());
+    broken = new BrokenTables(context, activity.name());
     task = Task.heavy("postgres-" + activity.name(), activity, this::run);
   }
 
@@ -65,9 +66,11 @@ final class Connector implements Running {
    */
   Catalog catalog(Connection connection) throws SQLException, InterruptedException {
     Catalog catalog = source.catalog(connection);
-    Epoch epoch = catalog.logHasGaps() ? slots.current() : null;
-    if (epoch != null) {
-      slots.update(epoch, Epoch::voided);
+    boolean missesAll = catalog.publication().hasGaps();
+    List<Integer> missed = catalog.unlogged();
+    Epoch epoch = missesAll || !missed.isEmpty() ? slots.current() : null;
+    if (epoch != null && (missesAll || missed.stream().anyMatch(epoch::reads))) {
+      slots.update(epoch, now -> missesAll ? now.voided() : now.outdatedIn(missed));
     }
     return catalog;
   }
@@ -95,7 +98,7 @@ final class Connector implements Running {
         Catalog catalog = prepare();
         new IdSpelling(context, activity.name()).requireUnchanged(catalog.tables());
         FoldedFields.of(context.metadata(), activity.name())
-            .update(_ -> FoldedFields.in(catalog.tables()));
+            .update(before -> FoldedFields.in(catalog.tables(), before));
         Connection replication = connectForReplication();
         LeftSlots.note(
             context, activity.name(), Database.column(replication, "IDENTIFY_SYSTEM").getFirst());
@@ -183,13 +186,11 @@ final class Connector implements Running {
       if (catalog.publication().unblockWriters()) {
         catalog = catalog(connection);
       }
-      if (!catalog.problems().isEmpty()) {
-        throw new InvalidInputException(
-            catalog.problems().stream()
-                .map(problem -> problem.what() + " (" + problem.fix() + ")")
-                .collect(Collectors.joining("; ")));
+      if (catalog.stopsAllTables() || broken.leaveSpellingInDoubt(catalog)) {
+        throw new InvalidInputException(catalog.complaint());
       }
-      return catalog.publication().publish() ? source.catalog(connection) : catalog;
+      broken.openGaps(catalog, slots.current());
+      return catalog.publication().publish(catalog.readable()) ? prepare() : catalog;
     }
   }
 

@@ -78,7 +78,8 @@ record EarlyReleases(
     if (session != null && !origin.bulk() && changes.stream().anyMatch(this::mayRelease)) {
       session.requireSameTables();
     }
-    if (epoch.number() == 1 || (session != null && session.hasSwept())) {
+    if (epoch.number() == 1
+        || (session != null && session.hasSwept() && tables.stream().allMatch(Table::isFollowed))) {
       return Task.await(WriteStep.send(context, origin, changes));
     }
     List<Change.Versioned> releases =

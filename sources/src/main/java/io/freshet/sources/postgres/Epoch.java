@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import io.freshet.model.Version;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +13,15 @@ import org.jspecify.annotations.Nullable;
  * One snapshot of the tables and the log that follows it, as the control group keeps them.
  *
  * @param number the first part of its versions; no two epochs of a cluster share one
- * @param origin the server's identity and timeline, and the fingerprint of the tables
+ * @param origin the server's identity and timeline, and the fingerprint of the tables unless it is
+ *     {@linkplain #outdatedIn outdated}
  * @param start the position at which it began, which is the snapshot's version
  * @param acknowledged staging has every commit before this position
  * @param note in a paused phase, what happened
  * @param earlier the epochs whose last commits its slot may still hold, oldest first
  * @param truncations the last of each group's table, or what stands for that in a table that it has
  *     {@linkplain #keeping kept}
- * @param storage that of each group's table, when it was last looked at
+ * @param storage that of each table that is not broken, when it was last looked at
  * @param unreadAfter if the server's log may have forked, a time after which it has read no commit
  */
 record Epoch(
@@ -137,10 +137,13 @@ record Epoch(
    * Spares the snapshot the tables that are mapped and stored just as the last epoch left them.
    * That one must have missed nothing up to where this one's slot begins.
    */
-  Epoch keeping(Epoch last, List<Storage> now, IntPredicate mayKeep) {
+  Epoch keeping(Epoch last, List<Storage> now) {
     List<Truncation> floors = new ArrayList<>();
     for (Storage table : now) {
-      if (last.storage.contains(table) && mayKeep.test(table.group())) {
+      // A commit from before a table's last snapshot may count on that snapshot.
+      if (last.storage.contains(table)
+          && last.cursor.done().contains(table.group())
+          && (last.keeps(table.group()) || !last.inherits(acknowledged))) {
         Version floor = last.floor(table.group());
         floors.add(new Truncation(table.group(), floor.part(1), floor.part(2), floor.part(0)));
       }
@@ -280,23 +283,54 @@ record Epoch(
         unreadAfter);
   }
 
-  /** Notes how the tables are stored now. It is void if one was rewritten with no event. */
+  /** Notes how the tables are stored now. It is outdated if one was rewritten with no event. */
   Epoch storedAs(List<Storage> now) {
-    return now.stream().anyMatch(table -> storage.stream().anyMatch(table::mayHaveOtherValuesThan))
-        ? voided()
-        : new Epoch(
-            number,
-            origin,
-            start,
-            acknowledged,
-            phase,
-            cursor,
-            note,
-            trail,
-            earlier,
-            truncations,
-            now.stream().map(table -> table.following(storage)).toList(),
-            unreadAfter);
+    List<Integer> rewritten =
+        now.stream()
+            .filter(table -> storage.stream().anyMatch(table::mayHaveOtherValuesThan))
+            .map(Storage::group)
+            .toList();
+    return rewritten.isEmpty() && !isOutdated()
+        ? with(origin, now.stream().map(table -> table.following(storage)).toList())
+        : outdatedIn(rewritten);
+  }
+
+  /** Gives it up. No catalog matches it any more, and the next epoch keeps none of these groups. */
+  Epoch outdatedIn(List<Integer> groups) {
+    return with(
+        origin.substring(0, origin.lastIndexOf('/') + 1),
+        storage.stream()
+            .map(table -> groups.contains(table.group()) ? table.mappedAs("") : table)
+            .toList());
+  }
+
+  private boolean isOutdated() {
+    return origin.endsWith("/");
+  }
+
+  boolean wasGivenUp() {
+    return phase == Phase.VOID || isOutdated();
+  }
+
+  /** Whether it has begun to read a group's table, which was not broken then. */
+  boolean reads(int group) {
+    return storage.stream().anyMatch(table -> table.group() == group);
+  }
+
+  private Epoch with(String otherOrigin, List<Storage> tables) {
+    return new Epoch(
+        number,
+        otherOrigin,
+        start,
+        acknowledged,
+        phase,
+        cursor,
+        note,
+        trail,
+        earlier,
+        truncations,
+        tables,
+        unreadAfter);
   }
 
   /** Gives it up, and notes that it has read no commit from after this time. */

@@ -63,14 +63,18 @@ public final class FoldedFields {
     return new Stored<>(metadata, PREFIX + source, Recorded.class);
   }
 
-  static Recorded in(List<Table> tables) {
+  /** A broken table's values stay as they were staged. */
+  static Recorded in(List<Table> tables, @Nullable Recorded before) {
     Map<String, CaseFolding> fields = new HashMap<>();
     for (Table table : tables) {
       for (int i = 1; i < table.endOfFields(); i++) {
-        CaseFolding folding = table.columns().get(i).folding();
+        String name = table.group().name() + "." + table.group().fields().get(i - 1).name();
+        CaseFolding folding =
+            table.isBroken() && before != null
+                ? before.fields().getOrDefault(name, CaseFolding.NONE)
+                : table.columns().get(i).folding();
         if (folding != CaseFolding.NONE) {
-          fields.put(
-              table.group().name() + "." + table.group().fields().get(i - 1).name(), folding);
+          fields.put(name, folding);
         }
       }
     }

@@ -209,11 +209,12 @@ final class LogReader implements AutoCloseable {
         }
       }
       case PgOutput.Truncate truncate -> {
-        if (!isStaged
-            && session.tables.stream()
-                .anyMatch(table ->
-                    truncate.oids().contains(table.oid()) && epoch.keeps(table.group().id()))) {
-          throw session.outdated();
+        for (Table table : session.tables) {
+          if (!isStaged
+              && truncate.oids().contains(table.oid())
+              && epoch.keeps(table.group().id())) {
+            throw session.outdated(table);
+          }
         }
         // What follows must not fall below the versions that an earlier mapping gave it.
         ordinal += MOST_GROUPS;
@@ -281,11 +282,11 @@ final class LogReader implements AutoCloseable {
             && partition.oid() != layout.relation().oid()
             && !session.catalog.partitions().contains(partition.oid());
     if (inNewPartition || !layout.isAsMapped()) {
-      throw session.outdated();
+      throw session.outdated(layout.table());
     }
     if (layout.flaw() != null) {
       // An absent column is not a NULL.
-      session.update(Epoch::voided);
+      session.update(now -> now.outdatedIn(List.of(layout.table().group().id())));
       throw new InvalidInputException(layout.flaw());
     }
   }

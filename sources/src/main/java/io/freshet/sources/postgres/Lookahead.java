@@ -73,8 +73,9 @@ final class Lookahead {
   }
 
   private void handOn(LoggedRow logged) throws InterruptedException {
-    Sighting sighting =
-        logged.mustBeRead() && !session.epoch.inherits(logged.commit()) ? sight(logged) : null;
+    boolean mayBeSought =
+        !session.epoch.inherits(logged.commit()) && !logged.row().table().isBroken();
+    Sighting sighting = logged.mustBeRead() && mayBeSought ? sight(logged) : null;
     if (sighting != null && sighting.completes(logged)) {
       next.add(logged.completedBy(sighting.row()), null);
     } else {

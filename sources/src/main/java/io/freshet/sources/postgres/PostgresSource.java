@@ -149,7 +149,7 @@ public final class PostgresSource implements Source {
       throws InterruptedException {
     Slots slots = new Slots(context, name);
     Epoch epoch = slots.current();
-    if (epoch == null || epoch.phase() == Epoch.Phase.VOID) {
+    if (epoch == null || epoch.wasGivenUp()) {
       throw new UnavailableException("source " + name + " is not following its database");
     }
     int owner = context.configuration().owner();
@@ -198,13 +198,17 @@ public final class PostgresSource implements Source {
 
   /** A group's table. It fails unless a query shows what the epoch's log should have brought. */
   Table table(Connection connection, Epoch epoch, int group) throws SQLException {
-    return Table.feeding(group, tables(connection, epoch));
+    Table table = Table.feeding(group, tables(connection, epoch));
+    if (table.isBroken()) {
+      throw new UnavailableException(table.name() + " cannot be read; `sources check` says why");
+    }
+    return table;
   }
 
   private List<Table> tables(Connection connection, Epoch epoch) throws SQLException {
     Catalog catalog = catalog(connection);
-    if (!catalog.problems().isEmpty()) {
-      throw new UnavailableException(catalog.problems().getFirst().what());
+    if (catalog.stopsAllTables()) {
+      throw new UnavailableException(catalog.complaint());
     }
     if (!epoch.origin().endsWith("/" + catalog.fingerprint())) {
       throw new UnavailableException("the tables have changed, and a new snapshot is due");

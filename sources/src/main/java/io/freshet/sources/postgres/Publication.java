@@ -8,9 +8,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +84,12 @@ final class Publication {
   private final @Nullable Options options;
   private final Set<Source.Problem> problems = new LinkedHashSet<>();
   private final Set<String> unpublished = new LinkedHashSet<>();
-  private boolean mayPublish;
-  private boolean hasGaps;
+  private final Set<String> foreign = new HashSet<>();
+
+  /** By a table's name, why some of its changes are left out. */
+  private final Map<String, Source.Problem> partial = new LinkedHashMap<>();
+
+  private final boolean mayPublish;
   private boolean lacksGenerated;
   private boolean stopsWriters;
 
@@ -115,9 +122,10 @@ final class Publication {
                 || value("select has_database_privilege(current_database(), 'create')")
                     .equals("t"));
     if (options != null && !options.complete()) {
-      gap(
-          "leaves some kinds of change out",
-          setting("publish = 'insert, update, delete, truncate'"));
+      problems.add(
+          problem(
+              "leaves some kinds of change out",
+              setting("publish = 'insert, update, delete, truncate'")));
     }
   }
 
@@ -141,18 +149,24 @@ final class Publication {
             SqlText.array(plainColumns));
     if (options != null && !found.isEmpty()) {
       if (!found.getFirst().getValue()) {
-        gap(
-            "leaves out rows or columns of " + table.name(),
-            "publish the table without a WHERE clause or a column list");
+        partial.put(
+            table.name(),
+            problem(
+                "leaves out rows or columns of " + table.name(),
+                "publish the table without a WHERE clause or a column list"));
       }
       return options.identity() + ":" + found.getFirst().getKey();
     }
     if (partitioned && options != null && !options.viaRoot()) {
-      gap(
-          "reports partitions, not their table " + table.name(),
-          setting("publish_via_partition_root = true"));
+      partial.put(
+          table.name(),
+          problem(
+              "reports partitions, not their table " + table.name(),
+              setting("publish_via_partition_root = true")));
     } else {
-      mayPublish &= owned;
+      if (!mayPublish || !owned) {
+        foreign.add(table.name());
+      }
       unpublished.add(table.name());
     }
     return "";
@@ -190,9 +204,20 @@ final class Publication {
     return stopsWriters;
   }
 
-  /** Whether it leaves out changes of the tables at present. */
+  /** Whether it leaves out some kinds of change, of every table. */
   boolean hasGaps() {
-    return hasGaps || !unpublished.isEmpty();
+    return options != null && !options.complete();
+  }
+
+  boolean lacks(Table table) {
+    return unpublished.contains(table.name());
+  }
+
+  /** Why changes of a table are left out, unless the connector can mend that. */
+  Optional<Source.Problem> problemOf(Table table) {
+    return foreign.contains(table.name())
+        ? Optional.of(absence(List.of(table.name()), options != null))
+        : Optional.ofNullable(partial.get(table.name()));
   }
 
   /**
@@ -200,25 +225,27 @@ final class Publication {
    */
   List<Source.Problem> problems(Set<String> planned) {
     List<Source.Problem> all = new ArrayList<>(problems);
+    all.addAll(partial.values());
     List<String> names =
-        mayPublish
+        foreign.isEmpty()
             ? List.of()
             : unpublished.stream().filter(table -> !planned.contains(place + "/" + table)).toList();
     if (!names.isEmpty()) {
       // One statement for all the tables, since a publication can be created only once.
-      all.add(
-          new Source.Problem(
-              String.join(", ", names)
-                  + (names.size() == 1 ? " is" : " are")
-                  + " not in publication "
-                  + name,
-              "as the owner: "
-                  + publishing(names, options != null || planned.contains(place))
-                  + ";"));
+      all.add(absence(names, options != null || planned.contains(place)));
       planned.add(place);
       names.forEach(table -> planned.add(place + "/" + table));
     }
     return all;
+  }
+
+  private Source.Problem absence(List<String> tables, boolean exists) {
+    return new Source.Problem(
+        String.join(", ", tables)
+            + (tables.size() == 1 ? " is" : " are")
+            + " not in publication "
+            + name,
+        "as the owner: " + publishing(tables, exists) + ";");
   }
 
   /** Lets a table's writers go on, if the connector's own publication is what stops them. */
@@ -229,12 +256,13 @@ final class Publication {
     return lacksGenerated;
   }
 
-  /** Adds the tables that the connector's own publication lacks, and says if there were any. */
-  boolean publish() throws SQLException {
-    if (!unpublished.isEmpty()) {
-      execute(publishing(unpublished, options != null));
+  /** Adds those that the connector's own publication lacks, and says if there were any. */
+  boolean publish(List<Table> tables) throws SQLException {
+    List<String> names = tables.stream().filter(this::lacks).map(Table::name).distinct().toList();
+    if (!names.isEmpty()) {
+      execute(publishing(names, options != null));
     }
-    return !unpublished.isEmpty();
+    return !names.isEmpty();
   }
 
   private String publishing(Collection<String> tables, boolean exists) {
@@ -249,9 +277,8 @@ final class Publication {
     return "ALTER PUBLICATION " + name + " SET (" + option + ");";
   }
 
-  private void gap(String what, String fix) {
-    hasGaps = true;
-    problems.add(new Source.Problem("publication " + name + " " + what, fix));
+  private Source.Problem problem(String what, String fix) {
+    return new Source.Problem("publication " + name + " " + what, fix);
   }
 
   private void execute(String sql) throws SQLException {

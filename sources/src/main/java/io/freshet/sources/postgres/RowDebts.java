@@ -31,7 +31,7 @@ final class RowDebts implements Running {
     // An operator's creation comes as a debt, from any node.
     paying =
         ReusedIds.watch(session.context, session.tables, change -> change instanceof Change.Put);
-    for (Table table : session.tables) {
+    for (Table table : session.catalog.readable()) {
       rowsByGroup.put(
           table.group().id(),
           new Endpoint<>(

@@ -102,11 +102,18 @@ final class Session {
 
   Epoch update(UnaryOperator<Epoch> change) throws InterruptedException {
     Epoch updated = connector.slots.update(epoch, change);
-    phase = updated.phase();
+    phase = updated.wasGivenUp() ? Epoch.Phase.VOID : updated.phase();
     if (updated.phase() != Epoch.Phase.STREAM && phaseChanges.availablePermits() == 0) {
       phaseChanges.release();
     }
     return updated;
+  }
+
+  /** Enters a state that has no snapshot. A broken table keeps the source from being current. */
+  void restAs(String state, String detail) {
+    String complaint = lastSound.complaint();
+    activity.enter(
+        complaint.isEmpty() ? state : "retrying", complaint.isEmpty() ? detail : complaint);
   }
 
   /** Waits until the epoch may have left {@link Epoch.Phase#STREAM}. */
@@ -144,9 +151,9 @@ final class Session {
     return phase == Epoch.Phase.STREAM || phase == Epoch.Phase.SWEEP_PAUSED;
   }
 
-  /** Gives the epoch up, and gives what ends the session with no complaint. */
-  SQLException outdated() throws InterruptedException {
-    update(Epoch::voided);
+  /** Gives the epoch up over a table, and gives what ends the session with no complaint. */
+  SQLException outdated(Table table) throws InterruptedException {
+    update(now -> now.outdatedIn(List.of(table.group().id())));
     outdated = true;
     return new SQLException("the tables have changed");
   }
@@ -303,11 +310,14 @@ final class Session {
       return false;
     }
     lastSound = now;
+    if (!now.complaint().isEmpty()) {
+      activity.problem(now.complaint());
+    }
     return true;
   }
 
   private boolean wasRewritten(List<Storage> now) throws InterruptedException {
-    return update(stored -> stored.storedAs(now)).phase() == Epoch.Phase.VOID;
+    return update(stored -> stored.storedAs(now)).wasGivenUp();
   }
 
   private boolean holdsSlot(Connection connection, int reader) throws SQLException {

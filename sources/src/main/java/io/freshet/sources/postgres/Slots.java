@@ -21,7 +21,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -169,10 +168,11 @@ final class Slots {
     if (epoch != null && (rewound || !epoch.trail().server().equals(server))) {
       noteLastCommitTime(replication, epoch, rewound);
     }
+    // Only reading on could prove that a restarted server's log is the same.
     boolean isWhole =
         hasMissedNothing
-            && requireNonNull(epoch).phase() == Epoch.Phase.STREAM
-            && !epoch.inherits(requireNonNull(slotAt));
+            && (requireNonNull(epoch).trail().server().equals(server)
+                || epoch.trail().commit() < requireNonNull(slotAt));
     Epoch next = begin(replication, origin, isWhole ? epoch : null, catalog, activity);
     return new Opened(next, next.acknowledged(), server);
   }
@@ -245,7 +245,7 @@ final class Slots {
   }
 
   /**
-   * @param whole the last epoch, if staging and its slot together hold all of its tables
+   * @param whole the last epoch, if its slot has missed nothing
    */
   private Epoch begin(
       Connection replication,
@@ -275,11 +275,7 @@ final class Slots {
         unborn,
         epoch -> {
           Epoch started = epoch.startedAt(start, slotAt);
-          // A child table's inherited changes count on a snapshot.
-          IntPredicate mayKeep = group -> Table.feeding(group, catalog.tables()).childKey() == null;
-          return copied && whole != null
-              ? started.keeping(whole, catalog.storage(), mayKeep)
-              : started;
+          return copied && whole != null ? started.keeping(whole, catalog.storage()) : started;
         });
   }
 
@@ -363,7 +359,7 @@ final class Slots {
   /** The present epoch, if staging may be compared with the tables. */
   Epoch streaming() throws InterruptedException {
     Epoch epoch = current();
-    if (epoch == null || epoch.phase() != Epoch.Phase.STREAM) {
+    if (epoch == null || epoch.phase() != Epoch.Phase.STREAM || epoch.wasGivenUp()) {
       throw new UnavailableException("the source is taking a snapshot, or is paused");
     }
     return epoch;

@@ -38,7 +38,10 @@ final class Snapshot {
 
   void run() throws SQLException, InterruptedException {
     // Each was opened before this epoch began.
-    List<Gap> gaps = session.context.gaps().ofSource(session.activity.name());
+    List<Gap> gaps =
+        session.context.gaps().ofSource(session.activity.name()).stream()
+            .filter(gap -> !isOfBrokenTable(gap))
+            .toList();
     while (true) {
       Epoch epoch = session.update(same -> same);
       if (!gaps.isEmpty()
@@ -59,7 +62,7 @@ final class Snapshot {
           sweep(epoch);
         }
         case SWEEP_PAUSED -> {
-          session.activity.enter("paused", epoch.note());
+          session.restAs("paused", epoch.note());
           if (System.nanoTime() - nextSweepAt > 0) {
             sweep(epoch);
           } else {
@@ -67,7 +70,7 @@ final class Snapshot {
           }
         }
         case STREAM -> {
-          session.activity.enter("running", "");
+          session.restAs("running", "");
           session.awaitOtherPhase();
         }
         case VOID -> {
@@ -75,6 +78,11 @@ final class Snapshot {
         }
       }
     }
+  }
+
+  private boolean isOfBrokenTable(Gap gap) {
+    return session.tables.stream()
+        .anyMatch(table -> table.isBroken() && table.group().id() == gap.group());
   }
 
   /** Nothing is older than a cluster's first snapshot. */
@@ -90,7 +98,9 @@ final class Snapshot {
       String after = from.after();
       // No item is served before its owner's row, so none is served without its other rows.
       for (Table table :
-          session.tables.stream().sorted(Comparator.comparingInt(Snapshot::turnOf)).toList()) {
+          session.catalog.readable().stream()
+              .sorted(Comparator.comparingInt(Snapshot::turnOf))
+              .toList()) {
         if (!done.contains(table.group().id())) {
           awaitOpenWriters(connection, table);
           List<Integer> before = List.copyOf(done);
@@ -135,7 +145,7 @@ final class Snapshot {
   /** Gives what the user has to decide; null if there is nothing. */
   private @Nullable String sweepTables(Epoch epoch) throws InterruptedException {
     standingTakedowns = 0;
-    for (Table table : session.tables) {
+    for (Table table : session.catalog.readable()) {
       if (table.childKey() != null) {
         new ChildSweep(session, table.group(), epoch.floor(table.group().id()))
             .run(epoch.phase() == Epoch.Phase.SWEEP_APPROVED, ids -> noteStanding(table, ids));

@@ -26,6 +26,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param name quoted for SQL
  * @param columns the id's, then one for each field, then those of a child table's key
  * @param childKey null unless an item has many rows in it
+ * @param isBroken whether no query may read it. Its changes are owed, if the log can name their
+ *     rows
  */
 record Table(
     TableMapping mapping,
@@ -50,7 +53,8 @@ record Table(
     Name plainName,
     ServerText text,
     List<Column> columns,
-    @Nullable ChildKey childKey) {
+    @Nullable ChildKey childKey,
+    boolean isBroken) {
   /** As the log names a table. */
   record Name(String schema, String table) {}
 
@@ -268,7 +272,25 @@ record Table(
   }
 
   Table withColumns(List<Column> others) {
-    return new Table(mapping, oid, name, plainName, text, others, childKey);
+    return new Table(mapping, oid, name, plainName, text, others, childKey, isBroken);
+  }
+
+  /** The same, broken. Only its id and its key are taken from the log. */
+  Table withoutFields() {
+    List<Column> names = new ArrayList<>(columns);
+    Collections.fill(names.subList(1, endOfFields()), Column.UNREAD);
+    return new Table(mapping, oid, name, plainName, text, names, childKey, true);
+  }
+
+  /** A broken table that nothing in the log matches. */
+  static Table unfollowed(TableMapping mapping, ServerText text) {
+    List<Column> columns = Collections.nCopies(1 + mapping.columns().size(), Column.UNREAD);
+    ChildKey key = mapping.group().many() ? new ChildKey(List.of(), true, false) : null;
+    return new Table(mapping, 0, mapping.table(), new Name("", ""), text, columns, key, true);
+  }
+
+  boolean isFollowed() {
+    return oid != 0;
   }
 
   /** A row that has only an id. */

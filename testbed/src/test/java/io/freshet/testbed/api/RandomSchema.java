@@ -53,7 +53,7 @@ final class RandomSchema {
       where not banned and not exists (select from blocks where video_id = v.id and region = 'world')
       """;
 
-  /** Each gives its table a new file, and leaves the join as it is. */
+  /** Each rewrites, breaks or mends a table, and leaves the join as it is. */
   static final List<String> REWRITES =
       List.of(
           "alter table parts alter edition type int using edition + 0",
@@ -61,10 +61,12 @@ final class RandomSchema {
           "alter table offers alter id type bigint, alter price type float8",
           "alter table stock alter edition type int",
           "alter table networks alter name type varchar(30)",
+          "create table heir () inherits (tags)",
           "cluster parts using parts_pkey",
           "alter table votes alter stars type bigint",
           "alter table blocks add luck float default random()",
           "alter table captions alter starts type int",
+          "drop table heir",
           "alter table tags alter tag type varchar(30)",
           "vacuum full videos",
           "alter table videos alter edition type int",

@@ -1,18 +1,22 @@
 package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.freshet.model.Gap;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tables that are altered while the log holds changes that staging lacks. */
+/** Tables that are altered or broken beside others that are not. */
 class PostgresAlterTest extends PostgresFixture {
   private static final int VIDEOS = 40;
 
@@ -48,6 +52,8 @@ class PostgresAlterTest extends PostgresFixture {
           "cluster offers using offers_pkey",
           "vacuum full videos, stock, offers, blocks");
 
+  private String mapping;
+
   @BeforeEach
   void follow() {
     sql(SCHEMA);
@@ -58,13 +64,16 @@ class PostgresAlterTest extends PostgresFixture {
           offers: {fields: {price: long}}
           blocks: {fields: {region: keyword}, hide_when: {region: [world]}}
         """;
-    startWithoutAudit(
+    mapping =
         yaml().replace("sources:", groups + "sources:")
             + """
                   - {table: stock, group: stock}
                   - {table: offers, group: offers, id: video_id, many: true}
                   - {table: blocks, group: blocks, id: video_id, many: true}
-            """);
+                audit_per_second: 0
+            """;
+    rig.node.apply(mapping);
+    startStreaming();
   }
 
   @ParameterizedTest
@@ -119,6 +128,109 @@ class PostgresAlterTest extends PostgresFixture {
     assertThat(served).hasSizeGreaterThan(VIDEOS);
     assertWholeAndNotBlocked(served);
     assertThat(rig.letters("db")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "alter table stock alter edition type bigint, stock",
+    "alter table offers alter price type int using price + 0, offers"
+  })
+  void rewriteReadsOnlyItsTableAgain(String statement, String group) throws SQLException {
+    sql(statement + "; select publish('v1', 4)");
+
+    Rig.eventually(() -> assertThat(groupsReadAgain()).contains(group));
+    rig.expectState("db", "running", "");
+    expectTheTables();
+    assertThat(groupsReadAgain()).containsExactly(group);
+  }
+
+  @Test
+  void addedColumnReadsOnlyItsTableAgainAndAnAddedTableOnlyItself() {
+    sql("alter table stock add shelf int default 7; select publish('v1', 4)");
+    mapping = mapping.replace("edition: long", "edition: long, shelf: long");
+    rig.node.apply(mapping);
+    rig.expect("v0", "stock", "{'edition':1,'shelf':7}");
+    rig.expectState("db", "running", "");
+    assertThat(groupsReadAgain()).containsExactly("stock");
+
+    rig.node.apply(
+        mapping
+            .replace(
+                "sources:",
+                "  verdict: {fields: {state: keyword}, hide_when: {state: [banned]}}\nsources:")
+            .replace("    audit_", "      - {table: verdicts, group: verdict}\n    audit_"));
+    rig.expectState("db", "retrying", "there is no table verdicts");
+    sql("select publish('v1', 5)");
+    expectTitle("v1", "5");
+    Rig.eventually(() -> assertThat(rig.gaps()).as("a new table has lost nothing").isEmpty());
+    sql(
+        "create table verdicts (id text primary key, state text); insert into verdicts values ('v2', 'banned')");
+    rig.expect("v2", "verdict", "{'state':'banned'}");
+    rig.expectState("db", "running", "");
+    assertThat(groupsReadAgain()).containsExactly("stock");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          stock   | false | alter table stock rename edition to e | alter table stock rename e to edition
+          stock   | false | alter table stock rename to away | alter table away rename to stock
+          stock   | false | create table heir () inherits (stock) | drop table heir
+          offers  | false | alter table offers drop price | alter table offers add price int default 1
+          offers  | false | alter table offers rename video_id to v | alter table offers rename v to video_id
+          catalog | true  | alter table videos drop body | alter table videos add body text
+          """)
+  void brokenTableStopsNoOtherAndIsAGapUntilItAloneIsReadAgain(
+      String group, boolean closes, String breaking, String mending) throws Exception {
+    sql(breaking);
+    rig.expectState("db", "retrying", "");
+    sql("insert into blocks (video_id, region) values ('v1', 'world')");
+    rig.expect("v1", "blocks", "{'region':['world']}");
+    sql("delete from blocks");
+    rig.expect("v1", "blocks", "{}");
+    awaitSlot();
+    rig.stop();
+    rig.start();
+    awaitSlot();
+    assertThat(rig.status("db").state()).isEqualTo("retrying");
+    assertThat(rig.gaps())
+        .extracting(Gap::group, gap -> gap.closes(rig.node.configuration()))
+        .containsExactly(tuple(rig.group(group), closes));
+    assertThat(rig.shown("v0", group)).contains("1");
+
+    sql(mending);
+    rig.expectState("db", "running", "");
+    expectTheTables();
+    assertThat(rig.gaps()).isEmpty();
+    assertThat(groupsReadAgain()).containsExactly(group);
+  }
+
+  @Test
+  void deletesAndInsertsCountWhileTheirTablesLackAColumn() {
+    sql("select publish('v1', 3); delete from videos where id = 'v4'");
+    sql("alter table blocks rename region to r; alter table videos rename name to n");
+    sql("delete from blocks; insert into blocks (video_id, r) values ('v2', 'world')");
+    sql("delete from videos where id = 'v3'; insert into videos values ('v4', 'again')");
+    rig.expect("v2", "blocks", "pending");
+    rig.expect("v3", "catalog", "deleted");
+    awaitSlot();
+
+    sql("alter table blocks rename r to region; alter table videos rename n to name");
+    rig.expect("v2", "blocks", "{'region':['world']}");
+    rig.expectState("db", "running", "");
+    rig.expect("v1", "blocks", "{}");
+    expectTitle("v4", "again");
+    rig.expect("v4", "stock", "{'edition':1}");
+    assertThat(rig.letters("db")).isEmpty();
+  }
+
+  /** No statement changes this item, so only a snapshot gives it versions of a later epoch. */
+  private List<String> groupsReadAgain() {
+    return Stream.of("catalog", "stock", "offers")
+        .filter(group -> rig.cell("v0", group).version().part(0) > 1)
+        .toList();
   }
 
   private static void assertWholeAndNotBlocked(Set<String> served) {
