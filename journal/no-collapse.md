@@ -87,6 +87,6 @@ The machine was too busy to say whether 32 costs freshness. The target of 2 s ne
 
 ## What is left
 
-- The four ways round a cut link (`Bypass`, two `Detours` and the control group's `Detour`) are still four. Only the first pays for its search for a carrier.
+- The four ways round a cut link were still four. They are now [one](detours.md).
 - The budget's floor of 10 calls a second is each node's, so a thousand nodes together may still send a few keepers or deputies 10,000. Heartbeats do not draw on it.
 - At 1,000 cold nodes the first 22 s pass before a change is served. The keepers and deputies meet every node, at 20 ms each.

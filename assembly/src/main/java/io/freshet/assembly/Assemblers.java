@@ -10,8 +10,6 @@ import io.freshet.control.Cuts;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
-import io.freshet.search.replica.ReplicaMethods;
-import io.freshet.staging.Bypass;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.wire.Noticed;
 import java.time.Duration;
@@ -25,7 +23,8 @@ import java.util.TreeMap;
  */
 public final class Assemblers {
   static final Rpc.Method<BuildQuestion, BuildStanding> STANDING =
-      new Rpc.Method<>("assembly.standing", BuildQuestion.parser(), BuildStanding.parser());
+      new Rpc.Method<>("assembly.standing", BuildQuestion.parser(), BuildStanding.parser())
+          .with(Rpc.Detour.OPEN_CALLS);
 
   private static final Duration TICK = Duration.ofMillis(100);
 
@@ -42,14 +41,7 @@ public final class Assemblers {
     this.cuts = cuts;
   }
 
-  public static void start(Bypass bypass, ClusterView cluster, Cuts cuts) {
-    bypass.alsoCarry(
-        StagingMethods.FETCH,
-        StagingMethods.CATCH_UP,
-        ReplicaMethods.PUBLISH,
-        ReplicaMethods.PUBLISH_PIECE,
-        STANDING);
-    Environment env = bypass.environment();
+  public static void start(Environment env, ClusterView cluster, Cuts cuts) {
     Assemblers assemblers = new Assemblers(env, cluster, cuts);
     env.rpc().listen(StagingMethods.NOTICED, assemblers::notice);
     env.rpc().serve(STANDING, (_, question) -> completedFuture(assemblers.standing(question)));

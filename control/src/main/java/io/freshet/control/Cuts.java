@@ -1,6 +1,6 @@
 package io.freshet.control;
 
-import io.freshet.model.Fence;
+import io.freshet.model.Cut;
 import java.util.concurrent.CompletableFuture;
 
 /** The cut: one sequence a shard, at which every query is answered. Use it on the loop. */
@@ -15,7 +15,7 @@ public interface Cuts {
    * The cut, at or past every cut that any node read or released before this call. Concurrent calls
    * share one read. Fails with {@link io.freshet.runtime.UnavailableException}; it never hangs.
    */
-  CompletableFuture<Fence> read();
+  CompletableFuture<Cut> read();
 
   /**
    * The time of the cut, in milliseconds since 1970. Once a {@link #read} has ended, it is at or

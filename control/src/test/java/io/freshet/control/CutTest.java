@@ -3,6 +3,7 @@ package io.freshet.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.model.Cut;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Loop;
@@ -109,7 +110,7 @@ class CutTest {
         world.node(name).jumpClock(Duration.ofDays(days));
         world.runFor(Duration.ofSeconds(2));
         world.node(name).jumpClock(Duration.ofDays(-days));
-        world.await(cluster.control(name).cuts().read());
+        world.await(cluster.control(name).cuts().read().thenApply(Cut::toFence));
         assertThat(loop.wallMillis() - cluster.control(name).cuts().millis()).isBetween(0L, 300L);
       }
     }
@@ -161,6 +162,7 @@ class CutTest {
     if (world.random().nextInt(3) > 0) {
       long millis = seenMillis;
       cuts.read()
+          .thenApply(Cut::toFence)
           .thenAccept(cut -> {
             check(before, cut);
             if (cuts.millis() < millis) {
@@ -216,7 +218,12 @@ class CutTest {
           }
         });
     for (int read = 0; read < 2000; read++) {
-      cluster.control(gateways.get(read % 20)).cuts().read().thenRun(() -> answers++);
+      cluster
+          .control(gateways.get(read % 20))
+          .cuts()
+          .read()
+          .thenApply(Cut::toFence)
+          .thenRun(() -> answers++);
       world.runFor(Duration.ofNanos(500_000));
     }
     world.runFor(Duration.ofMillis(20));
@@ -226,8 +233,12 @@ class CutTest {
 
     world.node("n0").pause();
     for (String gateway : gateways) {
-      world.runUntil(cluster.control(gateway).cuts().read()::isDone, Duration.ofMillis(50));
-      world.runUntil(cluster.control(gateway).cuts().read()::isDone, Duration.ofMillis(15));
+      world.runUntil(
+          cluster.control(gateway).cuts().read().thenApply(Cut::toFence)::isDone,
+          Duration.ofMillis(50));
+      world.runUntil(
+          cluster.control(gateway).cuts().read().thenApply(Cut::toFence)::isDone,
+          Duration.ofMillis(15));
     }
   }
 
@@ -237,7 +248,7 @@ class CutTest {
     for (String frozen : cluster.running()) {
       world.node(frozen).pause();
       for (int i = 0; i < 100; i++) {
-        CompletableFuture<Fence> read = cluster.any().cuts().read();
+        CompletableFuture<Fence> read = cluster.any().cuts().read().thenApply(Cut::toFence);
         world.runUntil(read::isDone, Duration.ofMillis(50));
         assertThat(read).isCompleted();
         world.runFor(Duration.ofMillis(30));
@@ -258,7 +269,8 @@ class CutTest {
       cluster.wipeAndRestart(name);
       cluster.settle();
     }
-    assertThat(world.await(cluster.any().cuts().read())).isEqualTo(Fence.of(0, released));
+    assertThat(world.await(cluster.any().cuts().read().thenApply(Cut::toFence)))
+        .isEqualTo(Fence.of(0, released));
   }
 
   @Test
@@ -280,7 +292,8 @@ class CutTest {
     Cuts stale = cluster.control("stale").cuts();
     assertThatThrownBy(() -> world.await(stale.release(0, cluster.commit(0))))
         .hasMessageContaining("keepers answers: [n0, n1, n2]");
-    assertThatThrownBy(() -> world.await(stale.read())).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> world.await(stale.read().thenApply(Cut::toFence)))
+        .isInstanceOf(UnavailableException.class);
   }
 
   @Test
@@ -291,7 +304,8 @@ class CutTest {
 
     cluster.running().forEach(cluster::restart);
     cluster.settle();
-    assertThat(world.await(cluster.any().cuts().read())).isEqualTo(Fence.of(0, head));
+    assertThat(world.await(cluster.any().cuts().read().thenApply(Cut::toFence)))
+        .isEqualTo(Fence.of(0, head));
   }
 
   @Test
@@ -300,7 +314,7 @@ class CutTest {
     List.of(0, 31, 32, 69)
         .forEach(shard -> world.await(cluster.any().cuts().release(shard, shard + 1)));
 
-    Fence cut = world.await(cluster.control("n5").cuts().read());
+    Fence cut = world.await(cluster.control("n5").cuts().read().thenApply(Cut::toFence));
     assertThat(cut.sequences())
         .hasSize(70)
         .containsAllEntriesOf(Map.of(0, 1L, 1, 0L, 31, 32L, 32, 33L, 69, 70L));
@@ -312,7 +326,7 @@ class CutTest {
     world.node("n1").crash();
     world.node("n2").pause();
 
-    assertThatThrownBy(() -> world.await(cluster.any().cuts().read()))
+    assertThatThrownBy(() -> world.await(cluster.any().cuts().read().thenApply(Cut::toFence)))
         .isInstanceOf(UnavailableException.class)
         .hasMessageContaining("no majority");
   }
@@ -337,13 +351,14 @@ class CutTest {
       keepers.forEach(name -> world.node(name).kill());
       keepers.forEach(cluster::restart);
       world.runFor(Duration.ofSeconds(5));
-      assertThat(world.await(cuts.read()).sequences().values())
+      assertThat(world.await(cuts.read().thenApply(Cut::toFence)).sequences().values())
           .containsExactly(served, Cuts.UNKNOWN);
     }
 
     cluster.leaderless.clear();
     cluster.restart(holder);
     world.runFor(Duration.ofSeconds(5));
-    assertThat(world.await(cuts.read()).sequences().values()).containsExactly(served, lost);
+    assertThat(world.await(cuts.read().thenApply(Cut::toFence)).sequences().values())
+        .containsExactly(served, lost);
   }
 }

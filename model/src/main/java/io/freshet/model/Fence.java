@@ -8,8 +8,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A sequence for each of some shards: a write's token, a bulk job's as-of fence, or the cut. As
- * text it is {@code shard.sequence} pairs joined by {@code _}.
+ * A sequence for each of some shards: a write's token, or a bulk job's as-of fence. As text it is
+ * {@code shard.sequence} pairs joined by {@code _}.
  *
  * <p>Sequences begin again in a restored cluster, so there each pair is {@code
  * epoch-shard.sequence}. The epoch is added and checked where a fence leaves or enters the cluster.
@@ -110,12 +110,15 @@ public record Fence(SortedMap<Integer, Long> sequences) {
   public String toString(long epoch) {
     String prefix = prefix(epoch);
     StringBuilder text = new StringBuilder();
-    sequences.forEach((shard, sequence) ->
-        text.append(text.isEmpty() ? "" : "_")
-            .append(prefix)
-            .append(shard.intValue())
-            .append('.')
-            .append(sequence.longValue()));
+    sequences.forEach((shard, sequence) -> appendPair(text, prefix, shard, sequence));
     return text.toString();
+  }
+
+  static void appendPair(StringBuilder text, String prefix, int shard, long sequence) {
+    text.append(text.isEmpty() ? "" : "_")
+        .append(prefix)
+        .append(shard)
+        .append('.')
+        .append(sequence);
   }
 }

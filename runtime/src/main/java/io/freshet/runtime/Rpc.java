@@ -3,10 +3,12 @@ package io.freshet.runtime;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Calls between nodes, over one batched connection for each pair.
@@ -20,16 +22,46 @@ public interface Rpc {
    *
    * @param name unique in the product, and part of the wire format
    * @param large whether it goes over the pair's second connection, out of the way of live traffic
+   * @param detour concerns only the caller
    */
   record Method<Q extends MessageLite, R extends MessageLite>(
-      String name, Parser<Q> request, Parser<R> reply, boolean large) {
+      String name, Parser<Q> request, Parser<R> reply, boolean large, Detour detour) {
     public Method(String name, Parser<Q> request, Parser<R> reply) {
       this(name, request, reply, false);
     }
+
+    public Method(String name, Parser<Q> request, Parser<R> reply, boolean large) {
+      this(name, request, reply, large, Detour.NEVER);
+    }
+
+    public Method<Q, R> with(Detour other) {
+      return new Method<>(name, request, reply, large, other);
+    }
   }
 
-  /** A kind of message that has no reply. */
-  record Signal<M extends MessageLite>(String name, Parser<M> parser) {}
+  /** Whether a call goes through a third node while its link is cut. Its handler cannot tell. */
+  enum Detour {
+    NEVER,
+    /** Only if the cut is known when it is made. */
+    NEW_CALLS,
+    /** It is also sent again if it is open when a way round is found. */
+    OPEN_CALLS
+  }
+
+  /**
+   * A kind of message that has no reply.
+   *
+   * @param detours whether it goes through a third node while its link is known to be cut
+   */
+  record Signal<M extends MessageLite>(String name, Parser<M> parser, boolean detours) {
+    public Signal(String name, Parser<M> parser) {
+      this(name, parser, false);
+    }
+
+    public Signal<M> withDetours() {
+      return new Signal<>(name, parser, true);
+    }
+  }
 
   NodeId self();
 
@@ -54,6 +86,21 @@ public interface Rpc {
    */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       NodeId to, Method<Q, R> method, Q request, Duration timeout);
+
+  /** Says which nodes could carry messages to a peer; none if it is dead. Call it on the loop. */
+  void useCarriers(Function<NodeId, List<NodeId>> candidates);
+
+  /**
+   * Pings a peer unless a ping is open, and looks for a way round if that is not answered. Call it
+   * on the loop.
+   */
+  void suspect(NodeId peer);
+
+  /** For how long the peer has answered no ping by any way, or zero. Call it on the loop. */
+  Duration silence(NodeId peer);
+
+  /** Whether the peer is reached only through a third node. Call it on the loop. */
+  boolean isDetoured(NodeId peer);
 
   <M extends MessageLite> void listen(Signal<M> signal, BiConsumer<NodeId, M> handler);
 

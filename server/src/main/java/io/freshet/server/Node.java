@@ -77,8 +77,8 @@ public final class Node {
     staging = shards.client();
     control.recoverCutFrom(shards::head);
     search = new SearchReplicas(env, view, indexes, control::searchReady);
-    Assemblers.start(shards.bypass(), view, control.cuts());
-    rebuilds = new Rebuilds(shards.bypass().environment(), view, control.admin(), staging);
+    Assemblers.start(env, view, control.cuts());
+    rebuilds = new Rebuilds(env, view, control.admin(), staging);
     new Auditor(env, view, staging, search);
     RecentWaits waits = new QueryServer(env, search, ranker).waits();
     env.loop()

@@ -31,16 +31,16 @@ public final class StagingMethods {
   public static final String ENTRY_IS_FULL = "its shard is busy rewriting large values";
 
   public static final Rpc.Signal<Noticed> NOTICED =
-      new Rpc.Signal<>("staging.noticed", Noticed.parser());
+      new Rpc.Signal<>("staging.noticed", Noticed.parser()).withDetours();
   public static final Rpc.Signal<Released> RELEASED =
-      new Rpc.Signal<>("staging.released", Released.parser());
+      new Rpc.Signal<>("staging.released", Released.parser()).withDetours();
 
   /** In place of a release, while the cut's keepers do not answer: how far search has come. */
   public static final Rpc.Signal<Released> INDEXED =
-      new Rpc.Signal<>("staging.indexed", Released.parser());
+      new Rpc.Signal<>("staging.indexed", Released.parser()).withDetours();
 
   public static final Rpc.Signal<RoomReport> ROOM =
-      new Rpc.Signal<>("staging.room", RoomReport.parser());
+      new Rpc.Signal<>("staging.room", RoomReport.parser()).withDetours();
 
   /** The sender has many searches, and says whether they wait for a core. */
   public static final Rpc.Signal<BoolValue> CROWDED =
@@ -48,11 +48,13 @@ public final class StagingMethods {
 
   /** Any replica at or past the fence answers. */
   public static final Rpc.Method<FetchRequest, FetchReply> FETCH =
-      new Rpc.Method<>("staging.fetch", FetchRequest.parser(), FetchReply.parser());
+      new Rpc.Method<>("staging.fetch", FetchRequest.parser(), FetchReply.parser())
+          .with(Rpc.Detour.OPEN_CALLS);
 
   /** A fetch for a search replica that is behind, out of the way of live traffic. */
   public static final Rpc.Method<FetchRequest, FetchReply> CATCH_UP =
-      new Rpc.Method<>("staging.catch-up", FetchRequest.parser(), FetchReply.parser(), true);
+      new Rpc.Method<>("staging.catch-up", FetchRequest.parser(), FetchReply.parser(), true)
+          .with(Rpc.Detour.OPEN_CALLS);
 
   public static final Rpc.Method<WriteRequest, WriteReply> WRITE =
       new Rpc.Method<>("staging.write", WriteRequest.parser(), WriteReply.parser());

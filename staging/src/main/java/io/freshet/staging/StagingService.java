@@ -64,7 +64,6 @@ import org.slf4j.LoggerFactory;
 public final class StagingService {
   private static final Logger LOG = LoggerFactory.getLogger(StagingService.class);
   private static final Duration TICK = Duration.ofMillis(50);
-  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
 
   /** Puts this node's replicas where placement wants them. */
   public interface Host {
@@ -76,7 +75,7 @@ public final class StagingService {
   private final ShardReplicas<Shard, List<ByteString>> replicas;
   private final RowFetcher fetcher;
   private final StagingClient client;
-  private final Bypass bypass;
+
   private final Room room;
   private final Crowding crowding;
   private final Splits splits;
@@ -87,12 +86,12 @@ public final class StagingService {
   public StagingService(Environment env, ClusterView cluster, Host host) {
     this.env = env;
     this.cluster = cluster;
-    this.bypass = new Bypass(env, cluster);
+
     this.fetcher = new RowFetcher(env);
     Executor writer = env.workers().serial("staging-write-back");
     this.replicas = host.host((shard, store) -> open(shard, store, writer));
     this.client = new StagingClient(env, cluster, this::knownLeader);
-    this.room = new Room(bypass, cluster);
+    this.room = new Room(env, cluster);
     this.crowding = new Crowding(env, cluster);
     this.splits = new Splits(env, cluster, replicas, fetcher, client, room);
     Rpc rpc = env.rpc();
@@ -101,13 +100,13 @@ public final class StagingService {
     FencedFetches fetches = new FencedFetches(env, replicas, fetcher);
     rpc.serve(StagingMethods.FETCH, (_, request) -> fetches.answer(request));
     rpc.serve(StagingMethods.CATCH_UP, (_, request) -> fetches.answerCatchUp(request));
-    bypass.listen(
+    rpc.listen(
         StagingMethods.RELEASED,
         (_, released) ->
             stepLeader(
                 released.getShard(),
                 leader -> leader.released(released.getSequence(), released.getHasStraggler())));
-    bypass.listen(
+    rpc.listen(
         StagingMethods.INDEXED,
         (_, indexed) -> {
           ShardLeader leader = leader(indexed.getShard());
@@ -254,7 +253,7 @@ public final class StagingService {
             env.loop(), machine, shard, this::map, client, () -> room.itemBytesWithRoom(shard));
     leader =
         new ShardLeader(
-            bypass.environment(),
+            env,
             cluster,
             shard,
             replica,
@@ -268,17 +267,7 @@ public final class StagingService {
   }
 
   private void serveWrite(Rpc.Method<WriteRequest, WriteReply> method) {
-    env.rpc()
-        .serve(
-            method,
-            (_, request) ->
-                request.getRelay()
-                    ? relay(
-                        request.getShard(),
-                        method,
-                        request.toBuilder().clearRelay().build(),
-                        this::write)
-                    : write(request));
+    env.rpc().serve(method, (_, request) -> write(request));
   }
 
   private <Q extends MessageLite, A extends MessageLite> void answerAtOnce(
@@ -288,31 +277,11 @@ public final class StagingService {
 
   private <Q extends MessageLite, A extends MessageLite> void answer(
       Question<Q, A> question, BiFunction<ShardLeader, Q, CompletableFuture<A>> answer) {
-    Function<Inquiry, CompletableFuture<InquiryReply>> here =
-        inquiry -> reply(inquiry, leader -> answer.apply(leader, question.bodyOf(inquiry)));
     env.rpc()
         .serve(
             question.method(),
             (_, inquiry) ->
-                inquiry.getRelay()
-                    ? relay(
-                        inquiry.getShard(),
-                        question.method(),
-                        inquiry.toBuilder().clearRelay().build(),
-                        here)
-                    : here.apply(inquiry));
-  }
-
-  /**
-   * Passes a call on for a sender that cannot reach the leader, unless no other node is known to
-   * lead.
-   */
-  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> relay(
-      int shard, Rpc.Method<Q, R> method, Q request, Function<Q, CompletableFuture<R>> here) {
-    NodeId leader = knownLeader(shard);
-    return leader == null || leader.equals(env.self())
-        ? here.apply(request)
-        : env.rpc().call(leader, method, request, RELAY_TIMEOUT);
+                reply(inquiry, leader -> answer.apply(leader, question.bodyOf(inquiry))));
   }
 
   private CompletableFuture<WriteReply> write(WriteRequest request) {
@@ -357,11 +326,6 @@ public final class StagingService {
 
   private Redirect redirect(int shard) {
     return ShardLeader.redirectTo(knownLeader(shard));
-  }
-
-  /** For all that goes to or from an assembler. */
-  public Bypass bypass() {
-    return bypass;
   }
 
   /**

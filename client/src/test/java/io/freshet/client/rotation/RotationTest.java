@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A silent gateway never answers here, so whatever ends did not wait for a timeout. */
 @Timeout(20)
@@ -32,6 +34,14 @@ class RotationTest {
 
     assertThat(sent.answer()).isEqualTo(ANSWERED);
     assertThat(sent.attempts()).as("the first, a spare and the move").isLessThanOrEqualTo(3);
+  }
+
+  /** The spare goes to the second, so only a move, which needs no timeout, can reach the third. */
+  @ParameterizedTest
+  @EnumSource(names = {"READ", "WRITE"})
+  void aRequestPassesItsNextChoiceIfThatIsSilentToo(Urgency urgency) throws InterruptedException {
+    Rotation.Result<Reply> sent = rotation(3, 2).send(urgency, silentBelow(2, ANSWERED));
+    assertThat(sent.answer()).isEqualTo(ANSWERED);
   }
 
   @Test

@@ -5,13 +5,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.freshet.control.Cuts;
 import io.freshet.control.layout.KeeperPlanner;
 import io.freshet.control.wire.Epoch;
-import io.freshet.model.Fence;
+import io.freshet.model.Cut;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The cut as one node reads and raises it, through the keepers that its layout names. */
@@ -42,7 +40,7 @@ public final class QuorumCuts implements Cuts {
   }
 
   @Override
-  public CompletableFuture<Fence> read() {
+  public CompletableFuture<Cut> read() {
     if (registers.isEmpty()) {
       return notPlaced();
     }
@@ -50,9 +48,9 @@ public final class QuorumCuts implements Cuts {
         registers.stream().map(range -> range.join(Round::read)).toList();
     return CompletableFuture.allOf(ranges.toArray(CompletableFuture[]::new))
         .thenApply(_ -> {
-          SortedMap<Integer, Long> cut = new TreeMap<>();
-          ranges.forEach(range -> range.join().forEach(sequence -> cut.put(cut.size(), sequence)));
-          return new Fence(cut);
+          List<Long> cut = new ArrayList<>();
+          ranges.forEach(range -> cut.addAll(range.join()));
+          return Cut.of(cut);
         });
   }
 

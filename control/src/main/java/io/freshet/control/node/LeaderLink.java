@@ -9,6 +9,7 @@ import io.freshet.control.wire.Request;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets requests to the control leader, wherever it is. In a large fleet they go by a deputy, and
- * past a cut link by a {@link Detour}.
+ * past a cut link by a detour.
  */
 public final class LeaderLink {
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(1);
@@ -31,6 +32,10 @@ public final class LeaderLink {
   /** A deputy that knows no leader for so long may be cut off from it. */
   private static final Duration LEADERLESS_DEPUTY_WAIT = Duration.ofSeconds(10);
 
+  /** Any other node has equals to turn to. */
+  private static final Rpc.Method<Request, Reply> TO_LEADER =
+      Protocol.REQUEST.with(Rpc.Detour.OPEN_CALLS);
+
   private record Contact(NodeId leader, long atNanos) {}
 
   private final Environment env;
@@ -38,7 +43,7 @@ public final class LeaderLink {
   private final List<NodeId> seeds;
   private final List<String> founders;
   private final DeputyChoice deputies;
-  private final Detour detour;
+
   private final WatermarkExchange watermarks;
   private final Set<Call> calls = new LinkedHashSet<>();
   private final List<Runnable> targetListeners = new ArrayList<>();
@@ -58,7 +63,7 @@ public final class LeaderLink {
     seeds = node.seeds();
     founders = node.founders(env.self()).stream().map(NodeId::address).toList();
     deputies = new DeputyChoice(env, local);
-    detour = new Detour(env, local, seeds);
+    env.rpc().useCarriers(this::carriersTo);
     // So that a fleet's new nodes do not all ask the same seed.
     guesses = env.self().address().hashCode();
     pausedUntilNanos = env.loop().nanoTime();
@@ -84,9 +89,15 @@ public final class LeaderLink {
         : null;
   }
 
-  /** Whether the leader answers this node, and not by a detour. */
-  boolean reachesLeader() {
-    return recentLeader() != null && !detour.isNeeded();
+  /** The layout of a node that is cut off may be too old to say that the leader lives. */
+  private List<NodeId> carriersTo(NodeId peer) {
+    Layout layout = local.latest();
+    if (!layout.exists()) {
+      return seeds;
+    }
+    return layout.isAlive(peer.address()) || peer.equals(leader)
+        ? layout.members().keySet().stream().filter(layout::isAlive).map(NodeId::new).toList()
+        : List.of();
   }
 
   List<NodeId> knownDeputies() {
@@ -123,7 +134,7 @@ public final class LeaderLink {
   }
 
   private void retarget() {
-    NodeId target = callTarget();
+    NodeId target = target();
     List.copyOf(calls).stream().filter(call -> !target.equals(call.sentTo)).forEach(Call::send);
     targetListeners.forEach(Runnable::run);
   }
@@ -155,32 +166,14 @@ public final class LeaderLink {
     if (isPaused()) {
       return;
     }
-    NodeId target = target();
-    if (deputies.deputy() != null) {
-      detour.end();
-    } else if (target.equals(leader)) {
-      detour.asked(target);
-    }
-    probe(target, heartbeat);
+    probe(target(), heartbeat);
     deputies.spares().forEach(spare -> probe(spare, heartbeat));
-    NodeId via = detour.toTry(leader);
-    if (via != null) {
-      Callbacks.whenDone(
-          env.loop(),
-          attempt(via, heartbeat, FIRST_TIMEOUT, true),
-          _ -> {
-            if (detour.answered(via)) {
-              retarget();
-            }
-          },
-          _ -> detour.failed(via));
-    }
   }
 
   private void probe(NodeId to, Request.Builder heartbeat) {
     Callbacks.whenDone(
         env.loop(),
-        attempt(to, heartbeat, FIRST_TIMEOUT, false),
+        attempt(to, heartbeat, FIRST_TIMEOUT),
         _ -> {},
         _ -> {
           if (!isPaused()) {
@@ -189,8 +182,7 @@ public final class LeaderLink {
         });
   }
 
-  private CompletableFuture<Reply> attempt(
-      NodeId to, Request.Builder request, Duration timeout, boolean byDetour) {
+  private CompletableFuture<Reply> attempt(NodeId to, Request.Builder request, Duration timeout) {
     CompletableFuture<Reply> answer = new CompletableFuture<>();
     Consumer<String> fail =
         problem -> {
@@ -211,13 +203,11 @@ public final class LeaderLink {
             .clearFounders()
             .addAllFounders(founders)
             .setDirect(deputies.wantsLeader())
-            .setDetour(byDetour)
             .build();
     Callbacks.whenDone(
         env.loop(),
-        env.rpc().call(to, Protocol.REQUEST, sent, timeout),
+        env.rpc().call(to, to.equals(leader) ? TO_LEADER : Protocol.REQUEST, sent, timeout),
         reply -> {
-          detour.heardFrom(to);
           if (!reply.getRefusal().isEmpty()) {
             doubt(to);
             fail.accept(reply.getRefusal());
@@ -234,9 +224,7 @@ public final class LeaderLink {
               redirected(new NodeId(reply.getRedirect()));
             }
           } else {
-            if (!reply.hasLeader()) {
-              detour.end();
-            }
+
             answeredBy(to, reply);
             if (sent.getCluster().equals(local.latest().cluster())) {
               local.apply(reply.getDeltasList());
@@ -298,11 +286,6 @@ public final class LeaderLink {
     return !reply.getRedirect().isEmpty() && !reply.getRedirect().equals(from.address());
   }
 
-  private NodeId callTarget() {
-    NodeId via = detour.inUse();
-    return via != null ? via : target();
-  }
-
   private NodeId target() {
     NodeId deputy = deputies.deputy();
     if (deputy != null) {
@@ -332,10 +315,10 @@ public final class LeaderLink {
 
     void send() {
       int attempt = ++attempts;
-      sentTo = callTarget();
+      sentTo = target();
       Callbacks.whenDone(
           env.loop(),
-          attempt(sentTo, request, FIRST_TIMEOUT.multipliedBy(attempt), detour.inUse() != null),
+          attempt(sentTo, request, FIRST_TIMEOUT.multipliedBy(attempt)),
           reply::complete,
           _ -> {
             if (attempt == attempts) {

@@ -75,10 +75,7 @@ public final class Reception implements ControlServer.Desk {
       }
       nextAdmissionNanos = now + ADMISSION_GAP_NANOS;
     }
-    // One hop only, so that no request goes round in a circle.
-    return request.getDetour() && link.reachesLeader()
-        ? deputy.answer(from, request)
-        : redirect(leader);
+    return redirect(leader);
   }
 
   private int crowdWith(NodeId newcomer, long now) {

@@ -3,7 +3,7 @@ package io.freshet.control.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.control.wire.Epoch;
-import io.freshet.model.Fence;
+import io.freshet.model.Cut;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.World;
 import java.time.Duration;
@@ -37,7 +37,7 @@ class QuorumCutsTest {
     world.network().block(new NodeId("late"), new NodeId("k1"));
     assertThat(world.await(informed.release(1, 20))).isEqualTo(20);
 
-    CompletableFuture<Fence> read = late.read();
+    CompletableFuture<Cut> read = late.read();
     world.runFor(Duration.ofMillis(10));
     late.follow(List.of(afterSplit));
 

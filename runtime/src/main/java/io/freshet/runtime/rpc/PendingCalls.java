@@ -16,13 +16,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that wait for a reply. Use it on the loop. */
 final class PendingCalls {
-  /** One waiting call. */
+  /**
+   * One waiting call.
+   *
+   * @param carrier the node through which it was last sent, if any
+   */
   record Call<R extends MessageLite>(
       NodeId to,
+      @Nullable NodeId carrier,
+      MessageLite request,
       Lane lane,
       Rpc.Method<?, R> method,
       CompletableFuture<R> reply,
       Loop.Timer timeout) {
+    NodeId firstHop() {
+      return carrier == null ? to : carrier;
+    }
+
+    Call<R> through(NodeId node) {
+      return new Call<>(to, node, request, lane, method, reply, timeout);
+    }
+
     void fail(String reason) {
       reply.completeExceptionally(new UnavailableException(reason));
     }
@@ -40,7 +54,13 @@ final class PendingCalls {
   }
 
   <R extends MessageLite> long add(
-      NodeId to, Lane lane, Rpc.Method<?, R> method, CompletableFuture<R> reply, Duration timeout) {
+      NodeId to,
+      @Nullable NodeId carrier,
+      MessageLite request,
+      Lane lane,
+      Rpc.Method<?, R> method,
+      CompletableFuture<R> reply,
+      Duration timeout) {
     long id = ++lastId;
     Loop.Timer timer =
         loop.schedule(
@@ -49,7 +69,7 @@ final class PendingCalls {
                 fail(
                     id,
                     to + " did not answer " + method.name() + " in " + timeout.toMillis() + " ms"));
-    calls.put(id, new Call<>(to, lane, method, reply, timer));
+    calls.put(id, new Call<>(to, carrier, request, lane, method, reply, timer));
     return id;
   }
 
@@ -71,6 +91,17 @@ final class PendingCalls {
       slow.accept(entry.getKey(), entry.getValue());
     }
     lastIdAtSweep = lastId;
+  }
+
+  /** Gives a carrier to the peer's calls that may be sent again, and shows each. */
+  void reroute(NodeId peer, NodeId carrier, BiConsumer<Long, Call<?>> resend) {
+    for (Map.Entry<Long, Call<?>> entry : calls.entrySet()) {
+      Call<?> call = entry.getValue();
+      if (call.to().equals(peer) && call.method().detour() == Rpc.Detour.OPEN_CALLS) {
+        entry.setValue(call.through(carrier));
+        resend.accept(entry.getKey(), call);
+      }
+    }
   }
 
   void fail(long id, String reason) {

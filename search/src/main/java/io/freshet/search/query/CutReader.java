@@ -1,7 +1,7 @@
 package io.freshet.search.query;
 
 import io.freshet.control.Cuts;
-import io.freshet.model.Fence;
+import io.freshet.model.Cut;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.search.query.StepTimes.Step;
@@ -28,8 +28,8 @@ final class CutReader {
   private final Loop loop;
   private final Cuts cuts;
   private final StepTimes times;
-  private @Nullable CompletableFuture<Fence> nextPoll;
-  private @Nullable CompletableFuture<Fence> nextBatch;
+  private @Nullable CompletableFuture<Cut> nextPoll;
+  private @Nullable CompletableFuture<Cut> nextBatch;
   private long batchNanos;
   private int members;
 
@@ -45,7 +45,7 @@ final class CutReader {
     return cuts.millis();
   }
 
-  CompletableFuture<Fence> now() {
+  CompletableFuture<Cut> now() {
     return times.time(Step.CUT, cuts.read());
   }
 
@@ -55,7 +55,7 @@ final class CutReader {
    *
    * @param nodes about how many a search asks
    */
-  CompletableFuture<Fence> inBatch(double nodes) {
+  CompletableFuture<Cut> inBatch(double nodes) {
     if (nextBatch == null) {
       long full =
           Math.clamp(
@@ -76,7 +76,7 @@ final class CutReader {
   }
 
   /** A read that begins after a short pause, and so after this call. */
-  CompletableFuture<Fence> soon() {
+  CompletableFuture<Cut> soon() {
     if (nextPoll == null) {
       CompletableFuture<Void> due = new CompletableFuture<>();
       nextPoll = due.thenCompose(_ -> cuts.read());

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.model.Cut;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
@@ -52,7 +53,7 @@ final class OpenQuery<T> {
   private boolean isTurnedDown;
   private long beganNanos;
   private long nanosUntilAttempt;
-  private Supplier<CompletableFuture<Fence>> read;
+  private Supplier<CompletableFuture<Cut>> read;
 
   /** What to report if the deadline comes now. */
   private Supplier<UnavailableException> obstacle =
@@ -161,7 +162,7 @@ final class OpenQuery<T> {
     useCut(read.get());
   }
 
-  private void useCut(CompletableFuture<Fence> cut) {
+  private void useCut(CompletableFuture<Cut> cut) {
     cut.thenAccept(this::atCut)
         .exceptionally(failure -> {
           if (cause(failure) instanceof UnavailableException unread) {
@@ -173,13 +174,13 @@ final class OpenQuery<T> {
         });
   }
 
-  private void atCut(Fence cut) {
+  private void atCut(Cut cut) {
     if (result.isDone()) {
       return;
     }
     ClusterMap map = requireNonNull(cluster.map());
     int shards = map.shards().size();
-    if (cut.sequences().size() != shards) {
+    if (cut.shards() != shards) {
       // A split came between the two, and they would disagree about who has its items.
       useCut(cuts.soon());
       return;
@@ -197,7 +198,7 @@ final class OpenQuery<T> {
       return;
     }
     if (!cut.covers(waitFor)) {
-      obstacle = () -> new CutTimeoutException(waitFor, cut, timeout);
+      obstacle = () -> new CutTimeoutException(waitFor, cut.toFence(), timeout);
       useCut(cuts.soon());
       return;
     }

@@ -526,11 +526,11 @@ public final class QueryCoordinator {
         fence,
         timeout,
         attempt ->
-            attempt.cut().sequences().containsValue(Cuts.UNKNOWN)
+            attempt.cut().sequences().contains(Cuts.UNKNOWN)
                 ? failedFuture(
                     new UnavailableException(
                         "the cut of a shard is unknown until it has a leader again"))
-                : completedFuture(attempt.cut()));
+                : completedFuture(attempt.cut().toFence()));
   }
 
   private CompletableFuture<ItemLookup> readOne(

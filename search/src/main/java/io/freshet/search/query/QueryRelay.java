@@ -7,7 +7,7 @@ import static java.util.stream.Collectors.toList;
 import com.google.common.collect.Iterables;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
-import io.freshet.model.Fence;
+import io.freshet.model.Cut;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,16 +53,18 @@ final class QueryRelay {
   }
 
   private CompletableFuture<RelayedReplies> gather(QueryRequest request) {
-    SortedMap<Integer, Long> cut = new TreeMap<>();
+    // It has only the shards that are asked for.
+    long[] cut =
+        new long[1 + request.getShardsList().stream().mapToInt(ShardCut::getShard).max().orElse(0)];
     BitSet shards = new BitSet();
     for (ShardCut at : request.getShardsList()) {
-      cut.put(at.getShard(), at.getSequence());
+      cut[at.getShard()] = at.getSequence();
       shards.set(at.getShard());
     }
     ClusterMap map = cluster.map();
     long deadline = loop.nanoTime() + Duration.ofMillis(request.getTimeoutMillis()).toNanos();
     Attempt attempt =
-        map == null ? null : new Attempt(map, new Fence(cut), deadline, 0, new OpenCalls());
+        map == null ? null : new Attempt(map, Cut.of(cut), deadline, 0, new OpenCalls());
     if (attempt == null
         || attempt.index() != request.getIndex()
         || shards.length() > attempt.map().shards().size()

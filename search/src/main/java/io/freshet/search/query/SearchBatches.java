@@ -3,7 +3,7 @@ package io.freshet.search.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.freshet.model.Fence;
+import io.freshet.model.Cut;
 import io.freshet.runtime.Futures;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.route.Attempt;
@@ -41,8 +41,8 @@ final class SearchBatches {
 
   private final ReplicaChooser replicas;
   private final ViewLeases leases;
-  private final IdentityHashMap<Fence, Batch> rankings = new IdentityHashMap<>();
-  private final IdentityHashMap<Fence, Batch> fetches = new IdentityHashMap<>();
+  private final IdentityHashMap<Cut, Batch> rankings = new IdentityHashMap<>();
+  private final IdentityHashMap<Cut, Batch> fetches = new IdentityHashMap<>();
 
   /**
    * @param alone makes its call for some of the shards
@@ -96,8 +96,8 @@ final class SearchBatches {
         fetches, new Member(attempt, shards, alone, shared, null, 0, new CompletableFuture<>()));
   }
 
-  private CompletableFuture<Gathered> join(IdentityHashMap<Fence, Batch> forming, Member member) {
-    Fence cut = member.attempt().cut();
+  private CompletableFuture<Gathered> join(IdentityHashMap<Cut, Batch> forming, Member member) {
+    Cut cut = member.attempt().cut();
     Batch batch = forming.get(cut);
     if (batch == null || batch.members.size() == MOST_MEMBERS) {
       Batch next = new Batch();

@@ -1,7 +1,7 @@
 package io.freshet.search.query;
 
 import com.google.common.base.Strings;
-import io.freshet.model.Fence;
+import io.freshet.model.Cut;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.RecordWriter;
@@ -15,8 +15,6 @@ import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Piece;
 import java.util.AbstractList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -34,7 +32,7 @@ import tools.jackson.core.JsonGenerator;
  */
 public record SearchResult(
     Configuration configuration,
-    Fence cut,
+    Cut cut,
     List<Hit> hits,
     @Nullable String next,
     @Nullable Long total,
@@ -64,8 +62,6 @@ public record SearchResult(
       @Nullable Object value, @Nullable Object from, @Nullable Object to, long count) {}
 
   static SearchResult of(SearchRequest request, Page page) {
-    SortedMap<Integer, Long> cut = new TreeMap<>();
-    page.getCutList().forEach(sequence -> cut.put(cut.size(), sequence));
     // Decoded as they are read, so that the loop never copies a large page.
     List<Hit> hits =
         new AbstractList<>() {
@@ -86,7 +82,7 @@ public record SearchResult(
         };
     return new SearchResult(
         request.configuration(),
-        new Fence(cut),
+        Cut.of(page.getCutList()),
         hits,
         Strings.emptyToNull(page.getNext()),
         request.search().getCount() ? page.getTotal() : null,

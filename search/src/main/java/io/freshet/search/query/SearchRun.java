@@ -195,7 +195,7 @@ final class SearchRun {
 
   private Page result(Gathered ranked, List<RankedItem> hits, int passed) {
     page.setFetchMicros(lap())
-        .addAllCut(attempt.cut().sequences().values())
+        .addAllCut(attempt.cut().sequences())
         .setNext(Strings.nullToEmpty(next(hits, passed)))
         .addAllLaggingShards(replicas.laggingShards(attempt.map()))
         .setSuggestion(Suggestions.of(request.search().getProofread(), ranked.replies()))

@@ -49,9 +49,11 @@ public final class SearchReplicas implements Views {
   /** It is also given up before it could take the disk that the log and the first index need. */
   private static final long LEAST_DISK_FOR_SECOND_INDEX = 256 << 20;
 
+  private static final Duration TRAILING_CHECK = Duration.ofMillis(500);
+
   private static final Logger LOG = LoggerFactory.getLogger(SearchReplicas.class);
 
-  /** Hears when a replica has caught up with the cut, and when it has lost its index. */
+  /** Hears when a replica has caught up with the cut, and when it is lost or far behind. */
   public interface Readiness {
     void searchReady(int shard, boolean ready);
   }
@@ -74,6 +76,7 @@ public final class SearchReplicas implements Views {
 
   private final Set<Integer> tidied = new HashSet<>();
   private final Set<Integer> ready = new HashSet<>();
+  private final Map<Key, Trailing> trailing = new HashMap<>();
   private volatile Loading loading = Loading.AT_START;
   private long servingIndex;
   private boolean closed;
@@ -89,6 +92,7 @@ public final class SearchReplicas implements Views {
     FileSender sender = new FileSender(env, this::offerFiles);
     env.rpc().serve(ReplicaMethods.FILES, (_, request) -> sender.answer(request));
     cluster.watch(this::follow);
+    env.loop().repeat(TRAILING_CHECK, this::findTrailing);
   }
 
   @Override
@@ -174,6 +178,7 @@ public final class SearchReplicas implements Views {
       if (!placedHere || configuration.ofIndex(key.index()) == null) {
         requireNonNull(replicas.remove(key)).delete();
         headStarts.remove(key);
+        trailing.remove(key);
       }
       if (!placedHere) {
         loading = loading.withBehind(key.shard(), false);
@@ -245,6 +250,8 @@ public final class SearchReplicas implements Views {
       return failedFuture(
           new UnavailableException(env.self() + " has no search replica of shard " + shard));
     }
+    Trailing lag = trailingOf(key);
+    lag.heardOf(publication.getCut());
     HeadStart headStart = requireNonNull(headStarts.get(key));
     if (headStart.isUnderWay()) {
       return failedFuture(
@@ -279,9 +286,23 @@ public final class SearchReplicas implements Views {
           && state.getViewsCount() > 0
           && replica.equals(replicas.get(key))) {
         loading = loading.withBehind(shard, false);
-        report(shard, true);
+        report(shard, !lag.isFarBehind());
       } else if (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)) {
         headStart.begin(replica, null, peersOf(shard, map), wanted);
+      }
+    });
+  }
+
+  private Trailing trailingOf(Key key) {
+    return trailing.computeIfAbsent(key, _ -> new Trailing());
+  }
+
+  private void findTrailing() {
+    replicas.forEach((key, replica) -> {
+      Trailing lag = trailingOf(key);
+      lag.reached(replica.views.newest(), env.loop().nanoTime());
+      if (lag.isFarBehind() && key.index() == servingIndex) {
+        report(key.shard(), false);
       }
     });
   }

@@ -215,7 +215,7 @@ class PageShapeTest {
     cluster.world.await(Futures.delay(loop(), Duration.ofMillis(6)));
     Fence later = cluster.commit(List.of(cluster.tombstone(onFirst)));
     assertThat(cluster.world.await(results))
-        .allMatch(result -> result.cut().equals(later))
+        .allMatch(result -> result.cut().toFence().equals(later))
         .satisfiesExactly(
             one -> assertThat(one.hits()).isEmpty(), all -> assertThat(all.total()).isEqualTo(19));
   }

@@ -11,6 +11,7 @@ import io.freshet.control.Role;
 import io.freshet.control.Warmth;
 import io.freshet.control.wire.Split;
 import io.freshet.model.Cell;
+import io.freshet.model.Cut;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -124,6 +125,11 @@ final class TestCluster implements AutoCloseable, ClusterView {
               tables.seenFrom(process.environment().loop()),
               (token, _) -> CompletableFuture.completedFuture(token));
       Environment real = process.environment();
+      real.rpc()
+          .useCarriers(peer ->
+              map().isAlive(peer)
+                  ? map().nodes().keySet().stream().filter(map()::isAlive).toList()
+                  : List.of());
       Ranker ranker = new IndexRanker(real.heapBytes());
       server =
           new QueryServer(
@@ -173,9 +179,9 @@ final class TestCluster implements AutoCloseable, ClusterView {
     }
 
     @Override
-    public CompletableFuture<Fence> read() {
-      CompletableFuture<Fence> read = new CompletableFuture<>();
-      Fence now = new Fence(cut);
+    public CompletableFuture<Cut> read() {
+      CompletableFuture<Cut> read = new CompletableFuture<>();
+      Cut now = Cut.of(cut.values());
       process
           .environment()
           .loop()

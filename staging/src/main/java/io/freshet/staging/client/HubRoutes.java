@@ -52,17 +52,17 @@ final class HubRoutes {
   private final Loop loop;
   private final ClusterView cluster;
   private final WriteMerger direct;
-  private final Detours detours;
+
   private final Map<NodeId, Long> failedAtNanos = new HashMap<>();
   private final Set<Call> underWay = new LinkedHashSet<>();
   private List<Part> pending = new ArrayList<>();
 
-  HubRoutes(Environment env, ClusterView cluster, WriteMerger direct, Detours detours) {
+  HubRoutes(Environment env, ClusterView cluster, WriteMerger direct) {
     this.env = env;
     this.loop = env.loop();
     this.cluster = cluster;
     this.direct = direct;
-    this.detours = detours;
+
     loop.repeat(SUSPICION.dividedBy(2), () -> List.copyOf(underWay).forEach(Call::watch));
   }
 
@@ -153,10 +153,10 @@ final class HubRoutes {
 
     void watch() {
       if (loop.nanoTime() - sentAtNanos > SUSPICION.toNanos()) {
-        if (detours.isInDoubtFor(hub, SUSPICION)) {
+        if (env.rpc().isDetoured(hub) || env.rpc().silence(hub).compareTo(SUSPICION) >= 0) {
           giveUp();
         } else {
-          detours.probe(hub);
+          env.rpc().suspect(hub);
         }
       }
     }

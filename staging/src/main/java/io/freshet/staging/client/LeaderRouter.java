@@ -31,7 +31,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,15 +42,11 @@ final class LeaderRouter {
   private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
   private static final int PAUSE_MILLIS = 20;
 
-  /** Bulk rows queue for seconds. Asking as often about them would swamp a slow leader. */
-  private static final Duration LONG_CALL_IS_SLOW = Duration.ofMillis(500);
-
-  private static final Duration LONG_CALL_PROBE_PERIOD = Duration.ofSeconds(2);
+  private static final Duration LONGEST_SILENCE = Duration.ofMillis(600);
 
   /**
    * One call.
    *
-   * @param relayed the request in the form that asks a follower to pass it on
    * @param timeout for each attempt
    * @param repeatable whether it may be sent again when an attempt's fate is unknown
    * @param redirect the reply's redirect, if it is one
@@ -60,7 +55,6 @@ final class LeaderRouter {
       int shard,
       Rpc.Method<Q, R> method,
       Q request,
-      Supplier<Q> relayed,
       Duration timeout,
       boolean repeatable,
       Function<R, @Nullable Redirect> redirect) {}
@@ -76,19 +70,12 @@ final class LeaderRouter {
 
   private final SetMultimap<Integer, Delivery<?, ?>> resting = LinkedHashMultimap.create();
   private final Set<Integer> inquiring = new HashSet<>();
-  private final Detours detours;
 
   LeaderRouter(Environment env, ClusterView cluster, IntFunction<@Nullable NodeId> knownLocally) {
     this.env = env;
     this.cluster = cluster;
     this.knownLocally = knownLocally;
-    this.detours =
-        new Detours(env, silent -> List.copyOf(underWay).forEach(call -> call.giveUpOn(silent)));
     env.loop().repeat(WATCH_PERIOD, () -> List.copyOf(underWay).forEach(Delivery::watch));
-  }
-
-  Detours detours() {
-    return detours;
   }
 
   /** Any thread may call. Fails with {@link UnavailableException}. */
@@ -149,13 +136,12 @@ final class LeaderRouter {
     private final long deadline = env.loop().nanoTime() + PATIENCE.toNanos();
     private CompletableFuture<R> reply = new CompletableFuture<>();
     private NodeId target = env.self();
-    private NodeId meant = env.self();
-    private boolean relayFailed;
+
     private boolean mayHaveArrivedBefore;
-    private boolean inDoubt;
-    private @Nullable NodeId unreachable;
+
     private @Nullable NodeId leaderWhenSent;
     private boolean aliveWhenSent;
+    private boolean detouredWhenSent;
     private long sentAtNanos;
     private int tries;
     private Loop.@Nullable Timer pause;
@@ -179,27 +165,14 @@ final class LeaderRouter {
       List<NodeId> replicas = map.placement(call.shard()).staging();
       leaderWhenSent = knownLocally.apply(call.shard());
       target = leaderWhenSent != null ? leaderWhenSent : guess(map, replicas);
-      // Only the link to the leader may be down, so every other try goes by way of another replica.
-      meant = target;
-      if (detours.isSilent(meant)) {
-        detours.probe(meant);
-      }
-      boolean relay = meant.equals(unreachable) || (detours.isSilent(meant) && !relayFailed);
-      if (relay) {
-        target = another(replicas);
-        unreachable = null;
-      }
-      inDoubt = false;
-      aliveWhenSent = map.isAlive(meant);
+      aliveWhenSent = map.isAlive(target);
+      detouredWhenSent = env.rpc().isDetoured(target);
       sentAtNanos = env.loop().nanoTime();
       reply = new CompletableFuture<>();
       Futures.forward(
           env.rpc()
               .call(
-                  target,
-                  call.method(),
-                  relay ? call.relayed().get() : call.request(),
-                  call.timeout()),
+                  target, call.method().with(Rpc.Detour.NEW_CALLS), call.request(), call.timeout()),
           reply);
       underWay.add(this);
       Futures.guard(
@@ -214,8 +187,6 @@ final class LeaderRouter {
               return result.complete(answer);
             }
             mayHaveArrivedBefore |= failure != null;
-            unreachable = failure != null && !relay ? target : unreachable;
-            relayFailed = relay;
             guessAgain(redirect, replicas);
             return retry(failure);
           }));
@@ -231,19 +202,24 @@ final class LeaderRouter {
     }
 
     void watch() {
-      long waited = env.loop().nanoTime() - sentAtNanos;
-      if (waited > 2 * WATCH_PERIOD.toNanos()) {
-        if (inDoubt && detours.isInDoubt(target) && call.repeatable()) {
-          askWhoLeads(call.shard(), target);
-        }
-        if (call.timeout().compareTo(StagingMethods.BULK_WAIT) < 0
-            || (waited > LONG_CALL_IS_SLOW.toNanos()
-                && !detours.hasAnsweredWithin(target, LONG_CALL_PROBE_PERIOD))) {
-          detours.probe(target);
-        }
-        inDoubt = detours.isInDoubt(target);
+      boolean slow = env.loop().nanoTime() - sentAtNanos > 2 * WATCH_PERIOD.toNanos();
+      Duration silence = env.rpc().silence(target);
+      // Bulk rows queue for seconds. Asking as often about them would swamp a slow leader.
+      if (slow && call.timeout().compareTo(StagingMethods.BULK_WAIT) < 0) {
+        env.rpc().suspect(target);
+      }
+      if (wentOverACutLink() || (slow && silence.compareTo(LONGEST_SILENCE) >= 0)) {
+        giveUpOn(target);
+      } else if (call.repeatable() && silence.compareTo(WATCH_PERIOD.dividedBy(2)) > 0) {
+        askWhoLeads(call.shard(), target);
+      }
+      if (slow) {
         giveUpOnLostLeader();
       }
+    }
+
+    private boolean wentOverACutLink() {
+      return !detouredWhenSent && env.rpc().isDetoured(target);
     }
 
     void giveUpOn(NodeId silent) {
@@ -257,26 +233,23 @@ final class LeaderRouter {
      */
     private void giveUpOnLostLeader() {
       NodeId leader = knownLocally.apply(call.shard());
-      boolean deposed = leader != null && !leader.equals(leaderWhenSent) && !leader.equals(meant);
+      boolean deposed = leader != null && !leader.equals(leaderWhenSent) && !leader.equals(target);
       boolean died =
-          aliveWhenSent && leader == null && !requireNonNull(cluster.map()).isAlive(meant);
+          aliveWhenSent && leader == null && !requireNonNull(cluster.map()).isAlive(target);
       if (call.repeatable() && (deposed || died)) {
-        reply.completeExceptionally(new UnavailableException(meant + " no longer leads it"));
+        reply.completeExceptionally(new UnavailableException(target + " no longer leads it"));
       }
     }
 
     private void guessAgain(@Nullable Redirect redirect, List<NodeId> replicas) {
       if (redirect != null && !redirect.getLeader().isEmpty()) {
         guesses.put(call.shard(), new NodeId(redirect.getLeader()));
-      } else if (target.equals(guesses.getOrDefault(call.shard(), target))) {
+      } else if (!wentOverACutLink() && target.equals(guesses.getOrDefault(call.shard(), target))) {
         guesses.put(call.shard(), another(replicas));
       }
     }
 
-    /**
-     * The next replica after the target, a live one if any is. This node's own is of no use as a
-     * way round.
-     */
+    /** The next replica after the target, a live one if any is. This node's own knows no more. */
     private NodeId another(List<NodeId> replicas) {
       ClusterMap map = requireNonNull(cluster.map());
       List<NodeId> inTurn = new ArrayList<>(replicas);

@@ -94,7 +94,7 @@ public final class StagingClient implements Staging {
     this.switches = new Switches(loop, cluster);
     this.router = new LeaderRouter(env, cluster, knownLeaders);
     this.sender = new WriteSender(router);
-    this.routes = new HubRoutes(env, cluster, new WriteMerger(loop, sender), router.detours());
+    this.routes = new HubRoutes(env, cluster, new WriteMerger(loop, sender));
     new WriteHub(env, sender);
     this.waitingSenders = new WaitingSenders(loop);
     this.settler = new TokenSettler(loop, cluster, this);
@@ -455,7 +455,6 @@ public final class StagingClient implements Staging {
             inquiry.getShard(),
             method,
             inquiry,
-            () -> inquiry.toBuilder().setRelay(true).build(),
             method.large() ? SCAN_TIMEOUT : READ_TIMEOUT,
             true,
             StagingClient::redirectOf));

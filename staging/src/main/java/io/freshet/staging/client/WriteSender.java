@@ -45,7 +45,6 @@ final class WriteSender {
                 ? StagingMethods.WRITE_BULK
                 : StagingMethods.WRITE,
             request,
-            () -> request.toBuilder().setRelay(true).build(),
             timeout,
             repeatable,
             WriteSender::redirectOf),

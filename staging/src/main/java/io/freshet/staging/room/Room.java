@@ -11,7 +11,6 @@ import io.freshet.model.Change;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.memory.ItemRoom;
-import io.freshet.staging.Bypass;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.wire.Batch;
@@ -48,8 +47,8 @@ public final class Room {
   private boolean expectsReports;
 
   /** Growth waits for reports, so they go around a cut link. */
-  public Room(Bypass bypass, ClusterView cluster) {
-    this.env = bypass.environment();
+  public Room(Environment env, ClusterView cluster) {
+    this.env = env;
     this.cluster = cluster;
     env.rpc().listen(StagingMethods.ROOM, this::hear);
   }

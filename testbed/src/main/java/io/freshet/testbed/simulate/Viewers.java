@@ -132,20 +132,20 @@ final class Viewers {
   private void check(SearchResult page, int hits, Fence floor) {
     answered++;
     referee.require(
-        page.cut().covers(floor),
+        page.cut().toFence().covers(floor),
         Check.READS_NEVER_GO_BACKWARDS,
         "a search was answered at %s, after others had reached %s",
-        page.cut(),
+        page.cut().toFence(),
         floor);
-    shown = shown.merge(page.cut());
-    List<ItemRecord> matches = matchesAt(page.cut(), page.configuration().index());
+    shown = shown.merge(page.cut().toFence());
+    List<ItemRecord> matches = matchesAt(page.cut().toFence(), page.configuration().index());
     List<ItemRecord> best = matches.subList(0, Math.min(hits, matches.size()));
     List<ItemRecord> found = Lists.transform(page.hits(), SearchResult.Hit::record);
     referee.require(
         found.equals(best) && requireNonNull(page.total()) == matches.size(),
         Check.SERVED_EXACTLY_AT_THE_CUT,
         "a search at %s gave %s of %d, where the views hold %s of %d",
-        page.cut(),
+        page.cut().toFence(),
         found,
         page.total(),
         best,
@@ -177,7 +177,8 @@ final class Viewers {
 
   private void checkScores(SearchResult page) {
     for (SearchResult.Hit hit : page.hits()) {
-      Scored name = new Scored(page.cut(), page.configuration().index(), hit.record().id());
+      Scored name =
+          new Scored(page.cut().toFence(), page.configuration().index(), hit.record().id());
       float first = scores.computeIfAbsent(name, _ -> hit.score());
       referee.require(
           first == hit.score(),

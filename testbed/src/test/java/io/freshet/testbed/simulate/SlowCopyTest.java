@@ -49,6 +49,22 @@ class SlowCopyTest {
     assertThat(timeToLoadARow()).isLessThan(Duration.ofMillis(400));
   }
 
+  @Test
+  void aCopyIsNamedForAsLongAsItIsFarBehind() {
+    stallTheCopy(Duration.ofSeconds(12));
+    assertThat(missingCopies()).isEmpty();
+    simulation.world.runFor(Duration.ofSeconds(6));
+    assertThat(missingCopies())
+        .containsExactly("shard 0's search copy on " + slow.id() + " has not caught up");
+    simulation.world.runFor(Duration.ofSeconds(10));
+    assertThat(missingCopies()).isEmpty();
+  }
+
+  private List<String> missingCopies() {
+    Node node = requireNonNull(simulation.cluster.nodeOn(simulation.cluster.machines().getFirst()));
+    return simulation.world.await(node.control().admin().missingCopies());
+  }
+
   private void stallTheCopy(Duration time) {
     simulation.boot();
     // A new leader's assembler does not know which copies were in step.

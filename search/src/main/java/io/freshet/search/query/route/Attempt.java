@@ -1,7 +1,7 @@
 package io.freshet.search.query.route;
 
 import io.freshet.control.ClusterMap;
-import io.freshet.model.Fence;
+import io.freshet.model.Cut;
 import io.freshet.model.config.Configuration;
 import io.freshet.search.query.wire.ShardCut;
 
@@ -14,13 +14,13 @@ import io.freshet.search.query.wire.ShardCut;
  */
 public record Attempt(
     ClusterMap map,
-    Fence cut,
+    Cut cut,
     long deadlineNanos,
     int earlierFailures,
     OpenCalls calls,
     boolean mayDetour) {
   public Attempt(
-      ClusterMap map, Fence cut, long deadlineNanos, int earlierFailures, OpenCalls calls) {
+      ClusterMap map, Cut cut, long deadlineNanos, int earlierFailures, OpenCalls calls) {
     this(map, cut, deadlineNanos, earlierFailures, calls, true);
   }
 

@@ -1,13 +1,13 @@
 package io.freshet.search.query.route;
 
-import io.freshet.model.Fence;
+import io.freshet.model.Cut;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The node that answers for each shard, for all searches that share one read of the cut. */
-record Plan(Fence cut, Map<SearchNode, BitSet> calls) {
+record Plan(Cut cut, Map<SearchNode, BitSet> calls) {
   /** The calls for some of the shards; null if the plan is known not to work for them. */
   @Nullable Map<SearchNode, BitSet> within(BitSet shards, long nowNanos) {
     Map<SearchNode, BitSet> some = new LinkedHashMap<>();

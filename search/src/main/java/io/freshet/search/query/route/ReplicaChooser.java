@@ -53,7 +53,7 @@ public final class ReplicaChooser {
   private final Environment environment;
   private final Deque<Plan> plans = new ArrayDeque<>();
   private final Counter hedges;
-  private final Detours detours;
+
   private final Map<NodeId, SearchNode> nodes = new HashMap<>();
   private final Map<NodeId, BitSet> placed = new HashMap<>();
   private Set<NodeId> hubs = Set.of();
@@ -65,7 +65,6 @@ public final class ReplicaChooser {
   public ReplicaChooser(Environment environment) {
     this.environment = environment;
     this.hedges = environment.meters().counter("freshet.query.hedges");
-    this.detours = new Detours(environment, seat());
   }
 
   /** The shards that take no writes or have no assembler, as far as the control group knows. */
@@ -169,10 +168,10 @@ public final class ReplicaChooser {
   }
 
   /** Whether a slow call may be hedged by so many others. */
-  boolean shouldHedge(SearchNode node, int calls, Duration waited) {
+  boolean shouldHedge(boolean isLost, int calls, Duration waited) {
     Spares spares = environment.rpc().spares();
     boolean should =
-        node.isDown()
+        isLost
             ? spares.pay(Use.FAILOVER, calls) || waited.compareTo(Spares.UNPAID_WAIT) >= 0
             : spares.pay(Use.HEDGE, calls);
     hedges.increment(should ? 1 : 0);
@@ -184,19 +183,9 @@ public final class ReplicaChooser {
   private Offer offer(Attempt attempt, NodeId id, int shard, BitSet left, long now) {
     ClusterMap map = attempt.map();
     SearchNode node = nodes.computeIfAbsent(id, _ -> new SearchNode(id, environment));
-    SearchNode detour = null;
     if (node.isDown()) {
       node.probeIfQuietFor(REVIVAL_PERIOD);
-      detour = attempt.mayDetour() ? detours.to(id, map) : null;
     }
-    return detour == null
-        ? offer(map, node, 1, shard, left, now)
-        : offer(map, detour, DETOUR, shard, left, now);
-  }
-
-  private Offer offer(
-      ClusterMap map, SearchNode node, double burden, int shard, BitSet left, long now) {
-    NodeId id = node.id();
     BitSet shards = placedOn(id, left);
     node.removeLacking(shards, now);
     double price = node.expectedNanos(now) / (node.isLocal() && !isWide(map) ? LOCAL_ADVANTAGE : 1);
@@ -206,13 +195,16 @@ public final class ReplicaChooser {
     if (!map.isReady(id)) {
       price *= node.isLocal() ? 1 / NOT_READY : NOT_READY;
     }
-    boolean gone = node.isDown() || !(node.isLocal() || map.isAlive(id));
+    if (node.isDetoured()) {
+      price *= DETOUR;
+    }
+    boolean gone = node.isDownFor(attempt) || !(node.isLocal() || map.isAlive(id));
     if (gone || !shards.get(shard)) {
       price *= gone ? LAST_RESORT * LAST_RESORT : LAST_RESORT;
       shards.clear();
       shards.set(shard);
     }
-    return new Offer(node, shards, burden * price / shards.cardinality());
+    return new Offer(node, shards, price / shards.cardinality());
   }
 
   private BitSet placedOn(NodeId node, BitSet among) {
@@ -234,7 +226,7 @@ public final class ReplicaChooser {
       }
     }
     nodes.keySet().retainAll(placed.keySet());
-    detours.retain(placed.keySet());
+
     int[] held = placed.values().stream().mapToInt(BitSet::cardinality).sorted().toArray();
     if (held.length > 0) {
       largestShare = held[held.length - 1] / (double) map.shards().size();

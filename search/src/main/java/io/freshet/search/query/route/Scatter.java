@@ -180,8 +180,8 @@ public final class Scatter {
         .thenApply(_ -> none.plus(Lists.transform(parts, CompletableFuture::join)));
   }
 
-  private static boolean areAllDown(List<Call> calls) {
-    return calls.stream().allMatch(call -> call.node.isDown());
+  private boolean areAllDown(List<Call> calls) {
+    return calls.stream().allMatch(Call::isLost);
   }
 
   private Duration remaining() {
@@ -233,14 +233,14 @@ public final class Scatter {
       shards.stream().forEach(shard -> request.addShards(attempt.cutOf(shard)));
       watch =
           loop.schedule(
-              node.isDown() ? Comparators.min(HEDGE_CHECK, longestPatience) : HEDGE_CHECK,
+              isLost() ? Comparators.min(HEDGE_CHECK, longestPatience) : HEDGE_CHECK,
               () -> hedgeIfSlow(siblings));
       CompletableFuture<CompletableFuture<Gathered>> answer =
           switch (kind) {
             case DIRECT ->
                 attempt
                     .calls()
-                    .add(node.call(request.build(), timeout))
+                    .add(node.call(request.build(), timeout, attempt.mayDetour()))
                     .handle((reply, failure) -> answered(reply, failure, this::take));
             case RELAYED ->
                 attempt
@@ -314,9 +314,9 @@ public final class Scatter {
       // A relay hedges its own calls, so it is given up only if it seems to be gone.
       boolean straggles =
           kind == Kind.DIRECT && siblings.isStraggler(waited(), node.usualCallTime());
-      List<Call> others = straggles || node.isDown() ? plan(shards, tried) : null;
-      boolean allowed = others != null && replicas.shouldHedge(node, others.size(), waited());
-      if (others != null && !allowed && node.isDown() && areAllDown(others)) {
+      List<Call> others = straggles || isLost() ? plan(shards, tried) : null;
+      boolean allowed = others != null && replicas.shouldHedge(isLost(), others.size(), waited());
+      if (others != null && !allowed && isLost() && areAllDown(others)) {
         // Waiting to ask those would only put off the news that nobody answers.
         others = List.of();
       } else if (others == null || !allowed) {
@@ -336,13 +336,18 @@ public final class Scatter {
       Duration patience =
           Comparators.min(
               PATIENCE_PER_ATTEMPT.multipliedBy(attempt.earlierFailures()), longestPatience);
-      boolean gone = node.isDown() && waited().compareTo(patience) >= 0;
+      boolean gone = isLost() && waited().compareTo(patience) >= 0;
       if (gathered.missing().isEmpty() || gone) {
         outcome.complete(gathered);
       } else if (!outcome.isDone()) {
         node.probeIfQuietFor(HEDGE_CHECK);
         loop.schedule(HEDGE_CHECK, () -> hedgeAnswered(gathered));
       }
+    }
+
+    /** A relay takes no detour, since its shards can be asked for directly. */
+    private boolean isLost() {
+      return node.isDownFor(attempt) || (kind == Kind.RELAYED && node.isDetoured());
     }
 
     private Duration waited() {

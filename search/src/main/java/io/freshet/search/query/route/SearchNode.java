@@ -14,13 +14,14 @@ import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One search node as this gateway has lately found it: how fast, how busy, and whether it is up. A
- * way to it through another node is an object of its own, since either may fail alone.
+ * One search node as this gateway has lately found it: how fast, how busy, and whether it is up.
  */
 final class SearchNode {
+  private static final Rpc.Method<QueryRequest, QueryReply> BY_ANY_WAY =
+      Scatter.QUERY.with(Rpc.Detour.OPEN_CALLS);
+
   /** The weight of the newest call in the averages. */
   private static final double RECENCY = 0.1;
 
@@ -39,7 +40,7 @@ final class SearchNode {
   private record Lack(int streak, long untilNanos) {}
 
   private final NodeId id;
-  private final @Nullable NodeId carrier;
+
   private final Loop loop;
   private final Rpc rpc;
   private final SortedMap<Integer, Lack> lacks = new TreeMap<>();
@@ -60,25 +61,13 @@ final class SearchNode {
   private long probedNanos;
 
   SearchNode(NodeId id, Environment environment) {
-    this(id, null, environment);
-  }
-
-  private SearchNode(NodeId id, @Nullable NodeId carrier, Environment environment) {
     this.id = id;
-    this.carrier = carrier;
+
     this.loop = environment.loop();
     this.rpc = environment.rpc();
     this.heardNanos = loop.nanoTime();
     this.timedNanos = heardNanos;
     this.probedNanos = heardNanos;
-  }
-
-  /** The node as it is reached through another. It is down until it has answered a probe. */
-  static SearchNode through(NodeId carrier, NodeId id, Environment environment) {
-    SearchNode node = new SearchNode(id, carrier, environment);
-    node.down = true;
-    node.probeIfQuietFor(Duration.ZERO);
-    return node;
   }
 
   NodeId id() {
@@ -94,9 +83,14 @@ final class SearchNode {
     return down;
   }
 
-  /** Whether it is down, and no probe has been open for so long. */
-  boolean isGivenUpFor(Duration time) {
-    return down && !probing && loop.nanoTime() - probedNanos >= time.toNanos();
+  /** Whether it is reached only through another node. */
+  boolean isDetoured() {
+    return rpc.isDetoured(id);
+  }
+
+  /** As {@link #isDown()}, for an attempt that may not take every way. */
+  boolean isDownFor(Attempt attempt) {
+    return down || (!attempt.mayDetour() && isDetoured());
   }
 
   Duration usualCallTime() {
@@ -117,10 +111,11 @@ final class SearchNode {
     });
   }
 
-  CompletableFuture<QueryReply> call(QueryRequest request, Duration timeout) {
+  CompletableFuture<QueryReply> call(QueryRequest request, Duration timeout, boolean mayDetour) {
     long sent = loop.nanoTime();
     int ahead = openCalls++;
-    CompletableFuture<QueryReply> call = send(request, timeout);
+    CompletableFuture<QueryReply> call =
+        rpc.call(id, mayDetour ? BY_ANY_WAY : Scatter.QUERY, request, timeout);
     CompletableFuture<QueryReply> learnt =
         call.whenComplete((reply, failure) -> {
           if (failure == null) {
@@ -160,7 +155,12 @@ final class SearchNode {
       return;
     }
     probing = true;
-    send(
+    if (down) {
+      rpc.suspect(id);
+    }
+    rpc.call(
+            id,
+            BY_ANY_WAY,
             QueryRequest.getDefaultInstance(),
             down ? REVIVAL_TIMEOUT : PROBE_TIMEOUT.plusNanos((long) roundTripNanos))
         .whenComplete((_, failure) -> {
@@ -168,16 +168,12 @@ final class SearchNode {
           probedNanos = loop.nanoTime();
           if (failure == null) {
             heard();
-          } else if (heardNanos - now <= 0) {
+          } else if (heardNanos - now <= 0 && !down) {
             down = true;
+            // This one is open when a way round is found.
+            probeIfQuietFor(Duration.ZERO);
           }
         });
-  }
-
-  private CompletableFuture<QueryReply> send(QueryRequest request, Duration timeout) {
-    return carrier == null
-        ? rpc.call(id, Scatter.QUERY, request, timeout)
-        : Detours.call(rpc, carrier, id, request, timeout);
   }
 
   private void heard() {

@@ -96,14 +96,6 @@ public final class WordTables {
     this.earliness = 0.5 + 0.4 * Math.floorMod(replicas.seat(), 1000) / 1000;
   }
 
-  private static long ageOf(Attempt attempt) {
-    long age = 0;
-    for (long sequence : attempt.cut().sequences().values()) {
-      age += sequence;
-    }
-    return age;
-  }
-
   /**
    * The search with the statistics that it needs. It is there at once, unless the cut has outrun
    * every table that this gateway has.
@@ -115,7 +107,7 @@ public final class WordTables {
   }
 
   private CompletableFuture<Choice> at(Attempt attempt) {
-    long age = ageOf(attempt);
+    long age = attempt.cut().sum();
     boolean isDue = isNextDue(age, attempt.index());
     // A later index's table only stands in: other gateways may not have it yet.
     for (Held one : held.values()) {
@@ -209,7 +201,7 @@ public final class WordTables {
     return Futures.supply(loop, worker, () -> stored.stream().map(WordTables::read).toList())
         .thenCompose(tables -> {
           tables.stream().filter(one -> one.terms.getFormat() == FORMAT).forEach(this::hold);
-          return isNextDue(ageOf(attempt), attempt.index())
+          return isNextDue(attempt.cut().sum(), attempt.index())
               ? turn.runOrAwait(before, () -> make(stored, attempt))
               : CompletableFuture.allOf();
         });
@@ -246,9 +238,9 @@ public final class WordTables {
             .setNumber(last == null ? 0 : last.getNumber() + 1)
             .setIndex(last != null && follows ? last.getIndex() : attempt.index())
             .setAfter(after)
-            .setMadeAge(ageOf(attempt))
+            .setMadeAge(attempt.cut().sum())
             .setMadeMillis(loop.wallMillis())
-            .setBorn(Math.max(after, ageOf(attempt)));
+            .setBorn(Math.max(after, attempt.cut().sum()));
     String key = PREFIX + next.getNumber() % SLOTS;
     long revision =
         stored.stream()
@@ -318,7 +310,8 @@ public final class WordTables {
   private CompletableFuture<StoredTable> count(
       Attempt by, StoredTable.Builder table, long expectedChanges) {
     int shards = by.map().shards().size();
-    int wanted = Math.min(shards, ageOf(by) < YOUNG ? SHARDS_COUNTED_WHILE_YOUNG : SHARDS_COUNTED);
+    int wanted =
+        Math.min(shards, by.cut().sum() < YOUNG ? SHARDS_COUNTED_WHILE_YOUNG : SHARDS_COUNTED);
     BitSet asked = new BitSet();
     for (int i = 0, first = loop.random().nextInt(shards); i < wanted; i++) {
       asked.set((first + i) % shards);

@@ -10,6 +10,7 @@ import io.freshet.search.query.SearchResult;
 import io.freshet.server.http.Call;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -81,7 +82,10 @@ final class SearchLog {
         body,
         out -> {
           out.writeNumberProperty("status", status);
-          String message = String.valueOf(Futures.cause(failure).getMessage());
+          String message =
+              Futures.cause(failure) instanceof CancellationException
+                  ? "the client left"
+                  : String.valueOf(Futures.cause(failure).getMessage());
           out.writeStringProperty("error", Ascii.truncate(message, MOST_BYTES_OF_A_BODY, "…"));
         });
   }
