@@ -27,6 +27,9 @@ A key's text names its child whatever its type, so a `DELETE` counts. A child wi
 If the log lacks the key, all children of the items that it names are read again.
 
 A change that names neither a known key nor an item is still left to the sweep. That takes a new primary key, or a replica identity that stops holding the item's id. The source is stale meanwhile, and such a block stands.
+So does a block whose key is rewritten, as by `USING id + 1000`: the source pauses and asks.
 
-`PostgresAlterTest` holds the snapshot back, and also runs random transactions through rewrites. Seven of its eight cases failed before the fix; the eighth alters a table that has one row for each item.
+Another model read the fix and found a hole, which a test confirmed. An id that goes from `char(8)` to `text` is still padded in the log, and so named another item, in any kind of table. It now loses its padding as the column's values do.
+
+`PostgresAlterTest` holds the snapshot back, and also runs random transactions through rewrites. Seven of its first eight cases failed before the fix; the eighth alters a table that has one row for each item.
 `NormalisedSchemaTest` rewrites every kind of table on three nodes.

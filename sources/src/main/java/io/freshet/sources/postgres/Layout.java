@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import io.freshet.model.Version;
 import java.util.List;
@@ -20,6 +21,9 @@ record Layout(
     boolean namesRows,
     boolean retyped,
     @Nullable String flaw) {
+  /** The oid of {@code char(n)}, whose values lose their padding when they get another type. */
+  private static final long PADDED_TYPE = 1042;
+
   /** Those of the tables that have the relation's oid or its name. */
   static List<Layout> of(PgOutput.Relation relation, List<Table> tables) {
     return tables.stream()
@@ -117,6 +121,12 @@ record Layout(
     @Nullable Object[] values = new Object[indexes.length];
     for (int i = 0; i < values.length; i++) {
       values[i] = indexes[i] < 0 ? Table.UNCHANGED : columns[indexes[i]];
+      if (retyped
+          && values[i] instanceof String text
+          && relation.types().get(indexes[i]) == PADDED_TYPE
+          && table.columns().get(i).type() != PADDED_TYPE) {
+        values[i] = CharMatcher.is(' ').trimTrailingFrom(text);
+      }
       if (Table.UNCHANGED.equals(values[i]) && before != null && before.values()[i] != null) {
         values[i] = before.values()[i];
       }

@@ -108,6 +108,35 @@ class PostgresAlterTest extends PostgresFixture {
   }
 
   @Test
+  void idThatLosesItsPaddingNamesTheSameItem() throws SQLException {
+    String retyping =
+        "alter table blocks alter video_id type %1$s; alter table stock alter id type %1$s";
+    rig.stop();
+    sql(retyping.formatted("char(8)"));
+    startStreaming();
+    rig.stop();
+    sql("select publish('v1', 6); select publish('v2', 7)");
+    sql(retyping.formatted("text"));
+    Set<String> served = rig.watchServed("catalog", "stock", "offers");
+    startWithSnapshotHeld();
+    awaitSlot();
+
+    assertWholeAndNotBlocked(served);
+    expectTheTables();
+  }
+
+  @Test
+  void blockWhoseKeyIsRewrittenStandsUnderTheOldOneAndTheSourceSaysSo() throws SQLException {
+    sql("select publish('v1', 3)");
+    sql("alter table blocks alter id type bigint using id + 1000");
+    sql("select publish('v1', 4)");
+    rig.expectState("db", "paused", "1 takedowns");
+
+    rig.sources.resume("db").join();
+    expectTheTables();
+  }
+
+  @Test
   void randomTransactionsStayWholeThroughRewrites() throws Exception {
     Random random = new Random(Long.getLong("seed", 1));
     Set<String> served = rig.watchServed("catalog", "stock", "offers");
