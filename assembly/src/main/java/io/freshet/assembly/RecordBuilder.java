@@ -1,5 +1,6 @@
 package io.freshet.assembly;
 
+import io.freshet.model.Version;
 import static io.freshet.model.json.FieldsReader.MAX_GROUP_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -152,9 +153,24 @@ public final class RecordBuilder {
     boolean isOutdated =
         (input.owed() != null && (!source.serveStale() || input.waitsForNextLife()))
             || (firstHop != null && isOwedItsFirst(firstHop));
-    return (isOutdated && cell.version() != null && cell.owed() == null)
-        ? result.with(asPending(cell))
+    if (cell.owed() != null) {
+      return result;
+    }
+    if (cell.version() != null) {
+      return isOutdated ? result.with(asPending(cell)) : result;
+    }
+    return isOutdated || isOwedItsFirst(input)
+        ? result.with(pendingBehind(served.cell(source.id()), cell))
         : result;
+  }
+
+  /** If it were left absent, a filter that asks for the lack of some value would let it pass. */
+  private Cell pendingBehind(Cell input, Cell absent) {
+    Version lowest = Version.of(0);
+    Version awaited = asPending(input).owed();
+    boolean followsOnlyThat = awaited != null && requireNonNull(sources.get(absent.group())).size() == 1;
+    Version owed = followsOnlyThat ? requireNonNull(awaited).append(lowest) : lowest;
+    return new Cell(absent.group(), input.changedAt(), null, Version.max(owed, absent.highestShown()), false, 0, null);
   }
 
   private boolean isKeptToHide(GroupSpec group, Cell cell) {

@@ -143,6 +143,34 @@ class RecordBuilderTest {
   }
 
   @Test
+  void soItIsBeforeItsFirstValue() {
+    Row row = Row.EMPTY.with(owedItsFirst(0, 9)).with(owedItsFirst(1, 8));
+    Row built = WITH_DEPENDENTS.build(ID, row).row();
+    assertThat(built.cell(2)).isEqualTo(owedItsFirst(2, 8, 0));
+    assertThat(built.cell(3)).isEqualTo(owedItsFirst(3, 9, 0));
+  }
+
+  @Test
+  void aNewItemsSecondHopIsPendingWhileItsFirstIs() {
+    RecordBuilder twoHops =
+        new RecordBuilder(
+            Configuration.parse(
+                """
+                owner: video
+                groups:
+                  video: {fields: {creator: keyword}}
+                  creator: {link: video.creator, fields: {network: keyword}}
+                  network: {link: creator.network, fields: {region: keyword}}
+                """));
+    Row item = Row.EMPTY.with(cell(0, "c", null)).with(owedItsFirst(1, 7, 0));
+    assertThat(twoHops.build(ID, item).row().cell(2)).isEqualTo(owedItsFirst(2, 7, 0, 0));
+  }
+
+  private static Cell owedItsFirst(int group, long... version) {
+    return new Cell(group, 1, null, Version.of(version), false, 0, null);
+  }
+
+  @Test
   void linkThatAWithdrawalKeptForABanIsNotServedAfterIt() {
     Row row = WHOLE.with(cell(1, "c", null).withMarks(Marks.NONE.withdrawn(1, null)));
     Row served = WITH_DEPENDENTS.build(ID, row).row();

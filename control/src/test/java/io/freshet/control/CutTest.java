@@ -1,5 +1,6 @@
 package io.freshet.control;
 
+import io.freshet.control.node.WatermarkExchange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -114,6 +115,31 @@ class CutTest {
         assertThat(loop.wallMillis() - cluster.control(name).cuts().millis()).isBetween(0L, 300L);
       }
     }
+  }
+
+  @Test
+  void noShardCountsAsCurrentWhileTheClocksThatAnswerDisagree() {
+    configuration = SCHEDULED;
+    start(1, 3, 1);
+    List<String> names = List.copyOf(cluster.running());
+    SimulatedNode slow = world.node(names.get(1));
+
+    slow.jumpClock(Duration.ofHours(-1));
+    assertThat(lagOfAShardThatIsProvenAt(names.getFirst())).isLessThan(2000);
+    world.node(names.get(2)).pause();
+    assertThat(lagOfAShardThatIsProvenAt(names.getFirst())).isGreaterThan(9000);
+    slow.jumpClock(Duration.ofHours(1));
+    assertThat(lagOfAShardThatIsProvenAt(names.getFirst())).isLessThan(4000);
+  }
+
+  /** In milliseconds, after ten seconds of proofs. */
+  private long lagOfAShardThatIsProvenAt(String name) {
+    WatermarkExchange exchange = cluster.control(name).watermarks();
+    for (int step = 0; step < 50; step++) {
+      exchange.proveShard(0, Duration.ofMillis(exchange.now()).toNanos());
+      world.runFor(Duration.ofMillis(200));
+    }
+    return exchange.now() - exchange.known().ofShard(0);
   }
 
   private void fault() {

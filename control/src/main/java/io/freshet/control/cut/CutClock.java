@@ -1,5 +1,7 @@
 package io.freshet.control.cut;
 
+import io.freshet.control.Watermarks;
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -28,7 +30,11 @@ import java.util.function.Supplier;
 public final class CutClock {
   private static final String KEY = "cut/time";
   private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration MOST_DOUBT = Duration.ofDays(3650);
   private static final long NO_ANSWER = 0;
+
+  /** The time that most clocks have reached, which those that did not answer may leave open. */
+  private record Reached(long atLeast, long atMost) {}
 
   private final Environment env;
   private final Metadata metadata;
@@ -37,6 +43,7 @@ public final class CutClock {
   private final BooleanSupplier isNeeded;
   private final BooleanSupplier isLeader;
   private boolean isTicking;
+  private long currentAsOfNanos = Watermarks.NEVER;
 
   /** This node has found, since it began to lead, that no time was ever committed. */
   private boolean isUnused;
@@ -62,6 +69,11 @@ public final class CutClock {
     return metadata.get(KEY).thenApply(CutClock::millisIn);
   }
 
+  /** On the leader: the moment of the loop's clock as of which the released time is not behind. */
+  public long currentAsOfNanos() {
+    return isNeeded.getAsBoolean() ? currentAsOfNanos : Long.MAX_VALUE;
+  }
+
   private static long millisIn(Optional<Metadata.Entry> stored) {
     return stored.map(entry -> Longs.fromByteArray(entry.value().toByteArray())).orElse(0L);
   }
@@ -84,9 +96,10 @@ public final class CutClock {
     if (isUnused) {
       return completedFuture(false);
     }
+    long askedAt = env.loop().nanoTime();
     return reachedByMost()
         .thenCompose(reached -> {
-          long millis = Math.max(reached, millisIn(stored));
+          long millis = Math.max(reached.atLeast(), millisIn(stored));
           return metadata
               .compareAndSet(
                   KEY,
@@ -94,12 +107,23 @@ public final class CutClock {
                   ByteString.copyFrom(Longs.toByteArray(millis)))
               .thenComposeAsync(
                   won ->
-                      won ? cuts.releaseTime(millis).thenApply(_ -> true) : completedFuture(false),
+                      won ? release(millis, reached, askedAt) : completedFuture(false),
                   env.loop());
         });
   }
 
-  private CompletableFuture<Long> reachedByMost() {
+  private CompletableFuture<Boolean> release(long millis, Reached reached, long askedAt) {
+    return cuts.releaseTime(millis)
+        .thenApplyAsync(
+            _ -> {
+              long doubt = Math.clamp(reached.atMost() - millis, 0, MOST_DOUBT.toMillis());
+              currentAsOfNanos = askedAt - Duration.ofMillis(doubt).toNanos();
+              return true;
+            },
+            env.loop());
+  }
+
+  private CompletableFuture<Reached> reachedByMost() {
     Epoch epoch = layouts.get().epochs().getFirst();
     return Futures.all(
             epoch.getKeepersList().stream()
@@ -110,6 +134,14 @@ public final class CutClock {
                         .exceptionally(_ -> NO_ANSWER))
                 .toList())
         .thenApply(clocks ->
-            clocks.stream().sorted(Comparator.reverseOrder()).toList().get(clocks.size() / 2));
+            new Reached(reachedByMost(clocks, 0), reachedByMost(clocks, Long.MAX_VALUE)));
+  }
+
+  private static long reachedByMost(List<Long> clocks, long ifSilent) {
+    return clocks.stream()
+        .map(clock -> clock == NO_ANSWER ? ifSilent : clock)
+        .sorted(Comparator.reverseOrder())
+        .toList()
+        .get(clocks.size() / 2);
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.control.node;
 
+import java.util.function.LongSupplier;
 import static io.freshet.control.Watermarks.NEVER;
 
 import com.google.common.primitives.ImmutableLongArray;
@@ -48,6 +49,7 @@ public final class WatermarkExchange {
   private final Map<Integer, Proof> shardProofs = new TreeMap<>();
   private final Map<String, Proof> sourceProofs = new TreeMap<>();
   private volatile Supplier<Map<String, Long>> ownSources = Map::of;
+  private LongSupplier timeAsOfNanos = () -> Long.MAX_VALUE;
   private volatile Watermarks known = Watermarks.NONE;
 
   /**
@@ -107,11 +109,17 @@ public final class WatermarkExchange {
     return proofs.build();
   }
 
+  /** An item that appears or expires is a change of its shard, so none is ahead of the cut's time. */
+  public void proveTimeBy(LongSupplier currentAsOfNanos) {
+    timeAsOfNanos = currentAsOfNanos;
+  }
+
   /** Takes a heartbeat's proofs, and gives what goes with its reply. */
   public Lags answer(Proofs proofs, boolean asLeader) {
     if (proofs.getClock() == clock && asLeader) {
+      long timeAsOf = millis(timeAsOfNanos.getAsLong());
       raise(
-          shard -> proofs.getShardsOrDefault(shard, NEVER),
+          shard -> Math.min(timeAsOf, proofs.getShardsOrDefault(shard, NEVER)),
           source -> proofs.getSourcesOrDefault(source, NEVER));
     } else if (proofs.getClock() == clock) {
       proofs.getShardsMap().forEach((shard, asOf) -> keep(shardProofs, shard, asOf));

@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults;
 
+import io.freshet.testbed.faults.strike.Clocks;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.freshet.cli.Subcommand;
@@ -141,6 +142,10 @@ public final class FaultsCommand implements Subcommand {
       throw new InvalidInputException(
           "--workload " + workload + " needs the connectors, and so no --url");
     }
+    if (workload == Workload.SIGHT && !urls.isEmpty()) {
+      throw new InvalidInputException("--workload sight reads the nodes' files, and so takes no --url");
+    }
+    tls |= workload == Workload.SIGHT;
     Files.createDirectories(dir);
     if (!urls.isEmpty()) {
       return runRemote() ? 0 : 1;
@@ -168,6 +173,9 @@ public final class FaultsCommand implements Subcommand {
     }
     if (fault == Fault.FULL_DISK && smallDisk == null) {
       return "--small-disk";
+    }
+    if (fault.setsClocks() && !Clocks.canBeSet()) {
+      return "libfaketime";
     }
     if (fault.changesRelease() && earlier == null) {
       return "--upgrade-from";
@@ -217,7 +225,7 @@ public final class FaultsCommand implements Subcommand {
     leftOut.add(Feature.CONNECTORS);
     Path folder = Files.createTempDirectory(dir, "faults-remote-").toRealPath();
     try (Outside outside = new Outside(HostAndPort.fromString(lookupAddress), false);
-        Trial trial = new Trial(new Access(urls, authority, null), outside, folder)) {
+        Trial trial = new Trial(new Access(urls, authority, null), outside, folder, List.of())) {
       trial.operator.configure(outside.configuration(workload));
       Duration length = Duration.ofSeconds(seconds);
       List<Integer> all = IntStream.range(0, urls.size()).boxed().toList();

@@ -25,12 +25,11 @@ record LocalTrial(
 
   /** Strikes with the faults in turn. If a promise breaks, the history is saved beside the logs. */
   Trial.Result run(Path dir, Consumer<String> progress) throws IOException {
-    boolean relayed = faults.stream().anyMatch(Fault::needsRelay);
     try (Outside outside =
             new Outside(
                 HostAndPort.fromHost("127.0.0.1"), load.features().contains(Feature.CONNECTORS));
-        Nodes nodes = new Nodes(dir, layout, relayed, outside.configuration(load.workload()));
-        Trial trial = new Trial(nodes.access(), outside, dir)) {
+        Nodes nodes = new Nodes(dir, layout, faults, outside.configuration(load.workload()));
+        Trial trial = new Trial(nodes.access(), outside, dir, nodes.disks())) {
       BiConsumer<String, List<Integer>> note =
           (what, victims) -> {
             long time = trial.recorder.note(what, victims).start();

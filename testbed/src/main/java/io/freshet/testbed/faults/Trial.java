@@ -57,12 +57,15 @@ final class Trial implements AutoCloseable {
   private final Http http;
   private final Outside outside;
   private final Path dir;
+  private final List<Path> disks;
   private final String run = "r" + Long.toHexString(ThreadLocalRandom.current().nextLong() >>> 40);
 
   /**
    * @param dir for the clients' files, and for the history if a promise breaks
+   * @param disks the nodes' data folders, if they are on this machine
    */
-  Trial(Access access, Outside outside, Path dir) {
+  Trial(Access access, Outside outside, Path dir, List<Path> disks) {
+    this.disks = disks;
     this.access = access;
     this.outside = outside;
     this.dir = dir;
@@ -86,7 +89,7 @@ final class Trial implements AutoCloseable {
     boolean sweeps = load.workload() == Workload.SWEEPS;
     List<Client> main = sweeps ? List.of() : List.of(traffic);
     List<Client> others = new ArrayList<>(sweeps ? List.of() : features.of(load.features()));
-    others.addAll(features.of(load.workload(), load.rate(), load.items()));
+    others.addAll(features.of(load.workload(), load.rate(), load.items(), disks));
     List<Client> clients = Stream.concat(main.stream(), others.stream()).toList();
     if (load.workload() == Workload.CORRECTIONS) {
       recorder.askForShortPages();

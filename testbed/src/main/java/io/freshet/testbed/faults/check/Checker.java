@@ -68,6 +68,10 @@ public final class Checker {
         LetterCheck.check(letters, findings);
       } else if (event instanceof Event.Restored restored) {
         new RestoreCheck(events, answers, findings).check(restored);
+      } else if (event instanceof Event.Erased erased) {
+        String when = "at " + Event.seconds(erased.end()) + ", ";
+        erased.files().forEach(file -> findings.add(Promise.ERASED, when + file));
+        erased.served().forEach(id -> findings.add(Promise.ERASED, when + id + " is served"));
       } else if (event instanceof Event.Failure failure) {
         findings.add(Promise.RECOVERS, Event.seconds(failure.start()) + ": " + failure.what());
       }
@@ -77,6 +81,8 @@ public final class Checker {
     KeyCheck.check(events, findings);
     RankingCheck.check(events, findings);
     new ScriptCheck(timed, findings).check(events);
+    new SightCheck(findings).check(events);
+    TimeCheck.check(events, findings);
     finalState.requireWholePass();
 
     List<Event.Read> reads = Event.only(Event.Read.class, events);

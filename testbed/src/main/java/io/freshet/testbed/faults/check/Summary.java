@@ -67,7 +67,7 @@ public final class Summary {
             outcomes,
             answered,
             reads.size() - answered,
-            features(history),
+            features(history) + sight(history),
             describe(delays),
             gaps(queried, lastStart(reads), struck),
             gaps(written, lastStart(batches), struck));
@@ -89,6 +89,22 @@ public final class Summary {
             Event.only(Event.Ranking.class, history).stream()
                 .filter(Event.Ranking::provisional)
                 .count());
+  }
+
+  private static String sight(List<Event> history) {
+    List<Event.Look> looks = Event.only(Event.Look.class, history);
+    List<Event.Erased> erasures = Event.only(Event.Erased.class, history);
+    return looks.isEmpty()
+        ? ""
+        : ",\n             %d steps of reels, %d looks at them and %d forbidden, %d reads of the time, %d erased, in up to %s"
+            .formatted(
+                Event.only(Event.ReelStep.class, history).size(),
+                looks.stream().filter(Event.Look::isAnswered).count(),
+                looks.stream().filter(look -> look.status() == 403).count(),
+                Event.only(Event.WhatIsOn.class, history).size(),
+                erasures.stream().flatMap(erased -> erased.ids().stream()).distinct().count(),
+                Event.seconds(
+                    erasures.stream().mapToLong(it -> it.end() - it.start()).max().orElse(0)));
   }
 
   private static String describe(List<Freshness.Delay> delays) {

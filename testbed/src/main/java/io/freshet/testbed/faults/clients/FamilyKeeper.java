@@ -95,26 +95,9 @@ final class FamilyKeeper implements Client {
     if (writer.way() == Family.Way.TABLES) {
       tables.take(writer.name(), number);
     } else {
-      outcomes = send(linesOf(writer.name(), number), pacer);
+      outcomes = requests.writeAtomically(linesOf(writer.name(), number), pacer::isReading).outcomes();
     }
     recorder.add(new Event.Step(start, recorder.now(), writer.name(), number, outcomes));
-  }
-
-  private List<String> send(List<ObjectNode> lines, Pacer pacer) {
-    byte[] body =
-        lines.stream().map(line -> line + "\n").collect(Collectors.joining()).getBytes(UTF_8);
-    while (pacer.isReading()) {
-      Http.Reply reply =
-          requests.http().call(requests.http().pick(), "POST", "/v1/changes?atomic=true", body);
-      if (!Event.asksForRetry(reply.status())) {
-        return new String(reply.body(), UTF_8)
-            .lines()
-            .map(line -> JsonMapper.shared().readTree(line).path("outcome").asString(""))
-            .toList();
-      }
-      Tasks.sleep(ScriptedIds.PAUSE);
-    }
-    return List.of(Event.Answer.NONE.outcome());
   }
 
   /** The block goes last, so that a write which was not atomic would show what it hides. */

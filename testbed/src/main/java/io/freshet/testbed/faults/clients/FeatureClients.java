@@ -41,7 +41,7 @@ public record FeatureClients(
   }
 
   /** They come after all others, whose draws from the seed thus stay the same. */
-  public List<Client> of(Workload workload, int rate, int items) {
+  public List<Client> of(Workload workload, int rate, int items, List<Path> disks) {
     return switch (workload) {
       case USUAL -> List.of();
       case CORRECTIONS ->
@@ -49,6 +49,11 @@ public record FeatureClients(
               new Corrector(scripted(), run),
               new IdReuser(scripted(), outside.services(), run, wordOfRun()));
       case CHILDREN -> List.of(new FamilyKeeper(scripted(), outside.servers().families, run));
+      case SIGHT ->
+          List.of(
+              new ReelKeeper(scripted()),
+              new ProgrammeWatcher(scripted()),
+              new Eraser(scripted(), disks));
       case SWEEPS -> List.of(new TableKeeper(scripted(), outside.servers().listings, rate, items));
     };
   }

@@ -27,7 +27,7 @@ import tools.jackson.databind.node.MissingNode;
 /** Looks at a cluster, waits for it, and configures it. A wait that runs out throws. */
 public final class Operator {
   /** How long a cluster without faults gets to do what it must in the end. */
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private static final int CONNECTIONS_TO_A_NODE = 150;
   private static final String DEAD_LETTERS =
@@ -105,6 +105,19 @@ public final class Operator {
                 .matcher(get("/v1/fence").path("fence").asString(""))
                 .results()
                 .anyMatch(sequence -> Long.parseLong(sequence.group(1)) >= changes));
+  }
+
+  /** Waits until a gateway's clock is so far ahead. A dated fence ends in the time of its taking. */
+  public void awaitClock(int node, Duration ahead) {
+    await(
+        "the clock of node " + node + " to be " + ahead + " ahead",
+        () -> {
+          long before = System.currentTimeMillis();
+          Http.Reply reply = http.get(node, "/v1/fence");
+          String fence = reply.isOk() ? reply.json().path("dated").asString() : "0";
+          long taken = Long.parseLong(fence.replaceFirst(".*\\D", "")) - ahead.toMillis();
+          return before <= taken && taken <= System.currentTimeMillis();
+        });
   }
 
   public void awaitIndex(long index) {

@@ -1,5 +1,10 @@
 package io.freshet.testbed.faults.clients;
 
+import io.freshet.cli.CommandException;
+import io.freshet.testbed.load.Tasks;
+import tools.jackson.databind.json.JsonMapper;
+import java.util.stream.Collectors;
+import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.testbed.faults.history.Event;
@@ -19,6 +24,11 @@ record ScriptedIds(Recorder recorder, Http http, Operator operator) {
   static final Duration PAUSE = Duration.ofMillis(100);
   private static final int USUAL_LIMIT = 10;
 
+  /**
+   * @param token covers all the lines
+   */
+  record Written(List<String> outcomes, String token) {}
+
   ScriptedIds unrecorded() {
     return new ScriptedIds(recorder.forAnother(http), http, operator);
   }
@@ -32,6 +42,51 @@ record ScriptedIds(Recorder recorder, Http http, Operator operator) {
       recorder.failed(line + " got " + reply);
     }
     return reply;
+  }
+
+  /** Sends the lines again until their answer is final, or it is told to stop. */
+  Written writeAtomically(List<ObjectNode> lines, BooleanSupplier goesOn) {
+    byte[] body =
+        lines.stream().map(line -> line + "\n").collect(Collectors.joining()).getBytes(UTF_8);
+    while (goesOn.getAsBoolean()) {
+      Http.Reply reply = http.call(http.pick(), "POST", "/v1/changes?atomic=true", body);
+      if (!Event.asksForRetry(reply.status())) {
+        List<JsonNode> answers =
+            new String(reply.body(), UTF_8).lines().map(JsonMapper.shared()::readTree).toList();
+        if (!reply.isOk()) {
+          recorder.failed(lines.getFirst() + " and its further lines got " + reply);
+        }
+        return new Written(
+            answers.stream().map(line -> line.path("outcome").asString("")).toList(),
+            answers.stream()
+                .flatMap(line -> line.findValuesAsString("token").stream())
+                .distinct()
+                .collect(Collectors.joining("_")));
+      }
+      Tasks.sleep(PAUSE);
+    }
+    return new Written(List.of(Event.Answer.NONE.outcome()), "");
+  }
+
+  /** Says whether the write became searchable before it was told to stop. */
+  boolean await(Written written, BooleanSupplier goesOn) {
+    while (goesOn.getAsBoolean()) {
+      if (http.get(http.pick(), "/v1/cut?wait_for=" + written.token()).isOk()) {
+        return true;
+      }
+      Tasks.sleep(PAUSE);
+    }
+    return false;
+  }
+
+  /** For what must be searchable before the load starts. */
+  void writeAndAwait(List<ObjectNode> lines) {
+    long deadline = recorder.now() + Operator.PATIENCE.toNanos();
+    BooleanSupplier hasTime = () -> recorder.now() < deadline;
+    Written written = writeAtomically(lines, hasTime);
+    if (written.token().isEmpty() || !await(written, hasTime)) {
+      throw new CommandException(lines.getFirst() + " did not become searchable");
+    }
   }
 
   static ObjectNode byIds(List<String> ids) {

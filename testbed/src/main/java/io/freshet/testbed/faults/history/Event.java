@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults.history;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -96,6 +97,7 @@ public sealed interface Event {
   /** What the fault driver did, and to which nodes. */
   record Act(long start, long end, String what, List<Integer> nodes) implements Event {
     public static final String UPGRADE = "upgrade";
+    public static final String MOST_CLOCKS_AHEAD = "put ahead the clocks of";
   }
 
   /** All pages of one search. */
@@ -166,6 +168,72 @@ public sealed interface Event {
       List<String> hits,
       boolean provisional,
       boolean last)
+      implements Event {}
+
+  /**
+   * @param searchable whether the cut had reached its token by its end
+   */
+  record ReelStep(long start, long end, Reel reel, List<String> outcomes, boolean searchable)
+      implements Event {}
+
+  /**
+   * A read of the {@link Reel}s.
+   *
+   * @param last whether the cluster had settled
+   */
+  record Look(
+      int node, long start, long end, Request request, int status, String body, boolean last)
+      implements Event {
+    /**
+     * @param id for the angles that ask about one reel
+     */
+    public record Request(Reader reader, Angle angle, String id, boolean withHidden) {
+      public boolean isForbidden() {
+        return angle == Angle.FEED
+            ? !reader.mayReadFeed()
+            : (withHidden && !reader.maySeeHidden())
+                || (angle.namesDeal() && !reader.mayRead("deal", "rank"));
+      }
+    }
+
+    public boolean isAnswered() {
+      return status == 200 || (status == 404 && request.angle() == Angle.GET);
+    }
+
+    public JsonNode json() {
+      return JsonMapper.shared().readTree(body);
+    }
+
+    @Override
+    public String toString() {
+      return "%s through node %d (%s to %s)".formatted(request, node, seconds(start), seconds(end));
+    }
+  }
+
+  /**
+   * A read of the {@link Programme}.
+   *
+   * @param elapsed since its tick 0, by a true clock at the read's end
+   * @param only the item of a get; null for a search of all
+   * @param open the items that were shown, in order
+   */
+  record WhatIsOn(
+      int node,
+      long start,
+      long end,
+      Duration elapsed,
+      @Nullable Long only,
+      List<Long> open,
+      boolean lagging)
+      implements Event {}
+
+  /**
+   * An erasure, from the delete until it was confirmed.
+   *
+   * @param files those that had an erased value afterwards
+   * @param served the ids that a late write brought back, or freed of their creator's ban
+   */
+  record Erased(long start, long end, List<String> ids, List<String> files, List<String> served)
       implements Event {}
 
   /** A client met an error that no fault explains. */

@@ -13,6 +13,8 @@ public enum Workload {
   CORRECTIONS,
   /** Adds {@link Family}s, which have child tables and atomic writes. */
   CHILDREN,
+  /** Adds {@link Reel}s that keys of each kind read, a {@link Programme}, and erasures. */
+  SIGHT,
 
   /** A {@link Listing} in place of the usual load, whose owner group no table can fill. */
   SWEEPS;

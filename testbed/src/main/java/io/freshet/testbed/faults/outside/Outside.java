@@ -1,5 +1,7 @@
 package io.freshet.testbed.faults.outside;
 
+import io.freshet.testbed.faults.history.Programme;
+import io.freshet.testbed.faults.history.Reel;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
@@ -34,6 +36,7 @@ public final class Outside implements AutoCloseable {
   public String configuration(Workload workload) {
     return (workload == Workload.SWEEPS ? ListingTable.GROUPS : Group.configuration(services.url()))
         + (workload == Workload.CHILDREN ? Family.GROUPS : "")
+        + (workload == Workload.SIGHT ? Reel.GROUPS + Programme.GROUP_AND_RULE : "")
         + (servers == null ? "" : servers.configuration(workload));
   }
 

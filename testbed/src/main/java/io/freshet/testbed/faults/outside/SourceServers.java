@@ -56,7 +56,7 @@ public final class SourceServers implements AutoCloseable {
             switch (workload) {
               case SWEEPS -> ListingTable.MAPPING;
               case CHILDREN -> RANKS + ", " + FamilyTables.MAPPING;
-              case USUAL, CORRECTIONS -> RANKS;
+              case USUAL, CORRECTIONS, SIGHT -> RANKS;
             },
             BROKER_SOURCE,
             kafka.address(),

@@ -30,6 +30,8 @@ public enum Fault {
   KILL_KAFKA,
   LOSE_SLOT,
   OVERLOAD,
+  CLOCK_JUMPS,
+  SLOW_CLOCK_AND_KILL,
   CRASH_IN_REBUILD,
   CRASH_IN_MOVE,
   RESTART_DRAINED,
@@ -89,6 +91,10 @@ public enum Fault {
     return EnumSet.of(
             CRASH_IN_MOVE, RESTART_DRAINED, PARTITION_IN_MOVE, MUTE_IN_MOVE, DEAFEN_IN_MOVE)
         .contains(this);
+  }
+
+  public boolean setsClocks() {
+    return this == CLOCK_JUMPS || this == SLOW_CLOCK_AND_KILL;
   }
 
   public boolean needsRelay() {

@@ -30,6 +30,7 @@ public final class Nemesis {
   private final EventFaults events;
   private final SplitFaults splits;
   private final SourceFaults sources;
+  private final ClockFaults clocks;
 
   /**
    * @param hold how long a fault lasts
@@ -52,6 +53,7 @@ public final class Nemesis {
     stores = new StoreFaults(nodes, operator, blows, victims);
     events = new EventFaults(nodes, operator, blows, victims);
     splits = new SplitFaults(operator, blows, victims);
+    clocks = new ClockFaults(nodes, operator, blows, victims);
     sources = new SourceFaults(outside, operator, blows, victims);
   }
 
@@ -95,6 +97,8 @@ public final class Nemesis {
       case KILL_KAFKA -> sources.crashKafka();
       case LOSE_SLOT -> sources.loseSlot();
       case OVERLOAD -> overload(traffic);
+      case CLOCK_JUMPS -> clocks.jump();
+      case SLOW_CLOCK_AND_KILL -> clocks.lagBesideACrash();
       case CRASH_IN_REBUILD -> crashInRebuild();
       case SPLIT -> splits.split(3, blows::hold);
       case CRASH_IN_SPLIT -> splits.strikeInEachStage(blows::crash);

@@ -98,8 +98,11 @@ public final class Nodes implements AutoCloseable {
   private final Layout layout;
   private final Ports ports;
   private final @Nullable Relay relay;
+  private final @Nullable Clocks clocks;
 
-  public Nodes(Path dir, Layout layout, boolean relayed, String configuration) throws IOException {
+  public Nodes(Path dir, Layout layout, List<Fault> faults, String configuration) throws IOException {
+    boolean relayed = faults.stream().anyMatch(Fault::needsRelay);
+    clocks = faults.stream().anyMatch(Fault::setsClocks) ? new Clocks(dir) : null;
     this.dir = dir;
     this.layout = layout;
     ports = layout.port() == 0 ? Ports.free(layout.roles().size()) : new Ports(layout.port());
@@ -148,6 +151,14 @@ public final class Nodes implements AutoCloseable {
 
   Relay relay() {
     return requireNonNull(relay);
+  }
+
+  Clocks clocks() {
+    return requireNonNull(clocks);
+  }
+
+  public List<Path> disks() {
+    return all().stream().map(this::data).toList();
   }
 
   Path data(int node) {
@@ -212,8 +223,9 @@ public final class Nodes implements AutoCloseable {
       command.add("--credentials=" + dir.resolve("secrets/node"));
     }
     try {
+      List<String> wrapper = clocks == null ? List.of() : clocks.wrapper(node);
       // The name places the log, which must not be on a disk that a fault fills.
-      processes.put(node, NodeProcess.start(List.of(), dir.resolve(host(node)), command));
+      processes.put(node, NodeProcess.start(wrapper, dir.resolve(host(node)), command));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
