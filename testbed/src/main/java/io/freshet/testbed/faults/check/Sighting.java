@@ -124,21 +124,30 @@ record Sighting(String id, String text, Predicate<Reel> fits) {
     /** Gives its id. */
     private String record(JsonNode record) {
       JsonNode groups = record.path("groups");
-      long step =
-          Math.max(
-              groups.at("/catalog/fields/rank").asLong(0),
-              groups.at("/network/fields/rank").asLong(0));
-      Reel reel = new Reel(record.path("id").asString(), step);
+      String id = record.path("id").asString();
+      long edition = groups.at("/catalog/fields/rank").asLong(0);
+      long network =
+          groups.at("/network/fields/rank").asLong(new Reel(id, edition).networkRank());
+      // The feed reads an item and its parents at two moments, so each must fit a step by itself.
+      Reel reel =
+          request.angle() == Angle.FEED
+              ? new Reel(id, edition, network)
+              : new Reel(id, Math.max(edition, network));
       boolean marked =
           record.path("hidden").asBoolean(false)
               || record.path("visibility").asString("").equals("hidden");
       if (sees(reel) && marked == reel.isHidden() && hasOnlyReadable(groups, reel)) {
         requireWhole(record, reel);
-        sightings.add(new Sighting(reel.id(), "at step " + step, reel::equals));
+        if (request.angle() == Angle.FEED) {
+sightings.add(new Sighting(id, "as " + reel, it -> it.edition() == edition));
+sightings.add(new Sighting(id, "as " + reel, it -> it.networkRank() == network));
+} else {
+sightings.add(new Sighting(id, "as " + reel, reel::equals));
+}
       } else {
         require(false, Promise.SIGHT, record);
       }
-      return reel.id();
+      return id;
     }
 
     private boolean hasOnlyReadable(JsonNode groups, Reel reel) {

@@ -169,23 +169,6 @@ final class Eraser implements Client {
   }
 
   private List<String> filesWith(List<Victim> victims) {
-    List<String> found = new ArrayList<>();
-    for (File file : Files.fileTraverser().breadthFirst(disks.stream().map(Path::toFile).toList())) {
-      String content = contentOf(file);
-      victims.stream()
-          .filter(victim -> content.contains(victim.secret()))
-          .forEach(victim -> found.add(victim.secret() + " of " + victim.id() + " in " + file));
-    }
-    return found;
-  }
-
-  private static String contentOf(File file) {
-    try {
-      return new String(Files.toByteArray(file), ISO_8859_1);
-    } catch (FileNotFoundException goneOrAFolder) {
-      return "";
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return ByteSearch.find(victims.stream().map(Victim::secret).toList(), disks);
   }
 }

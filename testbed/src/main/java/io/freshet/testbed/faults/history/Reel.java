@@ -11,8 +11,10 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * An item that goes in and out of each {@link Reader}'s sight, as its one writer's numbered step
  * leaves it. Each reel has a channel of its own, which has a network of its own.
+ *
+ * @param networkRank the last step that wrote the network
  */
-public record Reel(String id, long step) {
+public record Reel(String id, long step, long networkRank) {
   public static final List<String> IDS = IntStream.range(0, 12).mapToObj(n -> "reel-" + n).toList();
 
   public static final String GROUPS =
@@ -44,12 +46,16 @@ public record Reel(String id, long step) {
     RENEW
   }
 
-  private Turn turn() {
+  public Reel(String id, long step) {
+    this(id, step, networkRankAt(step));
+  }
+
+  private static Turn turnAt(long step) {
     return Turn.values()[(int) (step % Turn.values().length)];
   }
 
-  private Reel before() {
-    return new Reel(id, step - 1);
+  private Turn turn() {
+    return turnAt(step);
   }
 
   private boolean writesNetwork() {
@@ -61,8 +67,13 @@ public record Reel(String id, long step) {
     return writesNetwork() ? step - 1 : step;
   }
 
-  private long networkRank() {
-    return step == 0 || writesNetwork() ? step : before().networkRank();
+  private static long networkRankAt(long step) {
+    boolean writesIt = step == 0 || turnAt(step) == Turn.BAN || turnAt(step) == Turn.PARDON;
+    return writesIt ? step : networkRankAt(step - 1);
+  }
+
+  private boolean isBanned() {
+    return turnAt(networkRank) == Turn.BAN;
   }
 
   /** Such a step involves another shard, so only its token keeps it ahead of the next. */
@@ -80,8 +91,8 @@ public record Reel(String id, long step) {
 
   public boolean isHidden() {
     return switch (turn()) {
-      case CREATE, BAN, EDIT_UNDER_BAN, POSTPONE, TAKE_DOWN, EXPIRE -> true;
-      case DELETE, RELEASE, EDIT, PARDON, PUBLISH, RENEW -> false;
+      case CREATE, POSTPONE, TAKE_DOWN, EXPIRE -> true;
+      case DELETE, RELEASE, EDIT, BAN, EDIT_UNDER_BAN, PARDON, PUBLISH, RENEW -> isBanned();
     };
   }
 
@@ -126,7 +137,7 @@ public record Reel(String id, long step) {
                     turn() == Turn.EXPIRE ? 2001 : 2201,
                     turn() == Turn.CREATE || turn() == Turn.TAKE_DOWN ? "hidden" : "ok",
                     networkRank(),
-                    turn() == Turn.BAN || turn() == Turn.EDIT_UNDER_BAN))
+                    isBanned()))
         .asObject();
   }
 

@@ -60,6 +60,15 @@ class SightCheckTest {
         () -> look(STUDIO, Angle.FEED, 200, "{'entries': [" + record(STUDIO, 3) + "]}"));
   }
 
+  @Test
+  void findsAFeedThatLacksAnAcknowledgedBan() {
+    String page = "{'entries': [" + record(PARTNER, 3) + "]}";
+    takeUpTo(3);
+    look(PARTNER, Angle.FEED, 200, page);
+    takeUpTo(4);
+    history.breaks(Promise.MONOTONIC, () -> look(PARTNER, Angle.FEED, 200, page));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
