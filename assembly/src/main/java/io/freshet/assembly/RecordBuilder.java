@@ -1,6 +1,5 @@
 package io.freshet.assembly;
 
-import io.freshet.model.Version;
 import static io.freshet.model.json.FieldsReader.MAX_GROUP_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.Row;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
@@ -168,9 +168,17 @@ public final class RecordBuilder {
   private Cell pendingBehind(Cell input, Cell absent) {
     Version lowest = Version.of(0);
     Version awaited = asPending(input).owed();
-    boolean followsOnlyThat = awaited != null && requireNonNull(sources.get(absent.group())).size() == 1;
+    boolean followsOnlyThat =
+        awaited != null && requireNonNull(sources.get(absent.group())).size() == 1;
     Version owed = followsOnlyThat ? requireNonNull(awaited).append(lowest) : lowest;
-    return new Cell(absent.group(), input.changedAt(), null, Version.max(owed, absent.highestShown()), false, 0, null);
+    return new Cell(
+        absent.group(),
+        input.changedAt(),
+        null,
+        Version.max(owed, absent.highestShown()),
+        false,
+        0,
+        null);
   }
 
   private boolean isKeptToHide(GroupSpec group, Cell cell) {

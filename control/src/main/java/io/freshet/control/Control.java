@@ -83,13 +83,14 @@ public final class Control {
     local.onChange(() -> cuts.follow(local.latest().epochs()));
     metadata = new MetadataClient(env, link);
     admin = new AdminClient(env, local, link, seat, validator);
-    CutClock clock = new CutClock(
-        env,
-        metadata,
-        cuts,
-        local::latest,
-        this::hasSchedule,
-        () -> seat.replica() != null && seat.replica().isLeader());
+    CutClock clock =
+        new CutClock(
+            env,
+            metadata,
+            cuts,
+            local::latest,
+            this::hasSchedule,
+            () -> seat.replica() != null && seat.replica().isLeader());
     watermarks.proveTimeBy(clock::currentAsOfNanos);
     env.loop().repeat(COMPLAINT_PERIOD, this::complainUntilJoined);
   }

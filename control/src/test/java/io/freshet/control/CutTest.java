@@ -1,9 +1,9 @@
 package io.freshet.control;
 
-import io.freshet.control.node.WatermarkExchange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.control.node.WatermarkExchange;
 import io.freshet.model.Cut;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;

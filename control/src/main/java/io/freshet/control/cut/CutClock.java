@@ -1,12 +1,11 @@
 package io.freshet.control.cut;
 
-import io.freshet.control.Watermarks;
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.freshet.control.Metadata;
+import io.freshet.control.Watermarks;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Epoch;
@@ -16,6 +15,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -106,8 +106,7 @@ public final class CutClock {
                   stored.map(Metadata.Entry::revision).orElse(0L),
                   ByteString.copyFrom(Longs.toByteArray(millis)))
               .thenComposeAsync(
-                  won ->
-                      won ? release(millis, reached, askedAt) : completedFuture(false),
+                  won -> won ? release(millis, reached, askedAt) : completedFuture(false),
                   env.loop());
         });
   }
@@ -133,8 +132,8 @@ public final class CutClock {
                         .thenApply(KeeperReply::getClockMillis)
                         .exceptionally(_ -> NO_ANSWER))
                 .toList())
-        .thenApply(clocks ->
-            new Reached(reachedByMost(clocks, 0), reachedByMost(clocks, Long.MAX_VALUE)));
+        .thenApply(
+            clocks -> new Reached(reachedByMost(clocks, 0), reachedByMost(clocks, Long.MAX_VALUE)));
   }
 
   private static long reachedByMost(List<Long> clocks, long ifSilent) {

@@ -1,6 +1,5 @@
 package io.freshet.control.node;
 
-import java.util.function.LongSupplier;
 import static io.freshet.control.Watermarks.NEVER;
 
 import com.google.common.primitives.ImmutableLongArray;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -109,7 +109,9 @@ public final class WatermarkExchange {
     return proofs.build();
   }
 
-  /** An item that appears or expires is a change of its shard, so none is ahead of the cut's time. */
+  /**
+   * An item that appears or expires is a change of its shard, so none is ahead of the cut's time.
+   */
   public void proveTimeBy(LongSupplier currentAsOfNanos) {
     timeAsOfNanos = currentAsOfNanos;
   }

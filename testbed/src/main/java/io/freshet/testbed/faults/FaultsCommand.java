@@ -1,6 +1,5 @@
 package io.freshet.testbed.faults;
 
-import io.freshet.testbed.faults.strike.Clocks;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.freshet.cli.Subcommand;
@@ -11,6 +10,7 @@ import io.freshet.testbed.faults.clients.Feature;
 import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.history.Workload;
 import io.freshet.testbed.faults.outside.Outside;
+import io.freshet.testbed.faults.strike.Clocks;
 import io.freshet.testbed.faults.strike.Disks;
 import io.freshet.testbed.faults.strike.Fault;
 import io.freshet.testbed.faults.strike.Nodes;
@@ -143,7 +143,8 @@ public final class FaultsCommand implements Subcommand {
           "--workload " + workload + " needs the connectors, and so no --url");
     }
     if (workload == Workload.SIGHT && !urls.isEmpty()) {
-      throw new InvalidInputException("--workload sight reads the nodes' files, and so takes no --url");
+      throw new InvalidInputException(
+          "--workload sight reads the nodes' files, and so takes no --url");
     }
     tls |= workload == Workload.SIGHT;
     Files.createDirectories(dir);

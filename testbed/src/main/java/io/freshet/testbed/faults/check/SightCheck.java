@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
- * Judges what the readers learn of the {@link Reel}s. Each {@link Sighting} must fit a step that had
- * been sent, and none before one that any reader had seen or that a token had made searchable.
+ * Judges what the readers learn of the {@link Reel}s. Each {@link Sighting} must fit a step that
+ * had been sent, and none before one that any reader had seen or that a token had made searchable.
  */
 final class SightCheck {
   private final Map<String, NavigableMap<Long, Long>> sent = new HashMap<>();

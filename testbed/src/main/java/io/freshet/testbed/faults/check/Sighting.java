@@ -46,7 +46,8 @@ record Sighting(String id, String text, Predicate<Reel> fits) {
                 reply.at("/facets/reel.mark/buckets").valueStream().map(this::bucket).toList());
         case SUGGESTION ->
             inSight(
-                request.id(), reply.path("suggestion").asString("").equals(Reel.word(request.id())));
+                request.id(),
+                reply.path("suggestion").asString("").equals(Reel.word(request.id())));
         case NEIGHBOURS -> page(reply, List.of());
         case NEIGHBOURS_OF_ITEM -> {
           page(reply, List.of());
@@ -57,7 +58,9 @@ record Sighting(String id, String text, Predicate<Reel> fits) {
         case SEVERAL -> {
           page(reply.at("/results/0"), Reel.IDS);
           require(
-              reply.at("/results/0/hits").findValues("groups")
+              reply
+                  .at("/results/0/hits")
+                  .findValues("groups")
                   .equals(reply.at("/results/1/hits").findValues("groups")),
               Promise.EXACT_CUT,
               reply);
@@ -126,8 +129,7 @@ record Sighting(String id, String text, Predicate<Reel> fits) {
       JsonNode groups = record.path("groups");
       String id = record.path("id").asString();
       long edition = groups.at("/catalog/fields/rank").asLong(0);
-      long network =
-          groups.at("/network/fields/rank").asLong(new Reel(id, edition).networkRank());
+      long network = groups.at("/network/fields/rank").asLong(new Reel(id, edition).networkRank());
       // The feed reads an item and its parents at two moments, so each must fit a step by itself.
       Reel reel =
           request.angle() == Angle.FEED
@@ -139,11 +141,11 @@ record Sighting(String id, String text, Predicate<Reel> fits) {
       if (sees(reel) && marked == reel.isHidden() && hasOnlyReadable(groups, reel)) {
         requireWhole(record, reel);
         if (request.angle() == Angle.FEED) {
-sightings.add(new Sighting(id, "as " + reel, it -> it.edition() == edition));
-sightings.add(new Sighting(id, "as " + reel, it -> it.networkRank() == network));
-} else {
-sightings.add(new Sighting(id, "as " + reel, reel::equals));
-}
+          sightings.add(new Sighting(id, "as " + reel, it -> it.edition() == edition));
+          sightings.add(new Sighting(id, "as " + reel, it -> it.networkRank() == network));
+        } else {
+          sightings.add(new Sighting(id, "as " + reel, reel::equals));
+        }
       } else {
         require(false, Promise.SIGHT, record);
       }

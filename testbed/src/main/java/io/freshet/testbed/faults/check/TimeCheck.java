@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * A query must show the {@link Programme} as it is at one tick: none before one that was shown, none
- * that most clocks have yet to reach, and unless the reply is marked, none that is 5 s old.
+ * A query must show the {@link Programme} as it is at one tick: none before one that was shown,
+ * none that most clocks have yet to reach, and unless the reply is marked, none that is 5 s old.
  */
 final class TimeCheck {
   private static final String TIME = "time";

@@ -1,21 +1,13 @@
 package io.freshet.testbed.faults.clients;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import com.google.common.io.Files;
 import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.history.Group;
 import io.freshet.testbed.faults.history.Line;
 import io.freshet.testbed.faults.history.Reel;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
-import java.io.File;
-import java.io.FileNotFoundException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;

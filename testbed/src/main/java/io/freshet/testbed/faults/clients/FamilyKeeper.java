@@ -1,22 +1,16 @@
 package io.freshet.testbed.faults.clients;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.history.Family;
 import io.freshet.testbed.faults.history.Group;
 import io.freshet.testbed.faults.history.Line;
 import io.freshet.testbed.faults.outside.FamilyTables;
-import io.freshet.testbed.load.Http;
-import io.freshet.testbed.load.Tasks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Takes some {@link Family}s through their steps, half of them in each way, and reads them. */
@@ -95,7 +89,8 @@ final class FamilyKeeper implements Client {
     if (writer.way() == Family.Way.TABLES) {
       tables.take(writer.name(), number);
     } else {
-      outcomes = requests.writeAtomically(linesOf(writer.name(), number), pacer::isReading).outcomes();
+      outcomes =
+          requests.writeAtomically(linesOf(writer.name(), number), pacer::isReading).outcomes();
     }
     recorder.add(new Event.Step(start, recorder.now(), writer.name(), number, outcomes));
   }

@@ -107,7 +107,9 @@ public final class Operator {
                 .anyMatch(sequence -> Long.parseLong(sequence.group(1)) >= changes));
   }
 
-  /** Waits until a gateway's clock is so far ahead. A dated fence ends in the time of its taking. */
+  /**
+   * Waits until a gateway's clock is so far ahead. A dated fence ends in the time of its taking.
+   */
   public void awaitClock(int node, Duration ahead) {
     await(
         "the clock of node " + node + " to be " + ahead + " ahead",

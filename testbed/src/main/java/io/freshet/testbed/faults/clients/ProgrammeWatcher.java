@@ -70,7 +70,8 @@ final class ProgrammeWatcher implements Client {
     long start = recorder.now();
     recorder
         .search(node, WHAT_IS_ON)
-        .ifPresent(reply -> note(node, start, null, reply, reply.path("hits").findValues("number")));
+        .ifPresent(
+            reply -> note(node, start, null, reply, reply.path("hits").findValues("number")));
   }
 
   private void get(long number) {

@@ -1,21 +1,21 @@
 package io.freshet.testbed.faults.clients;
 
-import io.freshet.cli.CommandException;
-import io.freshet.testbed.load.Tasks;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.stream.Collectors;
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.cli.CommandException;
 import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.history.Line;
 import io.freshet.testbed.faults.history.Script;
 import io.freshet.testbed.load.Http;
+import io.freshet.testbed.load.Tasks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -1,12 +1,12 @@
 package io.freshet.testbed.faults.outside;
 
-import io.freshet.testbed.faults.history.Programme;
-import io.freshet.testbed.faults.history.Reel;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import io.freshet.testbed.faults.history.Family;
 import io.freshet.testbed.faults.history.Group;
+import io.freshet.testbed.faults.history.Programme;
+import io.freshet.testbed.faults.history.Reel;
 import io.freshet.testbed.faults.history.Workload;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

@@ -100,7 +100,8 @@ public final class Nodes implements AutoCloseable {
   private final @Nullable Relay relay;
   private final @Nullable Clocks clocks;
 
-  public Nodes(Path dir, Layout layout, List<Fault> faults, String configuration) throws IOException {
+  public Nodes(Path dir, Layout layout, List<Fault> faults, String configuration)
+      throws IOException {
     boolean relayed = faults.stream().anyMatch(Fault::needsRelay);
     clocks = faults.stream().anyMatch(Fault::setsClocks) ? new Clocks(dir) : null;
     this.dir = dir;
