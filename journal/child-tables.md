@@ -42,7 +42,7 @@ A hash of the values fails for equal rows, and a count for each hash needs an ex
 
 ## Blocks that are not read yet
 
-An item that changes during the first snapshot owes its blocks, which hides it until they are read. That costs no outage, but reaches only items that come through the same source.
+An item that changed during the first snapshot used to owe its blocks. Now it waits under [one rule for all that can hide](first-reads.md). That costs no outage, but reaches only items that come through the same source.
 For any others the source opens a gap. Hiding every item by a flag would answer searches with empty pages, and would need a pass over all records to end.
 
 ## Lists of numbers

@@ -1,6 +1,6 @@
 # first-copy-serves-hidden-items
 
-Status: open
+Status: fixed
 Rank: 1
 
 An item that is edited during the first snapshot of a PostgreSQL source is served until the rows that hide it have been copied: its takedown, its parent's ban, or its end of serving.
@@ -12,8 +12,9 @@ A child table of blocks held. With the edits after the copy, all were right. Whe
 
 ## The cause
 
-Probably the stream's change brings the owner's row at once, while the snapshot copies the tables that can hide first. Only child tables hold such an item back.
+The stream's change brought the owner's row at once, while the snapshot was still copying the tables that can hide. Only child tables held such an item back.
 
 ## The fix
 
-There is none yet. The hold of child tables could serve every group that can hide.
+A new source of the owner brings no item until every group that can hide has been read ([first reads](../first-reads.md)). That also covers a second source, and Debezium's topics.
+The tests are `PostgresFirstReadTest`, `KafkaFirstReadTest` and `FirstReadTest`.

@@ -33,11 +33,16 @@ public record Gap(
   /** Whether viewers must not be served, since a takedown or a delete may be among the losses. */
   public boolean closes(Configuration configuration) {
     GroupSpec spec = configuration.group(group);
-    JsonNode settings = configuration.sources().get(source);
     return !accepted
         && spec != null
         && configuration.decidesWhatIsServed(spec)
-        && (settings == null || !settings.path("on_gap").asString("").equals("serve"));
+        && !isAcceptedBeforehand(configuration, source);
+  }
+
+  /** Whether viewers are served whatever this source lacks. */
+  public static boolean isAcceptedBeforehand(Configuration configuration, String source) {
+    JsonNode settings = configuration.sources().get(source);
+    return settings != null && settings.path("on_gap").asString("").equals("serve");
   }
 
   public static ByteString encode(List<Gap> gaps) {

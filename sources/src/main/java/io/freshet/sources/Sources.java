@@ -17,6 +17,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.AuditStatus;
 import io.freshet.sources.audit.SourceAudits;
+import io.freshet.sources.children.NewBlocks;
 import io.freshet.sources.kafka.Doubts;
 import io.freshet.sources.postgres.FoldedFields;
 import io.freshet.sources.postgres.LeftSlots;
@@ -102,6 +103,12 @@ public final class Sources implements AutoCloseable {
                     source.requireSoundAfter(
                         earlier.getOrDefault(name, MissingNode.getInstance()))),
         Thread::startVirtualThread);
+  }
+
+  /** Call it before a configuration is stored. It fails as {@link NewBlocks#openGaps} does. */
+  public CompletableFuture<?> prepareFor(@Nullable Configuration present, Configuration next) {
+    ClusterMap map = requireNonNull(view.map());
+    return new NewBlocks(staging, new SourceGaps(metadata), map, present, next).openGaps();
   }
 
   /** Contacts each source's server from here, and says what would keep it from working. */

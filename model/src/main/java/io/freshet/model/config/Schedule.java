@@ -15,7 +15,7 @@ public record Schedule(@Nullable FieldRef from, @Nullable FieldRef until) {
     return from != null || until != null;
   }
 
-  boolean reads(int group) {
+  public boolean reads(int group) {
     return (from != null && from.group() == group) || (until != null && until.group() == group);
   }
 

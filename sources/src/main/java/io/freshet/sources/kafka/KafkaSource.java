@@ -10,7 +10,6 @@ import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.children.ChildCopier;
-import io.freshet.sources.children.FirstFill;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
@@ -50,7 +49,6 @@ import tools.jackson.databind.JsonNode;
 public final class KafkaSource implements Source {
   static final Duration BROKER_PATIENCE = Duration.ofSeconds(5);
 
-  private static final Duration FILL_LOOK_PERIOD = Duration.ofMillis(100);
   private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
   private static final Pattern SECRET_PROPERTY = Pattern.compile("password|secret|jaas|\\.key$");
   private static final Pattern NO_VERSION =
@@ -302,20 +300,21 @@ public final class KafkaSource implements Source {
     StoredPaddedIds stored = new StoredPaddedIds(context, name, group.id());
     Task idWatch =
         Task.heavy("kafka-ids-" + name, activity, () -> stored.watch(paddedIds.areRefused()));
+    FirstRead first = new FirstRead(this, filled, cluster, activity);
     Task topicReader =
         Task.heavy(
             "kafka-" + name,
             activity,
             () -> {
+              first.awaitTurn();
               while (true) {
                 new TopicReader(this, context, activity, checkpoint, sweeper, gaps, errands).run();
               }
             });
-    FirstFill fill = new FirstFill(cluster, name, filled);
-    Task firstFill =
-        Task.light("kafka-fill-" + name, activity, () -> await(fill, sweeper, activity));
+    Task firstRead =
+        Task.heavy("kafka-first-" + name, activity, () -> first.follow(sweeper.snapshots));
     return () -> {
-      firstFill.close();
+      firstRead.close();
       sweeps.interrupt();
       idWatch.interrupt();
       topicReader.close();
@@ -323,23 +322,6 @@ public final class KafkaSource implements Source {
       gapWatch.close();
       idWatch.close();
     };
-  }
-
-  /** Topics have no order among each other, so no item is served until this one has been read. */
-  private static void await(FirstFill fill, Sweeper sweeper, Activity activity)
-      throws InterruptedException {
-    if (fill.isDue()) {
-      fill.openGap();
-      while (activity.provenLag() == null || sweeper.snapshots.isWithinFirst()) {
-        Thread.sleep(FILL_LOOK_PERIOD);
-      }
-      // Other partitions may have had rows before the snapshot's last.
-      long whole = System.nanoTime();
-      while (activity.wholeAsOfNanos().orElse(whole) - whole <= 0) {
-        Thread.sleep(FILL_LOOK_PERIOD);
-      }
-      fill.end();
-    }
   }
 
   @Override

@@ -155,11 +155,14 @@ final class SnapshotLog {
         row.inStream(), sentAt, System.currentTimeMillis(), row.is(Trait.ON_DEMAND));
   }
 
-  /** Whether some rows of a table's first snapshot have been read, but not its last. */
-  boolean isWithinFirst() throws InterruptedException {
-    return tables().stream()
-        .anyMatch(
-            table -> table.judged() == null && table.rows() != null && table.rows().last() == null);
+  /** Whether each topic has shown a snapshot, and the last row of each table's first. */
+  boolean hasEndedFirst() throws InterruptedException {
+    List<Table> tables = List.copyOf(tables());
+    return tables.stream().map(Table::topic).toList().containsAll(source.topics)
+        && tables.size() >= source.tables.size()
+        && tables.stream()
+            .allMatch(table ->
+                table.judged() != null || (table.rows() != null && table.rows().last() != null));
   }
 
   Set<Snapshot.Marker> unjudgedEnds() throws InterruptedException {

@@ -2,11 +2,12 @@ package io.freshet.sources.postgres;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.sources.children.FirstFill;
+import io.freshet.sources.children.NewBlocks;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
+import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.Hurry;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Task;
@@ -111,17 +112,15 @@ final class Connector implements Running {
     }
   }
 
-  /**
-   * The stream hides each item until its children are read. That is enough only if no item is
-   * served but by this source's stream, or after its snapshot.
-   */
+  /** {@link NewItems} reaches only the items that this source brings. */
   private void closeForUnreadChildren(@Nullable Epoch earlier) throws InterruptedException {
     int owner = context.configuration().owner();
     boolean ownsItems = source.groups().stream().anyMatch(group -> group.id() == owner);
     for (GroupSpec group : source.groups()) {
-      FirstFill fill = new FirstFill(context, activity.name(), group);
-      if (fill.isDue() && !(ownsItems && (hasBegunWith(earlier, group) || isEmpty()))) {
-        fill.openGap();
+      if (FirstReads.needsGap(group)
+          && new FirstReads(context).readersOf(group.id()).isEmpty()
+          && !(ownsItems && (hasBegunWith(earlier, group) || isEmpty()))) {
+        context.gaps().add(FirstReads.gap(activity.name(), group));
       }
     }
   }
@@ -132,12 +131,7 @@ final class Connector implements Running {
   }
 
   private boolean isEmpty() throws InterruptedException {
-    for (int shard = 0; shard < context.shards(); shard++) {
-      if (Task.await(context.staging().status(shard)).items() > 0) {
-        return false;
-      }
-    }
-    return true;
+    return !NewBlocks.hasItems(context.staging(), context.shards());
   }
 
   /** A new slot may rightly take hours, so only another connection can tell that it never will. */

@@ -55,9 +55,28 @@ record Epoch(
    * How far the snapshot has come.
    *
    * @param done the ids of the groups that are complete
-   * @param after the last id read for the next group; null if none was
+   * @param after the last id read of the table that is being copied; null if none was
+   * @param group that table's; release 0.4.0 did not name it
    */
-  record Cursor(List<Integer> done, @Nullable String after) {}
+  record Cursor(List<Integer> done, @Nullable String after, @Nullable Integer group) {
+    Cursor(List<Integer> done) {
+      this(done, null, null);
+    }
+
+    /** Where a table's copy goes on. 0.4.0 took the tables in their order, but the owner's last. */
+    @Nullable String in(Table table, List<Table> tables) {
+      int copied =
+          group != null
+              ? group
+              : tables.stream()
+                  .filter(each -> !done.contains(each.group().id()) && !each.mapping().owns())
+                  .findFirst()
+                  .orElse(table)
+                  .group()
+                  .id();
+      return table.group().id() == copied ? after : null;
+    }
+  }
 
   /**
    * The newest commit known to have been read. A server whose log lacks it was put back in time.
@@ -104,7 +123,7 @@ record Epoch(
     if (before != null && before.start > 0) {
       spans.add(new Span(before.number, before.start, before.storage, before.unreadAfter));
     }
-    Cursor none = new Cursor(List.of(), null);
+    Cursor none = new Cursor(List.of());
     return new Epoch(
         number, origin, 0, 0, Phase.VOID, none, "", Trail.NONE, spans, List.of(), List.of(), null);
   }
@@ -154,7 +173,7 @@ record Epoch(
         start,
         acknowledged,
         phase,
-        new Cursor(floors.stream().map(Truncation::group).toList(), null),
+        new Cursor(floors.stream().map(Truncation::group).toList()),
         note,
         trail,
         earlier,

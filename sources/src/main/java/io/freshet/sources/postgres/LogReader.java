@@ -91,7 +91,8 @@ final class LogReader implements AutoCloseable {
     Context context =
         ReusedIds.watch(
             HarmlessDebts.watch(
-                EarlyReleases.watch(session.rivals.before(session.context), session),
+                EarlyReleases.watch(
+                    session.newItems.watch(session.rivals.before(session.context)), session),
                 session.tables),
             session.tables,
             change -> change instanceof Change.Create || change instanceof Change.AnnounceCreation);
@@ -393,7 +394,6 @@ final class LogReader implements AutoCloseable {
     changes.removeIf(this::isTruncatedAway);
     ofChildren.forEach((group, held) ->
         changes.addAll(children.toStage(held, transaction, truncations.get(group))));
-    awaitUnreadChildren(changes);
     // The other rows are for the item that the owner's row leaves.
     changes.sort(Comparator.comparing(change -> !change.row().table().mapping().owns()));
     List<LoggedRow> all = new ArrayList<>();
@@ -405,19 +405,6 @@ final class LogReader implements AutoCloseable {
       all.add(change);
     }
     rows.add(all);
-  }
-
-  /** While the snapshot lacks children that could hide the item, the item owes them. */
-  private void awaitUnreadChildren(List<LoggedRow> changes) {
-    if (changes.isEmpty() || changes.getFirst().row().table().group().link() != null) {
-      return;
-    }
-    Table.Tuple row = changes.getFirst().row();
-    for (int group : session.unfilled) {
-      Change debt = new Change.Announce(row.id(), group, ReusedIds.askingAfter(row.place()));
-      Table.Tuple named = session.tableOf(group).naming(row.id(), row.place());
-      changes.add(new LoggedRow(named, transaction.xid(), false, debt));
-    }
   }
 
   /** A verdict is staged all the same, since the sweep goes by it. */

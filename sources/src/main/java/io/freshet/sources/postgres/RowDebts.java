@@ -23,8 +23,8 @@ final class RowDebts implements Running {
   private final Context paying;
   private final Map<Integer, Endpoint<Staging.Debt, Change>> rowsByGroup = new HashMap<>();
   private final List<Resolver> resolvers = new CopyOnWriteArrayList<>();
+  private final Map<Integer, Integer> shardsCovered = new HashMap<>();
   private final Task follower;
-  private int shardsCovered;
 
   RowDebts(Session session) {
     this.session = session;
@@ -42,21 +42,22 @@ final class RowDebts implements Running {
 
   private void followSplits() throws InterruptedException {
     while (true) {
-      while (shardsCovered < paying.shards()) {
-        startResolvers(shardsCovered++);
-      }
+      rowsByGroup.forEach(this::startResolvers);
       Thread.sleep(LOOK_PERIOD);
     }
   }
 
-  private void startResolvers(int shard) {
-    rowsByGroup.forEach((group, rows) ->
-        resolvers.add(
-            new Resolver(
-                paying,
-                new Resolver.Scope(group, shard, Resolver.Lane.RARE),
-                claim -> rows.ask(claim.debt(), claim.priority(), FETCH_PATIENCE),
-                session.activity)));
+  private void startResolvers(int group, Endpoint<Staging.Debt, Change> rows) {
+    int shards = session.newItems.holds(group) ? 0 : paying.shards();
+    for (int shard = shardsCovered.getOrDefault(group, 0); shard < shards; shard++) {
+      resolvers.add(
+          new Resolver(
+              paying,
+              new Resolver.Scope(group, shard, Resolver.Lane.RARE),
+              claim -> rows.ask(claim.debt(), claim.priority(), FETCH_PATIENCE),
+              session.activity));
+      shardsCovered.put(group, shard + 1);
+    }
   }
 
   @Override

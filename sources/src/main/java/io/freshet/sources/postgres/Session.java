@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Version;
 import io.freshet.runtime.UnavailableException;
-import io.freshet.sources.children.FirstFill;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -17,8 +16,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +53,7 @@ final class Session {
   final RecentCommits recentCommits = new RecentCommits();
   final OwedRows owedRows = new OwedRows();
 
-  /** The groups of children that can hide items, and that no snapshot has copied yet. */
-  final Set<Integer> unfilled = new CopyOnWriteArraySet<>();
-
+  final NewItems newItems;
   final Connector connector;
 
   /** When the server was started. */
@@ -87,6 +82,7 @@ final class Session {
     tables = catalog.tables();
     this.catalog = catalog;
     lastSound = catalog;
+    newItems = new NewItems(context);
     rivals = new Rivals(context, epoch);
     scout = new Scout(this, connector);
   }
@@ -207,11 +203,7 @@ final class Session {
     if (wasRewritten(catalog.storage())) {
       return;
     }
-    for (Table table : tables) {
-      if (new FirstFill(context, activity.name(), table.group()).isDue()) {
-        unfilled.add(table.group().id());
-      }
-    }
+    newItems.holdIfDue(this);
     recentCommits.begin(replication, tables);
     Lookout look = new Lookout(connect(), replication.unwrap(PGConnection.class).getBackendPID());
     lookout = look;

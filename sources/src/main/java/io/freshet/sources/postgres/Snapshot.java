@@ -4,9 +4,9 @@ import com.google.common.collect.Iterables;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Names;
-import io.freshet.sources.children.FirstFill;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Backoff;
+import io.freshet.sources.support.FirstReads;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -42,6 +42,12 @@ final class Snapshot {
         session.context.gaps().ofSource(session.activity.name()).stream()
             .filter(gap -> !isOfBrokenTable(gap))
             .toList();
+    if (session.holdsOnlyThisEpoch()) {
+      // A snapshot of release 0.4.0 or earlier has left no such note.
+      for (Table table : session.catalog.readable()) {
+        noteRead(table);
+      }
+    }
     while (true) {
       Epoch epoch = session.update(same -> same);
       if (!gaps.isEmpty()
@@ -95,36 +101,45 @@ final class Snapshot {
   private void copyTables(Epoch.Cursor from) throws SQLException, InterruptedException {
     try (Connection connection = session.connect()) {
       List<Integer> done = new ArrayList<>(from.done());
-      String after = from.after();
       // No item is served before its owner's row, so none is served without its other rows.
       for (Table table :
           session.catalog.readable().stream()
-              .sorted(Comparator.comparingInt(Snapshot::turnOf))
+              .sorted(Comparator.comparingInt(this::turnOf))
               .toList()) {
+        if (!canHide(table)) {
+          session.newItems.awaitRelease(session);
+        }
         if (!done.contains(table.group().id())) {
           awaitOpenWriters(connection, table);
+          String after = from.in(table, session.tables);
           List<Integer> before = List.copyOf(done);
           TableCopy.Checkpoint checkpoint =
-              reached -> session.update(epoch -> epoch.at(new Epoch.Cursor(before, reached)));
+              reached ->
+                  session.update(
+                      epoch -> epoch.at(new Epoch.Cursor(before, reached, table.group().id())));
           if (table.childKey() == null) {
             new TableCopy(session, connection, table, after).run(checkpoint);
           } else {
             new ChildCopy(session, connection, table).run(after, checkpoint);
           }
-          if (session.unfilled.contains(table.group().id())) {
-            new FirstFill(session.context, session.activity.name(), table.group()).end();
-            session.unfilled.remove(table.group().id());
-          }
           done.add(table.group().id());
-          after = null;
-          session.update(epoch -> epoch.at(new Epoch.Cursor(List.copyOf(done), null)));
+          session.update(epoch -> epoch.at(new Epoch.Cursor(List.copyOf(done))));
         }
+        noteRead(table);
       }
     }
   }
 
-  private static int turnOf(Table table) {
-    return table.mapping().owns() ? 2 : table.group().many() && table.group().canHide() ? 0 : 1;
+  private int turnOf(Table table) {
+    return table.mapping().owns() ? 2 : canHide(table) ? 0 : 1;
+  }
+
+  private boolean canHide(Table table) {
+    return FirstReads.canHide(session.context.configuration(), table.group());
+  }
+
+  private void noteRead(Table table) throws InterruptedException {
+    new FirstReads(session.context).end(session.activity.name(), table.group());
   }
 
   /**

@@ -187,9 +187,15 @@ class PostgresChildrenTest extends PostgresFixture {
     Set<String> served = rig.watchServed("catalog");
     startWithSnapshotHeld();
     sql("update videos set name = 'edited'");
+    awaitSlot();
+    assertThat(served).isEmpty();
+    assertThat(rig.gaps()).isEmpty();
+    releaseSnapshot();
 
     expectTags("a", "blocked");
-    Rig.eventually(() -> assertThat(served).containsExactly("b {'title':'edited'}"));
+    Rig.eventually(() -> assertThat(served).contains("b {'title':'edited'}"));
+    // The snapshot's row may land before the edit's debt is paid.
+    assertThat(served).isSubsetOf("b pending", "b {'title':'edited'}");
     assertThat(rig.gaps()).isEmpty();
   }
 

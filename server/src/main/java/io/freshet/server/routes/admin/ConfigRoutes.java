@@ -128,8 +128,14 @@ public final class ConfigRoutes {
                 .thenCompose(plan ->
                     backend.isClosed()
                         ? completedFuture(plan)
-                        : Sources.admit(backend.map().configuration(), Configuration.parse(text))
-                            .thenApply(_ -> plan)));
+                        : admit(plan, Configuration.parse(text))));
+  }
+
+  private CompletableFuture<Plan> admit(Plan plan, Configuration given) {
+    Configuration present = backend.map().configuration();
+    return Sources.admit(present, given)
+        .thenCompose(_ -> backend.sources().prepareFor(present, plan.target()))
+        .thenApply(_ -> plan);
   }
 
   private CompletableFuture<Reply> preview(Plan plan) {

@@ -1,0 +1,37 @@
+# First reads: no item before the rows that can hide it
+
+## The problem
+
+PostgreSQL's snapshot copies the owner's table last, but its stream brought an edited item at once. Four hidden items [were served for over 20 s](bugs/first-copy-serves-hidden-items.md).
+Two sources had no order at all, so a catalog's topic could be read before the topic of its takedowns. Only child tables had a hold. It began with their connector, and took an empty topic for an empty table.
+
+## The options (weighed; only the last was built)
+
+| Option | Trouble |
+|---|---|
+| An edited item owes each uncopied group, as it did its blocks | A parent needs debts of its own over two hops, and an owed first hop does not hide by itself. Kafka cannot be asked for one row |
+| Every first read of such a group is a gap | Each new cluster would begin with 503s, and adding a table of takedowns would stop one that release 0.4.0 kept serving |
+| The stream waits for the copy | The copy waits for the stream, since a row is written only once the stream has passed its read |
+| **A new source of the owner brings no item until those groups have been read** | Chosen. No item is served without its owner's row, so it needs no knowledge of how a group hides, and no rule in staging |
+
+The control group notes which sources have read each group, so the hold outlasts restarts, and the nodes of a spread copy need not know of it.
+Kafka's reader does not start. PostgreSQL's stream announces the owner's rows, and their debts are paid afterwards.
+If the snapshot's row lands first, the item's owner group shows as pending until then, as after an edit that leaves out a large value.
+The price is that an edit in a first load waits for the tables that can hide, and that the owner's topic is read after theirs and no longer beside them. That was not timed.
+
+## Items that are served already
+
+They were served without the new group a moment ago, so holding back new items would protect nothing. A plain table of takedowns takes effect as it is read, while replies name its source.
+A child table of blocks promises more, and has a gap. That is now opened before the configuration is stored, and closes nothing until the group exists, so there is no moment between the two.
+It is an outage, so a cluster with items refuses the change unless the source states `on_gap`.
+
+## An empty topic
+
+Debezium fills its topics one after another, and sends nothing for an empty table. A time limit would be wrong for a large table that comes before it.
+But the snapshot's very last row is marked `last`, and a streamed change follows the snapshot. So the newest events of all configured topics are looked at, for the connector that has filled the owner's.
+If the last table is not mapped and the database is idle, the items wait for its next change.
+A table that is added to a running connector has no such witness. For blocks the operator decides. For a plain table the empty topic counts as read, as in 0.4.0.
+
+## A near miss
+
+The tables that can hide are now copied first. The snapshot's cursor named no table, so one stored under the old order would have skipped the first rows of another. It names its group now.

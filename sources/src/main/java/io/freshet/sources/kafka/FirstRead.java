@@ -1,0 +1,101 @@
+package io.freshet.sources.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Gap;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Backoff;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.FirstReads;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A Kafka source's part in the {@link FirstReads}, as topics have no order among each other.
+ *
+ * @param group the one that it fills, as items have it
+ */
+record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity activity) {
+  private static final Duration LOOK_PERIOD = Duration.ofMillis(100);
+
+  /** Returns once the source may read its topics. */
+  void awaitTurn() throws InterruptedException {
+    if (group.id() == context.configuration().owner() && isNew(source.name)) {
+      new FirstReads(context).await(awaited -> activity.enter("starting", awaited));
+    }
+  }
+
+  /** Notes when a group that can hide has been read to its end. */
+  void follow(SnapshotLog snapshots) throws InterruptedException {
+    if (!FirstReads.canHide(context.configuration(), group)) {
+      return;
+    }
+    FirstReads reads = new FirstReads(context);
+    if (reads.hasEnded(source.name, group)) {
+      return;
+    }
+    if (FirstReads.needsGap(group) && reads.readersOf(group.id()).isEmpty()) {
+      context.gaps().add(FirstReads.gap(source.name, group));
+    }
+    try (TopicTails tails = new TopicTails(context.configuration(), activity.secrets())) {
+      Backoff backoff = new Backoff(LOOK_PERIOD, Duration.ofSeconds(1));
+      while (!hasEveryRow(tails, snapshots)) {
+        backoff.sleep();
+      }
+      long whole = System.nanoTime();
+      boolean isEmpty = tails.isEmpty(source.name);
+      while (!isEmpty && activity.wholeAsOfNanos().orElse(whole) - whole <= 0) {
+        Thread.sleep(LOOK_PERIOD);
+      }
+    }
+    reads.end(source.name, group);
+  }
+
+  /** Whether the topics are known to lack no row of Debezium's first snapshot. */
+  private boolean hasEveryRow(TopicTails tails, SnapshotLog snapshots) throws InterruptedException {
+    if (!tails.isDebezium(source.name)) {
+      return true;
+    }
+    if (!tails.isEmpty(source.name)) {
+      return snapshots.hasEndedFirst() || tails.isPastSnapshot(source.name);
+    }
+    // An empty table and one whose turn in the snapshot is still to come look the same.
+    List<String> owners = waitingOwners().stream().filter(tails::isDebezium).toList();
+    if (owners.stream().anyMatch(tails::isPastSnapshot)) {
+      return true;
+    }
+    List<Gap> gaps = new FirstReads(context).gapsOf(source.name, group);
+    if (gaps.isEmpty()) {
+      return owners.isEmpty();
+    }
+    if (gaps.stream().allMatch(Gap::accepted)) {
+      return true;
+    }
+    activity.problem(
+        "its topic is empty. If the table is empty too, run `freshet sources accept-gap %s`"
+            .formatted(source.name));
+    return false;
+  }
+
+  private List<String> waitingOwners() throws InterruptedException {
+    Configuration configuration = context.configuration();
+    List<String> waiting = new ArrayList<>();
+    for (String name :
+        configuration.sourcesOf(requireNonNull(configuration.group(configuration.owner())))) {
+      if (isNew(name)) {
+        waiting.add(name);
+      }
+    }
+    return waiting;
+  }
+
+  private boolean isNew(String name) throws InterruptedException {
+    return new CheckpointStore(context.metadata(), name)
+        .load(context.clusterId())
+        .offsets()
+        .isEmpty();
+  }
+}

@@ -1,0 +1,113 @@
+package io.freshet.sources.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Setting;
+import io.freshet.model.json.Json;
+import io.freshet.sources.support.Secrets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** What the newest events of a configuration's Kafka sources say of Debezium's first snapshot. */
+final class TopicTails implements AutoCloseable {
+  /** Enough to reach past a tombstone and a transaction's marker. */
+  private static final int OFFSETS = 4;
+
+  private static final Set<String> MORE_ROWS_FOLLOW =
+      Set.of("true", "first", "first_in_data_collection", "last_in_data_collection");
+
+  /**
+   * @param connector Debezium's name for the one that sent the event
+   */
+  private record Tail(String connector, boolean isWithinSnapshot) {}
+
+  private final Configuration configuration;
+  private final Secrets secrets;
+  private final Map<String, TopicScan> scans = new HashMap<>();
+
+  TopicTails(Configuration configuration, Secrets secrets) {
+    this.configuration = configuration;
+    this.secrets = secrets;
+  }
+
+  boolean isDebezium(String source) {
+    JsonNode settings = requireNonNull(configuration.sources().get(source));
+    return settings.path("format").asString("").equals("debezium");
+  }
+
+  /** Whether none of its topics has ever had an event. */
+  boolean isEmpty(String source) {
+    TopicScan scan = scanOf(source);
+    return TopicReload.sum(scan.ends(scan.partitions())) == 0;
+  }
+
+  /** Whether the source has events, and their connectors have ended a snapshot in any topic. */
+  boolean isPastSnapshot(String source) {
+    if (isEmpty(source)) {
+      return false;
+    }
+    Set<String> busy = new HashSet<>();
+    tailsOf(source).stream().filter(Tail::isWithinSnapshot).map(Tail::connector).forEach(busy::add);
+    for (String other : configuration.sources().keySet()) {
+      if (!busy.isEmpty() && isDebezium(other)) {
+        tailsOf(other).stream()
+            .filter(tail -> !tail.isWithinSnapshot())
+            .map(Tail::connector)
+            .forEach(busy::remove);
+      }
+    }
+    return busy.isEmpty();
+  }
+
+  private List<Tail> tailsOf(String source) {
+    TopicScan scan = scanOf(source);
+    List<TopicPartition> partitions = scan.partitions();
+    Map<TopicPartition, Long> from = new HashMap<>(scan.oldest(partitions));
+    scan.ends(partitions)
+        .forEach((partition, end) -> from.merge(partition, end - OFFSETS, Math::max));
+    List<Tail> tails = new ArrayList<>();
+    try {
+      scan.read(from, event -> addTo(tails, event));
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+    return tails;
+  }
+
+  private static void addTo(List<Tail> tails, KafkaEvent event) {
+    try {
+      JsonNode origin =
+          Columns.payload(Json.readExactTree(requireNonNull(event.value()))).path("source");
+      tails.add(
+          new Tail(
+              Columns.text(origin.path("name")),
+              MORE_ROWS_FOLLOW.contains(Columns.text(origin.path("snapshot")))));
+    } catch (InvalidInputException | JacksonException e) {
+      // It says nothing, and its own source keeps it as a dead letter.
+    }
+  }
+
+  private TopicScan scanOf(String source) {
+    return scans.computeIfAbsent(
+        source,
+        name -> {
+          Setting block = Setting.root(configuration.yaml()).get("sources").get(name);
+          return new TopicScan(new KafkaSource(name, block, configuration), secrets);
+        });
+  }
+
+  @Override
+  public void close() {
+    scans.values().forEach(TopicScan::close);
+  }
+}

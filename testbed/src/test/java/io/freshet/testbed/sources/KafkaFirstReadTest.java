@@ -1,0 +1,104 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Debezium's first snapshot fills its topics one after another, in an order of its own. */
+class KafkaFirstReadTest extends KafkaFixture {
+  /** In which a connector that did not wait would have served the items. */
+  private static final long WHILE_MILLIS = 2000;
+
+  private final String verdicts = topic + "-verdicts";
+
+  private Set<String> startBoth(String settings) {
+    String second =
+        "  verdicts: {type: kafka, brokers: \"%s\", topic: %s, group: verdict, format: debezium%s}\n"
+            .formatted(broker.address(), verdicts, settings);
+    rig = new Rig(yaml("group: catalog, format: debezium") + second, folder);
+    Set<String> served = rig.watchServed();
+    rig.start();
+    return served;
+  }
+
+  private void row(String to, String id, String columns, String marker) {
+    String event =
+        "{'op':'r','after':{'id':'%s',%s},'source':{'name':'db','lsn':1,'ts_ms':1,'snapshot':'%s'}}"
+            .formatted(id, columns, marker);
+    var _ =
+        producer.send(
+            new ProducerRecord<>(to, 0, "{\"id\":\"" + id + "\"}", event.replace('\'', '"')));
+    producer.flush();
+  }
+
+  private void items(String lastMarker) {
+    row(topic, "a", "'title':'A'", "first");
+    row(topic, "b", "'title':'B'", lastMarker);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itemsWaitForTakedownsThatTheSnapshotHasYetToSend(boolean topicExists)
+      throws InterruptedException {
+    if (topicExists) {
+      broker.createTopic(verdicts, 1);
+    }
+    items("last_in_data_collection");
+    Set<String> served = startBoth("");
+    Thread.sleep(WHILE_MILLIS);
+    if (!topicExists) {
+      broker.createTopic(verdicts, 1);
+    }
+    row(verdicts, "z", "'state':'fine'", "first_in_data_collection");
+    rig.expect("z", "verdict", "{'state':'fine'}");
+    rig.stop();
+    rig.start();
+    Thread.sleep(WHILE_MILLIS);
+    row(verdicts, "a", "'state':'taken_down'", "last");
+
+    rig.expect("a", "catalog", "{'title':'A'}");
+    Rig.eventually(() -> assertThat(served).contains("b "));
+    assertThat(served).containsExactly("b ");
+  }
+
+  @Test
+  void tableWithoutATopicIsEmptyOnceTheSnapshotHasEnded() {
+    items("last");
+    Set<String> served = startBoth("");
+    Rig.eventually(() -> assertThat(served).hasSize(2));
+  }
+
+  @Test
+  void streamedChangeShowsThatTheSnapshotHasEnded() {
+    broker.createTopic(verdicts, 1);
+    items("last_in_data_collection");
+    Set<String> served = startBoth("");
+    send(
+        1,
+        "{'id':'c'}",
+        "{'op':'c','after':{'id':'c'},'source':{'name':'db','lsn':2,'ts_ms':2,'snapshot':'false'}}");
+    Rig.eventually(() -> assertThat(served).hasSize(3));
+  }
+
+  @Test
+  void sourceThatMayLackChangesHoldsUpNoItem() {
+    items("last_in_data_collection");
+    Set<String> served = startBoth(", on_gap: serve");
+    Rig.eventually(() -> assertThat(served).hasSize(2));
+  }
+
+  @Test
+  void emptyTopicOfBlocksForOtherWritersItemsNeedsTheOperatorsWord() throws InterruptedException {
+    start("group: verdict, format: debezium, many: true, paths: {id: after.video_id}");
+    Thread.sleep(WHILE_MILLIS);
+    rig.expectState("events", "retrying", "accept-gap events");
+    assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration()));
+
+    rig.sources.acceptGaps("events").join();
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+  }
+}
