@@ -11,6 +11,7 @@ import io.freshet.simulation.Network;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +110,28 @@ class HubTest {
     assertThat(times).allMatch(time -> time.toMillis() < 400);
     assertThat(requests(Scatter.QUERY.name()).map(Network.Message::from).distinct())
         .hasSizeLessThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"slow", "failing"})
+  void replicasThatAreInTroubleByTurnsSetNoTail(String trouble) {
+    List<TestCluster.Node> nodes = cluster.nodes.subList(0, NODES);
+    for (int turn = 0; turn < 10; turn++) {
+      TestCluster.Node struck = nodes.get(5 * turn % NODES);
+      Runnable strike =
+          () -> {
+            for (TestCluster.Node node : nodes) {
+              boolean isStruck = node.equals(struck);
+              node.queryTime = Duration.ofMillis(isStruck && trouble.equals("slow") ? 500 : 0);
+              node.rankingsToFail = isStruck && trouble.equals("failing") ? 1000 : 0;
+            }
+          };
+      cluster.world.schedule(Duration.ofMillis(200L * turn), strike);
+    }
+    times.clear();
+    searchForASecond(nodes);
+    searchForASecond(nodes);
+    assertThat(Collections.max(times)).isLessThan(Duration.ofMillis(150));
   }
 
   @Test

@@ -90,8 +90,9 @@ public final class Kind {
    * Whether one more would wait too long.
    *
    * @param turns how many it can count on
+   * @param nodesQueue whether the nodes are known to have no time to spare
    */
-  boolean refuses(double turns, long nowNanos) {
+  boolean refuses(double turns, boolean nodesQueue, long nowNanos) {
     Ticket first = firstWanted();
     if (first == null) {
       return false;
@@ -99,7 +100,9 @@ public final class Kind {
     double expectedWait = line.size() * turnNanos / Math.max(turns, open);
     // A pause also makes the wait look long, but it gathers searches only at the usual rate.
     boolean flooded =
-        expectedWait > WAIT_IN_A_FLOOD_NANOS && line.size() > ended.perSecond(nowNanos) + FEW;
+        nodesQueue
+            && expectedWait > WAIT_IN_A_FLOOD_NANOS
+            && line.size() > ended.perSecond(nowNanos) + FEW;
     boolean full =
         nowNanos - overloadedUntilNanos < 0
             ? expectedWait > WAIT_IN_OVERLOAD_NANOS

@@ -216,7 +216,7 @@ public final class SearchAdmission {
   private synchronized Ticket admit(int number, boolean awaitsAWrite) {
     long now = loop.nanoTime();
     Kind kind = kinds.computeIfAbsent(number, _ -> new Kind(now));
-    if (kind.refuses(limit.value() / Math.max(1, waiting.size()), now)) {
+    if (kind.refuses(limit.value() / Math.max(1, waiting.size()), limit.isQueueing(), now)) {
       throw refusal();
     }
     return new Ticket(kind, awaitsAWrite);

@@ -170,6 +170,22 @@ class SearchAdmissionTest {
     assertThat(refused).isZero();
   }
 
+  /** As a hub does that has just come back, and must first connect to every node. */
+  @Test
+  void aSlowStartBeforeIdleNodesRefusesNobody() {
+    gateways.add(SearchAdmission.ofHub(environment));
+    AtomicInteger answered = new AtomicInteger();
+    loop.execute(() -> {
+      for (int i = 0; i < 2000; i++) {
+        int takesMillis = i < 32 ? 400 : 20;
+        loop.schedule(
+            Duration.ofMillis(i), () -> arriveAt(Duration.ZERO, takesMillis, COMMON, answered));
+      }
+    });
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(answered).hasValue(2000);
+  }
+
   private void start(int count) {
     for (int i = 0; i < count; i++) {
       gateways.add(SearchAdmission.ofGateway(environment));
