@@ -1,0 +1,86 @@
+package io.freshet.model.saved;
+
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.Fields;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.KnownFields;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group as the cluster that wrote a block had it.
+ *
+ * @param fields their names by the ids that they had there
+ */
+record SavedGroup(String name, boolean many, Map<Integer, String> fields) {
+  static void write(ByteWriter out, GroupSpec group) {
+    out.string(group.name()).varint(group.many() ? 1 : 0).varint(group.fields().size());
+    group.fields().forEach(field -> out.varint(field.id()).string(field.name()));
+  }
+
+  static SavedGroup read(ByteReader in) {
+    SavedGroup group = new SavedGroup(in.string(), in.varint() == 1, new HashMap<>());
+    for (int left = in.varint32(); left > 0; left--) {
+      group.fields.put(in.varint32(), in.string());
+    }
+    return group;
+  }
+
+  /** The same value under the ids of another cluster's group. */
+  Fields renumber(Fields saved, GroupSpec group) {
+    int width = saved.width();
+    if (width > 0 && !fields.containsKey(width - 1)) {
+      throw new InvalidInputException("a saved value of " + name + " has a field without a name");
+    }
+    @Nullable Object[] old = saved.toArray(width);
+    @Nullable Object[] values = new Object[group.fieldSlots()];
+    for (int id = 0; id < old.length; id++) {
+      Object value = old[id];
+      if (value != null) {
+        String fieldName = fields.getOrDefault(id, "");
+        FieldSpec field = group.field(fieldName);
+        if (field == null || !fits(field, value)) {
+          throw new InvalidInputException(
+              "group %s has no field %s of the saved type".formatted(name, Names.quote(fieldName)));
+        }
+        values[field.id()] = value;
+      }
+    }
+    return Fields.of(values);
+  }
+
+  KnownFields renumber(KnownFields saved, GroupSpec group) {
+    BitSet known = new BitSet();
+    fields.forEach((id, fieldName) -> {
+      FieldSpec field = group.field(fieldName);
+      if (field != null && !saved.lacks(id)) {
+        known.set(field.id());
+      }
+    });
+    return KnownFields.of(group.fieldSlots(), known::get);
+  }
+
+  private static boolean fits(FieldSpec field, Object value) {
+    return switch (field.type()) {
+      case TEXT, JSON -> value instanceof String;
+      case KEYWORD ->
+          value instanceof String
+              || (value instanceof List<?> list && (list.isEmpty() || list.getFirst() instanceof String));
+      case LONG -> value instanceof Long;
+      case DOUBLE -> value instanceof Double;
+      case BOOLEAN -> value instanceof Boolean;
+      case TIMESTAMP -> value instanceof Instant;
+      case VECTOR ->
+          value instanceof float[] vector
+              && (field.dimensions() == 0 || vector.length == field.dimensions());
+    };
+  }
+}
