@@ -20,6 +20,10 @@
       <artifactId>freshet-sources</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.freshet</groupId>
+      <artifactId>freshet-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.vertx</groupId>
       <artifactId>vertx-core</artifactId>
     </dependency>

@@ -119,6 +119,11 @@ public final class ByteReader {
     return Math.toIntExact(varint());
   }
 
+  /** A number of elements that follow. Each takes a byte at least, so a damaged number allocates little. */
+  public int count() {
+    return Objects.checkIndex(varint32(), bytes.length + 1);
+  }
+
   public long fixed64() {
     position += Long.BYTES;
     return (long) LONGS.get(bytes, position - Long.BYTES);

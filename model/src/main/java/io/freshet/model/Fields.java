@@ -249,7 +249,7 @@ public final class Fields {
       case INSTANT -> Instant.EPOCH.plus(in.varint(), ChronoUnit.MICROS);
       case MARKER -> in.varint() == 1 ? Marker.KEEP : Marker.CLEAR;
       case STRINGS -> {
-        String[] strings = new String[in.varint32()];
+        String[] strings = new String[in.count()];
         Arrays.setAll(strings, _ -> in.string());
         yield List.of(strings);
       }

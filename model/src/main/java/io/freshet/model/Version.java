@@ -31,7 +31,7 @@ public final class Version implements Comparable<Version> {
   }
 
   public static Version readFrom(ByteReader in) {
-    long[] parts = new long[in.varint32()];
+    long[] parts = new long[in.count()];
     for (int i = 0; i < parts.length; i++) {
       parts[i] = in.varint();
     }

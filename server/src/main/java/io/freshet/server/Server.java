@@ -12,6 +12,7 @@ import io.freshet.runtime.network.PeerTls;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
 import io.freshet.search.index.ShardIndexes;
+import io.freshet.server.backup.BackupService;
 import io.freshet.server.http.Door;
 import io.freshet.server.http.HttpListener;
 import io.freshet.server.http.Route;
@@ -129,6 +130,7 @@ public final class Server implements AutoCloseable {
     backend.sources().start();
     ModelSwitch.start(backend);
     backend.erasure().start();
+    own(BackupService.start(backend));
     warmUp.start(
         new Warming.Plan(settings.rehearsal(), settings.data().resolve("rehearsal"), credentials),
         node.control()::publish);

@@ -1,10 +1,6 @@
 package io.freshet.cli.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.cli.remote.TextTable;
@@ -12,8 +8,16 @@ import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
+import io.freshet.server.backup.folder.BackupFolder;
+import io.freshet.server.backup.folder.Manifest;
+import io.freshet.server.backup.job.StoredJob;
+import io.freshet.server.backup.restore.BackedUpKeys;
+import io.freshet.server.backup.restore.RestoreJob;
+import io.freshet.server.backup.restore.RestoreOrder;
+import io.freshet.server.backup.restore.RestoreState;
+import io.freshet.server.backup.take.BackupState;
+import io.freshet.server.http.Bodies;
 import io.freshet.server.security.Keys;
 import io.freshet.storage.Location;
 import java.io.IOException;
@@ -22,7 +26,8 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -38,14 +43,13 @@ import tools.jackson.databind.node.ObjectNode;
         "Loads a backup into a new, empty cluster, and opens it once its sources have caught up.",
     description = {
       "Example: freshet restore /backups/freshet",
-      "The cluster answers no query meanwhile. If the command is interrupted, run it again.",
+      "The cluster answers no query meanwhile. If the command is interrupted, run it again to go on.",
       ""
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class RestoreCommand extends RemoteCommand {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
   private static final int KEYS_AT_ONCE = 100;
-  private static final Duration POLL = Duration.ofMillis(100);
 
   @Parameters(paramLabel = "DIR", description = "A folder, or s3://bucket/path.")
   private Location folder;
@@ -85,49 +89,136 @@ public final class RestoreCommand extends RemoteCommand {
     if (backups.newest().isEmpty()) {
       throw new InvalidInputException(folder + " holds no backup");
     }
-    backups.warnOfDamage(err());
+    backups.warnOfDamage(err()::println);
     if (list) {
       return listPoints(backups);
     }
+    if (client.call(Request.of("GET", "/v1/status")).get("partial").asBoolean()) {
+      throw new CommandException("the cluster is not whole yet; see `freshet status`");
+    }
+    RestoreState state = stateOf(client);
+    // The old cluster may have added a point since an earlier run began.
     Manifest backup =
         at == null
-            ? pointUnderWay(client, backups).orElseGet(backups::toRestore)
+            ? backups.points().stream()
+                .filter(point -> point.point().equals(state.point()))
+                .findAny()
+                .orElseGet(backups::toRestore)
             : backups.toRestore(at.toInstant());
-    Optional<Location> damaged = Manifest.firstDamaged(backups.partsOf(backup), backup.allParts());
-    if (damaged.isPresent()) {
-      throw new CommandException(damaged.get() + " is damaged or missing; nothing was restored");
+    try (FreshetClient patient = connect(PATIENCE)) {
+      return Calls.asCommand(() -> restore(patient, backups, backup, state));
     }
-    JsonNode progress = requireEmptyOrResumed(client, backup);
-    boolean isLoaded = progress.path("loaded").asBoolean(false);
-    boolean hadEnded = isLoaded && !progress.get("closed").asBoolean();
-    if (hadEnded && opening.never) {
+  }
+
+  private static RestoreState stateOf(FreshetClient client) {
+    JsonNode state =
+        client
+            .find(Request.of("GET", "/v1/backup/restore"))
+            .filter(found -> found.has("configuration"))
+            .orElseThrow(() ->
+                new InvalidInputException(
+                    "this cluster is of an earlier release; restore with that release's own command"));
+    return Bodies.MAPPER.treeToValue(state, RestoreState.class);
+  }
+
+  private void requireClosedIfAsked(boolean isClosed) {
+    if (opening.never && !isClosed) {
       throw new InvalidInputException("this restore has ended, and the cluster is open already");
     }
-    try (FreshetClient patient = connect(PATIENCE)) {
-      BackupLoader loader = new BackupLoader(patient, backups.partsOf(backup), backup);
-      if (!isLoaded) {
-        // Only a cluster in which no run has begun is known to be empty.
-        if (progress.isMissingNode()) {
-          makeWay(patient, backups, backup);
-        }
-        prepare(patient, backup, backups.groupsFile(backup));
-        load(patient, loader);
+  }
+
+  private int restore(
+      FreshetClient client, BackupFolder backups, Manifest backup, RestoreState state)
+      throws IOException, InterruptedException {
+    boolean isLoaded = backup.point().equals(state.point()) && state.loaded();
+    boolean hadEnded = isLoaded && !state.closed();
+    requireClosedIfAsked(!hadEnded);
+    Location parts = backups.partsOf(backup);
+    BackedUpKeys saved;
+    try (Narrator narrator = new Narrator(err())) {
+      JobFollower job = new JobFollower(client, RestoreJob.NAME, narrator);
+      boolean byNodes =
+          folder.path() == null
+              && backup.hasMarks()
+              && !backup.allParts().isEmpty()
+              && parts.resolve(backup.allParts().getFirst().file()).isFile()
+              && job.nodesSee(parts.resolve(backup.allParts().getFirst().file()));
+      // The nodes check the parts that they read.
+      Optional<Location> damaged =
+          Manifest.firstDamaged(parts, byNodes ? backup.state() : backup.allParts());
+      if (damaged.isPresent()) {
+        throw new CommandException(damaged.get() + " is damaged or missing; nothing was restored");
       }
-      Map<Boolean, List<JsonNode>> keysByFirstAdmin =
-          loader.savedKeys().stream()
-              .collect(
-                  Collectors.partitioningBy(
-                      key -> key.at("/value/grant/name").asString().equals(Keys.FIRST_ADMIN)));
-      if (keys || !hadEnded) {
-        restoreKeys(loader, requireNonNull(keysByFirstAdmin.get(false)));
+      saved = BackedUpKeys.read(parts, backup);
+      Runnable sendKeys = () -> sendKeys(client, saved.others());
+      if (isLoaded) {
+        sendKeys.run();
       }
       if (!hadEnded) {
-        catchUpAndOpen(patient, backup);
+        runJob(job, order(backups, backup, byNodes), parts, backup, sendKeys);
       }
-      // This goes last, since the command may be running with that key.
-      revokeFirstAdmin(patient, loader, requireNonNull(keysByFirstAdmin.get(true)));
     }
+    if (!keys && !hadEnded && !saved.others().isEmpty()) {
+      err()
+          .println(
+              "No API key was restored by this run, since a backup cannot know which were revoked after it. Make new ones with `freshet keys create`, or run this again with --keys.");
+    }
+    revokeFirstAdmin(client, saved.firstAdmin());
     return report(backup, hadEnded);
+  }
+
+  private RestoreOrder order(BackupFolder backups, Manifest backup, boolean byNodes)
+      throws IOException {
+    return new RestoreOrder(
+        backup.point(),
+        backup.epoch(),
+        RestoreOrder.digest(backup.yaml()),
+        backup.namesFields() ? RestoreOrder.digest(backups.groupsAtTheTop()) : "",
+        backups.groupsFile(backup).toString(),
+        backup.allParts().size(),
+        backup.lines(),
+        byNodes ? folder.toString() : null,
+        keys,
+        opening.never
+            ? RestoreOrder.Opening.NEVER
+            : opening.early ? RestoreOrder.Opening.EARLY : RestoreOrder.Opening.CAUGHT_UP);
+  }
+
+  private void runJob(
+      JobFollower job, RestoreOrder order, Location parts, Manifest backup, Runnable sendKeys)
+      throws IOException, InterruptedException {
+    FreshetClient client = job.client();
+    String id =
+        job.submit(
+                Request.of("PUT", "/v1/backup/restore"),
+                Map.of(
+                    "id",
+                    UUID.randomUUID(),
+                    "input",
+                    folder.toString(),
+                    "yaml",
+                    backup.yaml(),
+                    "order",
+                    order))
+            .id();
+    Predicate<StoredJob> isAnother = now -> !now.id().equals(id);
+    StoredJob seen =
+        job.follow(isAnother.or(now -> now.said().step().equals(RestoreJob.TAKING_PARTS)));
+    RestoreState state = stateOf(client);
+    if (seen.end() == null && !isAnother.test(seen) && backup.point().equals(state.point())) {
+      sendKeys.run();
+      new CarriedRestore(client, parts, backup, state.configuration())
+          .run(opening.early, job.narrator());
+    }
+    seen = job.follow(isAnother);
+    if (isAnother.test(seen)) {
+      throw new CommandException("another run of `freshet restore` has taken over");
+    }
+    requireClosedIfAsked(JobFollower.resultOf(seen, RestoreState.class).closed());
+    if (!opening.never) {
+      // This returns once the gateway that it asks has heard of the opening.
+      client.call(Request.of("GET", "/health/ready"));
+    }
   }
 
   private int report(Manifest backup, boolean hadEnded) {
@@ -175,173 +266,17 @@ public final class RestoreCommand extends RemoteCommand {
         reply, _ -> new TextTable().properties("taken_at", "items", "groups").print(rows, out()));
   }
 
-  /** The old cluster may have added a point since an earlier run began. */
-  private static Optional<Manifest> pointUnderWay(FreshetClient client, BackupFolder backups) {
-    if (!isConfigured(client)) {
-      return Optional.empty();
-    }
-    String begun = client.call(Request.of("GET", "/v1/backup/restore")).path("point").asString("");
-    return begun.isEmpty()
-        ? Optional.empty()
-        : backups.points().stream().filter(point -> point.point().equals(begun)).findAny();
-  }
-
-  /** Gives how far an earlier run of the same point came; a missing node if there was none. */
-  private static JsonNode requireEmptyOrResumed(FreshetClient client, Manifest backup) {
-    JsonNode status = client.call(Request.of("GET", "/v1/status"));
-    if (status.get("partial").asBoolean()) {
-      throw new CommandException("the cluster is not whole yet; see `freshet status`");
-    }
-    if (status.get("configuration").asLong() == 0) {
-      return Json.MAPPER.missingNode();
-    }
-    JsonNode progress = client.call(Request.of("GET", "/v1/backup/restore"));
-    if (backup.point().equals(progress.path("point").asString(""))) {
-      return progress;
-    }
-    if (!progress.get("empty").asBoolean() || hasSources(yamlOf(client))) {
-      throw new InvalidInputException(
-          "this cluster has sources, or has been written to; restore into a new one");
-    }
-    return Json.MAPPER.missingNode();
-  }
-
-  /**
-   * The folder's own groups may be another point's, from which no single change leads to this
-   * one's. An empty cluster loses nothing by dropping them first.
-   */
-  private static void makeWay(FreshetClient client, BackupFolder backups, Manifest backup)
-      throws IOException {
-    if (backup.namesFields() && isConfigured(client) && backups.hasAtTheTop(yamlOf(client))) {
-      awaitSettled(client);
-      if (!accepts(client, backup.groups()) && accepts(client, backup.blankGroups())) {
-        configure(client, backup.blankGroups());
-      }
-    }
-  }
-
-  private static boolean accepts(FreshetClient client, String yaml) {
-    try {
-      client.call(Request.of("POST", "/v1/config/plan").withBody(yaml.getBytes(UTF_8)));
-      return true;
-    } catch (FreshetException e) {
-      if (e.code().equals("invalid")) {
-        return false;
-      }
-      throw e;
-    }
-  }
-
-  private static boolean isConfigured(FreshetClient client) {
-    return client.call(Request.of("GET", "/v1/status")).get("configuration").asLong() > 0;
-  }
-
-  /** A connector that ran first would sweep too early, and miss the rows deleted since. */
-  private static void prepare(FreshetClient client, Manifest backup, Location groupsFile) {
-    try {
-      awaitSettled(client);
-      configure(client, backup.groups());
-    } catch (FreshetException e) {
-      if (!e.code().equals("invalid")) {
-        throw e;
-      }
-      throw new InvalidInputException(
-          "this cluster's groups do not suit the backup; start a new one with --config "
-              + groupsFile
-              + " ("
-              + e.getMessage()
-              + ")");
-    }
-    client.call(
-        Request.of("PUT", "/v1/backup/epoch")
-            .withJson(Map.of("epoch", backup.epoch(), "point", backup.point())));
-    awaitInForce(client);
-  }
-
-  private void load(FreshetClient client, BackupLoader loader) throws IOException {
-    String refused = loader.load();
-    if (refused != null && !opening.early) {
-      throw new CommandException(
-          refused
-              + ". The cluster stays closed; to open it without them, run this again with --open-early");
-    }
-    if (refused != null) {
-      err().println(TextTable.printable(refused));
-    }
-    client.call(Request.of("PUT", "/v1/backup/restore/loaded"));
-    awaitInForce(client);
-  }
-
-  private void catchUpAndOpen(FreshetClient client, Manifest backup) {
-    // An operator may have changed the configuration since an earlier run.
-    if (yamlOf(client).equals(backup.groups())) {
-      configure(client, backup.yaml());
-    }
-    Reopening reopening = new Reopening(client, err());
-    // That may also happen now, and what had caught up under one says nothing of the next.
-    long caughtUpUnder;
-    do {
-      if (!opening.never) {
-        awaitSettled(client);
-      }
-      caughtUpUnder = reopening.configuration();
-      if (!opening.early && hasSources(backup.yaml()) && !hasSources(yamlOf(client))) {
-        throw new CommandException(
-            "the configuration was changed, and lacks the backup's sources. Apply one that has them and run this again, or open the cluster without them with --open-early");
-      }
-    } while (!opening.early && !reopening.awaitCatchUp(caughtUpUnder));
-    if (!opening.never) {
-      reopening.open();
-    }
-  }
-
-  private static boolean hasSources(String yaml) {
-    return !Setting.root(yaml).get("sources").json().isEmpty();
-  }
-
-  private static String yamlOf(FreshetClient client) {
-    return client.call(Request.of("GET", "/v1/backup")).get("yaml").asString();
-  }
-
-  /** Applying the present text changes nothing, but waits until every shard has the last change. */
-  private static void awaitInForce(FreshetClient client) {
-    configure(client, yamlOf(client));
-  }
-
-  /** The backup's rules replace those that the empty cluster began with, which hid nothing. */
-  private static void configure(FreshetClient client, String yaml) {
-    client.call(
-        Request.of("PUT", "/v1/config").with("reveal", true).withBody(yaml.getBytes(UTF_8)));
-    awaitSettled(client);
-  }
-
-  /** A change may need a second index, and no other can begin until that has been switched to. */
-  private static void awaitSettled(FreshetClient client) {
-    while (isConfigured(client)
-        && !client
-            .call(Request.of("GET", "/v1/config/change"))
-            .get("state")
-            .asString()
-            .equals("settled")) {
-      Uninterruptibles.sleepUninterruptibly(POLL);
-    }
-  }
-
-  private void restoreKeys(BackupLoader loader, List<JsonNode> savedKeys) {
-    if (keys) {
-      Lists.partition(savedKeys, KEYS_AT_ONCE).forEach(loader::send);
-    } else if (!savedKeys.isEmpty()) {
-      err()
-          .println(
-              "No API key was restored by this run, since a backup cannot know which were revoked after it. Make new ones with `freshet keys create`, or run this again with --keys.");
+  private void sendKeys(FreshetClient client, List<BackupState.Entry> saved) {
+    for (List<BackupState.Entry> some : Lists.partition(keys ? saved : List.of(), KEYS_AT_ONCE)) {
+      Calls.send(
+          client, Request.of("PUT", "/v1/backup/state"), Map.of("state", some), JsonNode.class);
     }
   }
 
   /** A revocation names a key's digest, and a cluster with new credentials has another key. */
-  private void revokeFirstAdmin(
-      FreshetClient client, BackupLoader loader, List<JsonNode> revocation) {
+  private void revokeFirstAdmin(FreshetClient client, List<BackupState.Entry> revocation) {
     if (keys && !revocation.isEmpty()) {
-      loader.send(revocation);
+      sendKeys(client, revocation);
       err()
           .println(
               hasFirstAdmin(client)

@@ -1,10 +1,7 @@
 /**
  * The {@code backup} and {@code restore} commands.
  *
- * <p>A backup is a folder of gzipped JSON lines, and a manifest that names them. Each run adds the
- * rows that changed since the last one, and replaces the rest of the state. The manifest is
- * replaced last and atomically, so a run that fails leaves the earlier backup whole.
- *
- * <p>A few threads copy shards or parts side by side.
+ * <p>They hand a job to the cluster and follow it. For a folder that the nodes cannot reach, they
+ * carry its bytes, with the code that a node would use.
  */
 package io.freshet.cli.backup;

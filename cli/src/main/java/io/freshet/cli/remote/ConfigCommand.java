@@ -85,11 +85,14 @@ public final class ConfigCommand extends CommandGroup {
       JsonNode building = change.path("building");
       return switch (change.path("state").asString()) {
         case "building" ->
-            "Building the new index: %s%%, with %s of %s shards ready."
+            "Building the new index: %s%%, with %s of %s shards ready.%s"
                 .formatted(
                     building.path("percent"),
                     building.path("shards_ready"),
-                    building.path("shards"));
+                    building.path("shards"),
+                    building.has("seconds_left")
+                        ? " About " + JobsCommand.timeLeft(building) + " left."
+                        : "");
         case "switching" -> "Switching to the new index.";
         default ->
             "Configuration "

@@ -2,16 +2,24 @@ package io.freshet.cli.remote;
 
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
+import io.freshet.server.jobs.TimeLeft;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "jobs",
-    header = "Lists and cancels bulk jobs.",
+    header = "Lists and cancels imports, backups and restores.",
     description = "Example: freshet jobs list",
     subcommands = {JobsCommand.ListAll.class, JobsCommand.Cancel.class})
 public final class JobsCommand extends CommandGroup {
+  /** Of a job, a split or an index; empty if it is not known. */
+  static String timeLeft(JsonNode work) {
+    return work.hasNonNull("seconds_left")
+        ? TimeLeft.describe(work.get("seconds_left").asLong())
+        : "";
+  }
+
   @Command(
       name = "list",
       header = "Lists the jobs with their progress, the newest first.",
@@ -23,8 +31,9 @@ public final class JobsCommand extends CommandGroup {
           new TextTable()
               .properties("name", "group", "state")
               .column("progress", job -> Math.round(100 * job.path("progress").asDouble()) + "%")
+              .column("left", JobsCommand::timeLeft)
               .column("rows", ListAll::rows)
-              .properties("outcomes", "updated_at", "input", "error");
+              .properties("outcomes", "updated_at", "input", "step", "error");
       return print(
           client.call(Request.of("GET", "/v1/jobs")),
           reply -> table.print(reply.path("jobs"), out()));

@@ -29,7 +29,12 @@ public final class StatusCommand extends RemoteCommand {
     }
     JsonNode status = client.call(Request.of("GET", "/v1/status"));
     if (!sizes) {
-      print(status, this::describe);
+      print(status, _ -> {
+        describe(status);
+        if (!status.path("partial").asBoolean()) {
+          describeWork(client);
+        }
+      });
     }
     return check && !status.path("healthy").asBoolean() ? 1 : 0;
   }
@@ -101,12 +106,36 @@ public final class StatusCommand extends RemoteCommand {
         new TextTable()
             .column("splitting", split -> "shard " + split.path("parent").asInt())
             .properties("child", "stage")
-            .column("done", split -> Math.round(100 * split.path("progress").asDouble()) + " %"));
+            .column("done", split -> Math.round(100 * split.path("progress").asDouble()) + " %").column("left", JobsCommand::timeLeft));
     if (splitting.path("shards_wanted").asInt(0) > status.path("shards").size()) {
       say(
           "Shards are being split, until there are "
               + splitting.path("shards_wanted").asInt()
               + ".");
+    }
+  }
+
+  /** The running jobs, and a second index. Only a gateway of a configured cluster knows them. */
+  private void describeWork(FreshetClient client) {
+    section(
+        ifAnswered(client, "/v1/jobs").path("jobs").valueStream().filter(job -> job.path("state").asString().equals("running")).toList(),
+        new TextTable()
+            .column("job", job -> job.path("name").asString())
+            .column("step", job -> job.path("step").asString("importing"))
+            .column("done", job -> Math.round(100 * job.path("progress").asDouble()) + " %")
+            .column("left", JobsCommand::timeLeft)
+            .properties("input"));
+    JsonNode change = ifAnswered(client, "/v1/config/change");
+    if (change.has("building")) {
+      say(ConfigCommand.Progress.describe(change));
+    }
+  }
+
+  private static JsonNode ifAnswered(FreshetClient client, String path) {
+    try {
+      return client.call(Request.of("GET", path));
+    } catch (FreshetException e) {
+      return MissingNode.getInstance();
     }
   }
 

@@ -61,8 +61,8 @@ public final class ChangeReader {
         throw Json.expected("a JSON object", in);
       }
       String first = in.nextName();
-      if (fromBackup && SavedCells.FIRST_KEY.equals(first)) {
-        return SavedCells.read(in, configuration);
+      if (fromBackup && EarlierCellLines.FIRST_KEY.equals(first)) {
+        return EarlierCellLines.read(in, configuration);
       }
       ChangeLine line = new ChangeLine();
       line.fromBackup = fromBackup;

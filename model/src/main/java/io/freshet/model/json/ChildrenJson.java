@@ -1,17 +1,12 @@
 package io.freshet.model.json;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.freshet.model.Child;
 import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +16,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** The children of an item as they are served, written by a client, explained and saved. */
+/** The children of an item as they are served, written by a client, and explained. */
 public final class ChildrenJson {
   private ChildrenJson() {}
 
@@ -60,34 +55,6 @@ public final class ChildrenJson {
       out.writeEndObject();
     }
     out.writeEndObject();
-  }
-
-  /** Reads what {@link #writeEach} wrote, in the order of the keys. */
-  static List<Child> readEach(JsonParser in, GroupSpec group) {
-    List<Child> children = new ArrayList<>();
-    for (String key = firstKey(in); key != null; key = in.nextName()) {
-      if (in.nextToken() != JsonToken.START_OBJECT || !"version".equals(in.nextName())) {
-        throw new InvalidInputException("a saved child begins with its version");
-      }
-      in.nextToken();
-      Version version = VersionJson.read(in);
-      String state = in.nextName();
-      in.nextToken();
-      children.add(
-          switch (state) {
-            case "fields" ->
-                Child.live(key, version, single(FieldsReader.readStored(in, group), group));
-            case "removed" -> Child.removed(key, version);
-            case "owed" -> Child.owed(key, version);
-            case null, default -> throw new InvalidInputException("a saved child has no state");
-          });
-      if (in.nextToken() != JsonToken.END_OBJECT) {
-        throw new InvalidInputException("a saved child ends with its state");
-      }
-    }
-    children.sort(
-        Comparator.comparing(child -> child.key().getBytes(UTF_8), ChildList::compareKeys));
-    return children;
   }
 
   /** Reads a line's children: by key their fields, or nothing for one that is removed. */

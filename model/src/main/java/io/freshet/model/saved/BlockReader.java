@@ -71,13 +71,14 @@ public final class BlockReader {
     boolean isChildRow = (flags & BlockWriter.IS_CHILD_ROW) != 0;
     int savedId = in.varint32();
     SavedGroup saved = (isChildRow ? childRows : groups).get(savedId);
-    ItemId name = ItemId.of(in.string());
+    String name = in.string();
     Version deletedAt = (flags & BlockWriter.IS_DELETED) != 0 ? Version.readFrom(in) : null;
     Cell cell = Row.wrap(in.sized()).cell(savedId);
-    if (saved == null || (cell.fields() == null) != (cell.version() == null)) {
-      throw new IllegalArgumentException("a cell needs its group, and fields if it has a version");
-    }
     try {
+      if (saved == null || (cell.fields() == null) != (cell.version() == null)) {
+        throw new InvalidInputException("a cell needs its group, and fields if it has a version");
+      }
+      ItemId id = ItemId.of(name);
       GroupSpec ofItems = ChangeReader.group(configuration, saved.name());
       if (ofItems.many() != (isChildRow || saved.many())) {
         throw new InvalidInputException(
@@ -87,11 +88,11 @@ public final class BlockReader {
       GroupSpec group = isChildRow ? configuration.childRowsOf(ofItems) : ofItems;
       changes.accept(
           new Change.RestoreCell(
-              isChildRow ? ItemId.apart(group.id(), name.utf8()) : name,
+              isChildRow ? ItemId.apart(group.id(), id.utf8()) : id,
               renumber(cell, saved, group),
               deletedAt));
     } catch (InvalidInputException e) {
-      refusals.accept(Names.quote(name.toString()) + ": " + e.getMessage());
+      refusals.accept(Names.quote(name) + ": " + e.getMessage());
     }
   }
 
@@ -115,12 +116,18 @@ public final class BlockReader {
   }
 
   private static Fields renumber(Fields value, SavedGroup saved, GroupSpec group) {
+    saved.requireNamed(value);
     if (!group.many()) {
       return saved.renumber(value, group);
     }
     List<Child> children =
         ChildList.read(value).stream()
-            .map(child -> new Child(child.key(), child.version(), child.state(), saved.renumber(child.fields(), group)))
+            .map(child ->
+                new Child(
+                    child.key(),
+                    child.version(),
+                    child.state(),
+                    saved.renumber(child.fields(), group)))
             .toList();
     return ChildList.write(group, new ChildList.Cursor(value).header(), children);
   }

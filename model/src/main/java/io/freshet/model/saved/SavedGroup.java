@@ -34,13 +34,17 @@ record SavedGroup(String name, boolean many, Map<Integer, String> fields) {
     return group;
   }
 
-  /** The same value under the ids of another cluster's group. */
-  Fields renumber(Fields saved, GroupSpec group) {
+  /** Call this before a value is decoded, which takes room for each id up to its last. */
+  void requireNamed(Fields saved) {
     int width = saved.width();
     if (width > 0 && !fields.containsKey(width - 1)) {
       throw new InvalidInputException("a saved value of " + name + " has a field without a name");
     }
-    @Nullable Object[] old = saved.toArray(width);
+  }
+
+  /** The same value under the ids of another cluster's group. */
+  Fields renumber(Fields saved, GroupSpec group) {
+    @Nullable Object[] old = saved.toArray(fields.size());
     @Nullable Object[] values = new Object[group.fieldSlots()];
     for (int id = 0; id < old.length; id++) {
       Object value = old[id];
@@ -73,7 +77,8 @@ record SavedGroup(String name, boolean many, Map<Integer, String> fields) {
       case TEXT, JSON -> value instanceof String;
       case KEYWORD ->
           value instanceof String
-              || (value instanceof List<?> list && (list.isEmpty() || list.getFirst() instanceof String));
+              || (value instanceof List<?> list
+                  && (list.isEmpty() || list.getFirst() instanceof String));
       case LONG -> value instanceof Long;
       case DOUBLE -> value instanceof Double;
       case BOOLEAN -> value instanceof Boolean;

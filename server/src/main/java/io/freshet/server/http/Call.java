@@ -123,12 +123,6 @@ public final class Call {
     return routing.queryParams().get(name);
   }
 
-  /** Empty if the caller names none. */
-  public String userAgent() {
-    String agent = routing.request().getHeader("User-Agent");
-    return agent == null ? "" : agent;
-  }
-
   /** False if the parameter is absent. */
   public boolean flag(String name) {
     String text = requireNonNullElse(parameter(name), "false");

@@ -386,9 +386,9 @@ paths:
           application/json:
             schema:
               type: object
-              required: [group]
               properties:
-                group: {type: string}
+                group: {type: string, description: Required unless there is a step.}
+                step: {type: string, description: "What a backup is doing. Only an admin reports one."}
                 input: {type: string}
                 start: {type: boolean, description: Set on a run's first report. It takes a cancelled job up again.}
                 done: {type: boolean}
@@ -683,16 +683,38 @@ paths:
                   shards: {type: array, items: {type: object, properties: {first: {type: integer}, last: {type: integer}}}}
         default: {$ref: "#/components/responses/Error"}
 
-  /v1/backup/epoch:
-    put:
-      operationId: restoreEpoch
-      summary: Closes a cluster for a restore, starts its epoch of fences, and makes its connectors count on from a backup's.
+  /v1/backup/sight:
+    get:
+      operationId: lookForFile
+      summary: Whether this node sees a file in S3, and if not, why.
+      x-roles: [admin]
+      parameters:
+        - {name: file, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/jobs:
+    post:
+      operationId: submitBackup
+      summary: Has the nodes write a backup to S3. It answers with the folder's job, which has another id if an earlier one still runs.
       x-roles: [admin]
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [epoch, point], properties: {epoch: {type: string}, point: {type: string}}}
+            schema: {type: object, required: [id, order], properties: {id: {type: string}, order: {type: object, required: [folder, full, keep_days], properties: {folder: {type: string}, full: {type: boolean}, keep_days: {type: integer}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/jobs/{name}:
+    get:
+      operationId: readBackupJob
+      summary: What a backup by the nodes or a restore is doing and waits for, and how it has ended.
+      x-roles: [admin]
+      parameters:
+        - {$ref: "#/components/parameters/name"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -700,17 +722,52 @@ paths:
   /v1/backup/restore:
     get:
       operationId: readRestore
-      summary: The point that this cluster is restored from, whether all of it is loaded, whether the cluster is closed, and whether it is empty.
+      summary: The point that this cluster is restored from, whether all of it is loaded, whether the cluster is closed, and its configuration's version.
       x-roles: [admin]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: submitRestore
+      summary: Starts the job that closes an empty cluster, loads a point into it, and opens it.
+      x-roles: [admin]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [id, yaml, order], properties: {id: {type: string}, input: {type: string}, yaml: {type: string}, order: {type: object}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
 
-  /v1/backup/restore/loaded:
+  /v1/backup/restore/rows:
+    put:
+      operationId: restoreRows
+      summary: Loads some of a part that the nodes cannot read themselves. The block and the lines are in base64.
+      x-roles: [admin]
+      parameters:
+        - {name: configuration, in: query, required: true, schema: {type: integer}, description: The version under which the whole load is done.}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, properties: {block: {type: string}, lines: {type: array, items: {type: string}}, state: {$ref: "#/components/schemas/BackupState"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/restore/parts:
     put:
       operationId: markLoaded
-      summary: Notes that all rows and state are in, so that the cluster takes other writes again.
+      summary: Notes parts that are wholly in, and answers with all that are. The job goes on once none is missing.
       x-roles: [admin]
+      parameters:
+        - {name: configuration, in: query, required: true, schema: {type: integer}, description: The version under which the whole load is done.}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [lines], properties: {bits: {type: string}, lines: {type: integer}}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -768,13 +825,15 @@ paths:
   /v1/backup/rows:
     get:
       operationId: readBackupRows
-      summary: A page of one shard, as the change lines that would build it again, and its writers' windows. A conflict means that the shard must be begun again.
+      summary: A page of one shard, as blocks of binary rows in base64, and its writers' windows. A conflict means that the shard must be begun again.
       x-roles: [admin]
       parameters:
         - {name: shard, in: query, schema: {type: integer, default: 0}}
         - {name: after, in: query, schema: {type: string}, description: Only what changed after this fence.}
         - {name: through, in: query, schema: {type: string}, description: A fence that the page must reflect.}
-        - {name: format, in: query, schema: {type: integer}, description: "The format of backup that the caller writes. One below the cluster's is refused. So is none from the JDK's HttpClient, which the commands of earlier releases use."}
+        - {name: format, in: query, schema: {type: integer}, description: "The format of backup that the caller writes. None, or one below the cluster's, is refused."}
+        - {name: configuration, in: query, schema: {type: integer}, description: A version of the configuration that the node must have heard of.}
+        - {name: shards, in: query, schema: {type: integer}, description: A number of shards that the node must have heard of.}
         - {name: builds_on, in: query, schema: {type: string}, description: "Any next of the run that holds the changes up to after. If the shard's history does not lead through it, the page is empty and diverged."}
         - {name: from, in: query, schema: {type: string}, description: The next of the last page.}
       responses:
@@ -784,8 +843,8 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [lines]
-                properties: {lines: {type: array, items: {type: string}}, state: {$ref: "#/components/schemas/BackupState"}, next: {type: string}, diverged: {type: boolean}}
+                required: [blocks]
+                properties: {blocks: {type: array, items: {type: object, properties: {cells: {type: integer}, last_hash: {type: integer}, frame: {type: string}}}}, state: {$ref: "#/components/schemas/BackupState"}, next: {type: string}, diverged: {type: boolean}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/erasure/{id}:
@@ -1071,6 +1130,7 @@ components:
                 properties:
                   index: {type: integer}
                   percent: {type: integer}
+                  seconds_left: {type: integer, description: Absent until this node has seen the build move.}
                   shards_ready: {type: integer}
                   shards: {type: integer}
               next_models:
@@ -1304,6 +1364,8 @@ components:
         outcomes: {type: object, additionalProperties: {type: integer}}
         token: {type: string}
         reload: {type: string}
+        step: {type: string, description: "What a backup or a restore is doing. Their group is empty."}
+        seconds_left: {type: integer}
         updated_at: {type: string, format: date-time}
     Schema:
       type: object
@@ -1443,6 +1505,7 @@ components:
                   parent: {type: integer}
                   child: {type: integer}
                   stage: {type: string, enum: [founding, copying, taking_over, dropping]}
+                  seconds_left: {type: integer, description: Of the stage. Absent until this node has seen it move.}
                   progress: {type: number}
         nodes:
           type: array

@@ -25,11 +25,6 @@ import java.util.function.Supplier;
  * stops unless it is told to go on. Orders, receipts and notes are records, which travel as JSON.
  */
 public final class Errands {
-  private static final Rpc.Method<Errand, ErrandNote> RUN =
-      new Rpc.Method<>("sources.errand", Errand.parser(), ErrandNote.parser());
-  private static final Rpc.Method<ErrandNote, ErrandNote> ASK =
-      new Rpc.Method<>("sources.errand.ask", ErrandNote.parser(), ErrandNote.parser());
-
   private static final Duration LONGEST = Duration.ofMinutes(2);
   private static final Duration CHECK_GAP = Duration.ofMillis(500);
   private static final Duration CHECK_PATIENCE = Duration.ofSeconds(2);
@@ -54,6 +49,9 @@ public final class Errands {
   }
 
   private final Rpc rpc;
+  private final Rpc.Method<Errand, ErrandNote> run;
+  private final Rpc.Method<ErrandNote, ErrandNote> ask;
+  private final Duration longest;
   private final Supplier<List<NodeId>> nodes;
   private final Map<Long, Sender> awaited = new ConcurrentHashMap<>();
 
@@ -61,6 +59,16 @@ public final class Errands {
    * @param nodes those that are ready to run sources
    */
   public Errands(Rpc rpc, Supplier<List<NodeId>> nodes) {
+    this(rpc, nodes, "sources", LONGEST);
+  }
+
+  /**
+   * @param owner names the calls, so that another part of a node can have errands of its own
+   */
+  public Errands(Rpc rpc, Supplier<List<NodeId>> nodes, String owner, Duration longest) {
+    run = new Rpc.Method<>(owner + ".errand", Errand.parser(), ErrandNote.parser());
+    ask = new Rpc.Method<>(owner + ".errand.ask", ErrandNote.parser(), ErrandNote.parser());
+    this.longest = longest;
     this.rpc = rpc;
     this.nodes = nodes;
   }
@@ -93,16 +101,23 @@ public final class Errands {
   public <R> R send(
       NodeId to, Context context, String source, Object order, Sender sender, Class<R> receipt)
       throws InterruptedException {
+    return send(to, context.configuration().version(), source, order, sender, receipt);
+  }
+
+  /** The same, under a configuration's version. */
+  public <R> R send(
+      NodeId to, long configuration, String source, Object order, Sender sender, Class<R> receipt)
+      throws InterruptedException {
     long ticket = ThreadLocalRandom.current().nextLong();
     awaited.put(ticket, sender);
     Errand errand =
         Errand.newBuilder()
             .setTicket(ticket)
             .setSource(source)
-            .setConfiguration(context.configuration().version())
+            .setConfiguration(configuration)
             .setOrder(Stored.encode(order))
             .build();
-    CompletableFuture<ErrandNote> call = rpc.call(to, RUN, errand, LONGEST);
+    CompletableFuture<ErrandNote> call = rpc.call(to, run, errand, longest);
     ErrandNote reply;
     try {
       reply = Task.await(call);
@@ -122,8 +137,8 @@ public final class Errands {
 
   /** Call it on the loop. */
   public void serve(Runner runner) {
-    rpc.serve(RUN, (from, errand) -> start(runner, from, errand));
-    rpc.serve(ASK, (_, question) -> Task.inBackground(() -> answer(question)));
+    rpc.serve(run, (from, errand) -> start(runner, from, errand));
+    rpc.serve(ask, (_, question) -> Task.inBackground(() -> answer(question)));
   }
 
   private ErrandNote answer(ErrandNote question) throws Exception {
@@ -140,7 +155,7 @@ public final class Errands {
   private CompletableFuture<ErrandNote> start(Runner runner, NodeId from, Errand errand) {
     ErrandNote check = ErrandNote.newBuilder().setTicket(errand.getTicket()).build();
     Sender sender =
-        what -> Task.await(rpc.call(from, ASK, check.toBuilder().setWhat(what).build(), LONGEST));
+        what -> Task.await(rpc.call(from, ask, check.toBuilder().setWhat(what).build(), longest));
     CompletableFuture<ErrandNote> done = new CompletableFuture<>();
     Thread work =
         Thread.ofPlatform()
@@ -155,7 +170,7 @@ public final class Errands {
     Thread.startVirtualThread(() -> {
       try {
         while (!work.join(CHECK_GAP)) {
-          Task.await(rpc.call(from, ASK, check, CHECK_PATIENCE));
+          Task.await(rpc.call(from, ask, check, CHECK_PATIENCE));
         }
       } catch (UnavailableException | InterruptedException e) {
         work.interrupt();

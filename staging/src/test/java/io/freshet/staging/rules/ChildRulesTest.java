@@ -18,10 +18,10 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.json.ChangeReader;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
-import io.freshet.model.json.SavedCells;
+import io.freshet.model.saved.BlockReader;
+import io.freshet.model.saved.BlockWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -95,8 +95,8 @@ class ChildRulesTest {
     Item restored = newItem();
     for (Cell cell : item.row.cells()) {
       Change.RestoreCell saved = new Change.RestoreCell(id, cell, item.row.deletedAt());
-      byte[] line = SavedCells.write(CONFIGURATION, CONFIGURATION.group(cell.group()), saved);
-      Change read = ChangeReader.forBackup(CONFIGURATION).read(line, 0, line.length);
+      byte[] block = new BlockWriter(CONFIGURATION).add(saved).finish();
+      Change read = BlockReader.read(CONFIGURATION, block, Assertions::fail).getFirst();
       assertThat(read.id()).isEqualTo(id);
       restored.bulk(read);
     }

@@ -13,8 +13,8 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.json.ChangeReader;
-import io.freshet.model.json.SavedCells;
+import io.freshet.model.saved.BlockReader;
+import io.freshet.model.saved.BlockWriter;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,12 +164,9 @@ class InheritanceTest {
     Row saved = item.row;
     item.row = Row.EMPTY;
     for (Cell cell : List.of(saved.cell(CATALOG), saved.cell(TRANSCRIPT))) {
-      byte[] line =
-          SavedCells.write(
-              CONFIGURATION,
-              CONFIGURATION.group(cell.group()),
-              new Change.RestoreCell(A, cell, null));
-      item.bulk(ChangeReader.forBackup(CONFIGURATION).read(line, 0, line.length));
+      byte[] block =
+          new BlockWriter(CONFIGURATION).add(new Change.RestoreCell(A, cell, null)).finish();
+      item.bulk(BlockReader.read(CONFIGURATION, block, Assertions::fail).getFirst());
     }
     delete(6);
     assertEnded();

@@ -12,8 +12,8 @@ import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Plan;
 import io.freshet.model.config.Transition;
-import io.freshet.model.json.ChangeReader;
-import io.freshet.model.json.SavedCells;
+import io.freshet.model.saved.BlockReader;
+import io.freshet.model.saved.BlockWriter;
 import org.junit.jupiter.api.Test;
 
 /** A value is judged by the fields that its sender knew. */
@@ -60,15 +60,14 @@ class KnownFieldsTest {
     item.configuration = Configuration.parse(yaml("b: text"));
     item.live(put(0, 5, "y"));
     apply(item.configuration.next(yaml("a: text, b: text")));
-    byte[] line =
-        SavedCells.write(
-            item.configuration,
-            item.configuration.group(0),
-            new Change.RestoreCell(A, item.cell(0), null));
+    byte[] block =
+        new BlockWriter(item.configuration)
+            .add(new Change.RestoreCell(A, item.cell(0), null))
+            .finish();
 
     item.configuration = Configuration.parse(yaml("a: text, b: text"));
     item.row = Row.EMPTY;
-    item.bulk(ChangeReader.forBackup(item.configuration).read(line, 0, line.length));
+    item.bulk(BlockReader.read(item.configuration, block, Assertions::fail).getFirst());
     assertThat(item.live(put(0, 5, "x", "y"))).isEqualTo(APPLIED);
   }
 }

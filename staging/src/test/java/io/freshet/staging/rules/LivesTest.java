@@ -16,8 +16,8 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.json.ChangeReader;
-import io.freshet.model.json.SavedCells;
+import io.freshet.model.saved.BlockReader;
+import io.freshet.model.saved.BlockWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -80,8 +80,8 @@ class LivesTest {
     Item restored = newItem();
     for (Cell cell : item.row.cells()) {
       Change.RestoreCell saved = new Change.RestoreCell(A, cell, item.row.deletedAt());
-      byte[] line = SavedCells.write(CONFIGURATION, CONFIGURATION.group(cell.group()), saved);
-      restored.bulk(ChangeReader.forBackup(CONFIGURATION).read(line, 0, line.length));
+      byte[] block = new BlockWriter(CONFIGURATION).add(saved).finish();
+      restored.bulk(BlockReader.read(CONFIGURATION, block, Assertions::fail).getFirst());
     }
     item = restored;
   }

@@ -12,8 +12,8 @@ import io.freshet.model.Fields;
 import io.freshet.model.Marks;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
-import io.freshet.model.json.ChangeReader;
-import io.freshet.model.json.SavedCells;
+import io.freshet.model.saved.BlockReader;
+import io.freshet.model.saved.BlockWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -67,12 +67,11 @@ class RestoresTest {
     List<Change> lines = new ArrayList<>();
     for (Cell cell : row.cellsChangedAfter(after)) {
       if (GROUPS.contains(cell.group())) {
-        byte[] line =
-            SavedCells.write(
-                CONFIGURATION,
-                CONFIGURATION.group(cell.group()),
-                new Change.RestoreCell(A, cell, row.deletedAt()));
-        lines.add(ChangeReader.forBackup(CONFIGURATION).read(line, 0, line.length));
+        byte[] block =
+            new BlockWriter(CONFIGURATION)
+                .add(new Change.RestoreCell(A, cell, row.deletedAt()))
+                .finish();
+        lines.add(BlockReader.read(CONFIGURATION, block, Assertions::fail).getFirst());
       }
     }
     return lines;

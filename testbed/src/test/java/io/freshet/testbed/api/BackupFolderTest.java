@@ -8,8 +8,6 @@ import com.google.common.io.MoreFiles;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.model.json.Json;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,7 +46,8 @@ class BackupFolderTest {
       assertThat(target.command("restore", backup, "--at", second).err())
           .contains("nothing was restored");
 
-      List<String> parts = List.of(backup.toFile().list((_, name) -> name.endsWith(".gz")));
+      List<String> parts =
+          List.of(backup.toFile().list((_, name) -> name.startsWith("freshet-part-")));
       backUp(node, backup, 3);
       assertThat(backup.toFile().list()).containsAll(parts);
       Files.writeString(top, "{\"form");
@@ -100,12 +99,8 @@ class BackupFolderTest {
       Caller.Answer refused = node.get("/v1/backup/rows?shard=0");
       assertThat(refused.status()).isEqualTo(400);
       assertThat(refused.body()).contains("upgrade the freshet command");
-      assertThat(node.get("/v1/backup/rows?shard=0&format=4").status()).isEqualTo(200);
-      // Another program, which this stands for, is answered as before.
-      try (InputStream page =
-          URI.create(upgraded.url(0) + "/v1/backup/rows?shard=0").toURL().openStream()) {
-        assertThat(Json.MAPPER.readTree(page).has("lines")).isTrue();
-      }
+      assertThat(node.get("/v1/backup/rows?shard=0&format=4").status()).isEqualTo(400);
+      assertThat(node.get("/v1/backup/rows?shard=0&format=5").status()).isEqualTo(200);
     }
   }
 
@@ -189,7 +184,9 @@ class BackupFolderTest {
       }
       assertThat(Json.MAPPER.readTree(backup.resolve("manifest.json")).get("format").asInt())
           .isEqualTo(3);
-      assertThat(backup.resolve("format-4")).as("which that release never reads").doesNotExist();
+      assertThat(backup.toFile().list())
+          .as("which that release never reads")
+          .noneMatch(name -> name.startsWith("format-"));
 
       earlier.upgradeBeforeTheNextRows();
       Caller.Run across = old.command("backup", backup);

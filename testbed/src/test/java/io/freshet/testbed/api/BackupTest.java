@@ -19,6 +19,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class BackupTest {
@@ -173,7 +175,7 @@ class BackupTest {
       node.write(add(2));
       String last = takenAt(node.command("backup", next, "--full", "--keep-days=0", "--json"));
       assertThat(node.command("restore", next, "--list").out()).contains(last).hasLineCount(2);
-      assertThat(next.toFile().list((_, name) -> name.endsWith(".gz"))).hasSize(2);
+      assertThat(next.toFile().list((_, name) -> name.startsWith("freshet-part-"))).hasSize(2);
     }
   }
 
@@ -240,9 +242,10 @@ class BackupTest {
     }
   }
 
-  @Test
-  void incrementalBackupOfTheThirdReleaseRestores() throws Exception {
-    Path backup = Path.of("src/test/resources/backups/0.3.0");
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  void incrementalBackupWithMarksRestores(String release) throws Exception {
+    Path backup = Path.of("src/test/resources/backups", release);
     try (LocalCluster fresh = start("new", Files.readString(backup.resolve("groups.yaml")), 2)) {
       Caller node = new Caller(fresh.url(0));
       assertThat(node.command("restore", backup).exitCode()).isZero();

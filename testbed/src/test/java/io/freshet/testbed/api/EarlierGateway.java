@@ -43,7 +43,7 @@ final class EarlierGateway implements AutoCloseable {
       reply(exchange, 400, REFUSAL);
       return;
     }
-    Caller.Answer answer = node.get(isOldRows ? target + "&format=4" : target);
+    Caller.Answer answer = node.get(isOldRows ? target + "&format=5" : target);
     boolean isOldStart = !isUpgraded && target.equals("/v1/backup");
     reply(
         exchange,

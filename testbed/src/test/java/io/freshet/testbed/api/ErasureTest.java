@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.model.ItemId;
 import io.freshet.model.RowKeys;
+import io.freshet.server.backup.folder.Block;
 import io.freshet.testbed.sources.PostgresServer;
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -242,8 +245,11 @@ class ErasureTest {
       try (InputStream in = Files.newInputStream(part)) {
         assertThat(
                 hasSecret(
-                    (part.toString().endsWith(".gz") ? new GZIPInputStream(in) : in)
-                        .readAllBytes()))
+                    (part.toString().endsWith(".gz")
+                        ? new GZIPInputStream(in).readAllBytes()
+                        : part.toString().endsWith(".rows")
+                            ? expandBlocks(in)
+                            : in.readAllBytes())))
             .as("%s", part)
             .isFalse();
       }
@@ -335,5 +341,13 @@ class ErasureTest {
 
   private static void eventually(ThrowingRunnable assertion) {
     Awaitility.await().atMost(Duration.ofSeconds(90)).untilAsserted(assertion);
+  }
+
+  private static byte[] expandBlocks(InputStream part) throws IOException {
+    ByteArrayOutputStream plain = new ByteArrayOutputStream();
+    for (byte[] length; (length = part.readNBytes(Integer.BYTES)).length > 0; ) {
+      plain.write(Block.expand(part.readNBytes(Ints.fromByteArray(length))));
+    }
+    return plain.toByteArray();
   }
 }

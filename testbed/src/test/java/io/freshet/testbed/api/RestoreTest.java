@@ -7,7 +7,11 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import io.freshet.cli.Main;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
 import io.freshet.model.json.Json;
+import io.freshet.server.backup.restore.RestoreOrder;
+import io.freshet.server.http.Bodies;
 import io.freshet.testbed.sources.JsonServer;
 import io.freshet.testbed.sources.KafkaBroker;
 import io.freshet.testbed.sources.PostgresServer;
@@ -121,7 +125,7 @@ class RestoreTest {
         works.set(false);
         String point =
             Json.MAPPER.readTree(backup.resolve("manifest.json")).get("cluster").asString();
-        node.send("PUT", "/v1/backup/epoch", "{'epoch':'','point':'" + point + "'}");
+        beginRestore(fresh, point, yaml);
         await()
             .atMost(Duration.ofSeconds(90))
             .until(() -> node.get("/health/ready").status() == 503);
@@ -443,7 +447,7 @@ class RestoreTest {
               .formatted(moderation.url());
       try (LocalCluster fresh = start("new", yaml)) {
         Caller node = new Caller(fresh.url(0));
-        node.send("PUT", "/v1/backup/epoch", "{'epoch':'','point':'a point'}");
+        beginRestore(fresh, "a point", yaml);
         await()
             .atMost(Duration.ofSeconds(60))
             .untilAsserted(() ->
@@ -573,6 +577,27 @@ class RestoreTest {
           assertThat(state.path("waits").propertyNames()).containsExactly("group catalog");
           assertThat(state.path("hidden").toString()).isEqualTo(hidden);
         });
+  }
+
+  /** As a command that dies before it has sent its first part. */
+  private static void beginRestore(LocalCluster cluster, String point, String yaml) {
+    RestoreOrder order =
+        new RestoreOrder(
+            point,
+            "",
+            RestoreOrder.digest(yaml),
+            "",
+            "",
+            1,
+            1,
+            null,
+            false,
+            RestoreOrder.Opening.CAUGHT_UP);
+    byte[] body =
+        Bodies.MAPPER.writeValueAsBytes(Map.of("id", "dead", "yaml", yaml, "order", order));
+    try (FreshetClient client = FreshetClient.builder(cluster.url(0)).build()) {
+      client.call(Request.of("PUT", "/v1/backup/restore").withBody(body));
+    }
   }
 
   private static void assertClosed(Caller node) {

@@ -1,10 +1,12 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.cli.Main;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -89,6 +91,34 @@ final class S3Server implements AutoCloseable {
 
   String url() {
     return "http://127.0.0.1:" + port;
+  }
+
+  /** For a node. Nothing of the machine's own may lead it to a real bucket. */
+  static String[] jvmOptions(String endpoint, String secret) {
+    return new String[] {
+      "-Xmx768m",
+      "-Daws.disableEc2Metadata=true",
+      "-Daws.region=us-east-1",
+      "-Daws.endpointUrlS3=" + endpoint,
+      "-Daws.accessKeyId=" + KEY,
+      "-Daws.secretAccessKey=" + secret
+    };
+  }
+
+  /** The {@code freshet} command, with these of AWS's variables and none of the machine's. */
+  static ProcessBuilder command(
+      Path dir, Map<String, String> settings, String urls, String... arguments) {
+    ProcessBuilder command = ServerProcess.java("-XX:TieredStopAtLevel=1", Main.class.getName());
+    command.command().addAll(List.of(arguments));
+    command.command().add("--url=" + urls);
+    Map<String, String> environment = command.environment();
+    environment.keySet().removeIf(name -> name.startsWith("AWS_"));
+    environment.put("AWS_EC2_METADATA_DISABLED", "true");
+    environment.put("AWS_CONFIG_FILE", dir.resolve("aws-config").toString());
+    environment.put("AWS_SHARED_CREDENTIALS_FILE", dir.resolve("aws-credentials").toString());
+    environment.put("LC_ALL", "C.UTF-8");
+    environment.putAll(settings);
+    return command;
   }
 
   void put(String key, byte[] content) {

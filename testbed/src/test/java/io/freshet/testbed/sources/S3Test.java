@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.freshet.cli.Main;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.testbed.Run;
 import java.io.IOException;
@@ -78,9 +77,9 @@ class S3Test {
     }
     s3.put("in/big é+.csv", rows.toString().getBytes(UTF_8));
     String backup = "s3://quill/backups/one/";
-    try (LocalCluster old = start("old");
-        LocalCluster fresh = start("new");
-        Relay relay = new Relay(s3.port())) {
+    try (Relay relay = new Relay(s3.port());
+        LocalCluster old = start("old", "http://127.0.0.1:" + relay.port(), S3Server.SECRET);
+        LocalCluster fresh = start("new")) {
       settings.put("AWS_ENDPOINT_URL", "http://127.0.0.1:" + relay.port());
       relay.breakAfter(6 << 20);
       freshet(old, "import", "s3://quill/in/big é+.csv", "--group=catalog", "--version=1")
@@ -122,6 +121,22 @@ class S3Test {
           .doesNotContainAnyElementsOf(first.stream().map(S3Object::key).toList());
       assertThat(s3.objects("backups/two/points/")).hasSize(2);
       freshet(fresh, "restore", backup).succeeded();
+      assertThat(item(fresh, "a")).contains("Rye");
+    }
+  }
+
+  @Test
+  void commandCarriesTheBytesForNodesThatMayNotUseTheBucket() throws Exception {
+    String backup = "s3://quill/backups/four";
+    s3.put("in/one.csv", "id,title,blob\na,Rye,1\n".getBytes(UTF_8));
+    try (LocalCluster old = start("old", s3.url(), "hush");
+        LocalCluster fresh = start("new", s3.url(), "hush")) {
+      freshet(old, "import", "s3://quill/in/one.csv", "--group=catalog", "--version=1").succeeded();
+      for (Run run : List.of(freshet(old, "backup", backup), freshet(fresh, "restore", backup))) {
+        assertThat(run.succeeded().err())
+            .contains("pass through this command")
+            .doesNotContain("hush");
+      }
       assertThat(item(fresh, "a")).contains("Rye");
     }
   }
@@ -208,25 +223,19 @@ class S3Test {
   }
 
   private LocalCluster start(String name) throws Exception {
+    return start(name, s3.url(), S3Server.SECRET);
+  }
+
+  private LocalCluster start(String name, String endpoint, String secret) throws Exception {
     return LocalCluster.builder(dir.resolve(name))
         .nodes(1)
         .yaml(YAML)
-        .jvmOptions("-Xmx768m")
+        .jvmOptions(S3Server.jvmOptions(endpoint, secret))
         .start();
   }
 
   private Run freshet(LocalCluster cluster, String... arguments) {
-    ProcessBuilder command = ServerProcess.java("-XX:TieredStopAtLevel=1", Main.class.getName());
-    command.command().addAll(List.of(arguments));
-    command.command().add("--url=" + cluster.url(0));
-    // Nothing of the machine's own may lead to a real bucket.
-    Map<String, String> environment = command.environment();
-    environment.keySet().removeIf(name -> name.startsWith("AWS_"));
-    environment.put("AWS_EC2_METADATA_DISABLED", "true");
-    environment.put("AWS_CONFIG_FILE", dir.resolve("aws-config").toString());
-    environment.put("AWS_SHARED_CREDENTIALS_FILE", dir.resolve("aws-credentials").toString());
-    environment.put("LC_ALL", "C.UTF-8");
-    environment.putAll(settings);
+    ProcessBuilder command = S3Server.command(dir, settings, cluster.url(0), arguments);
     try {
       Path out = Files.createTempFile(dir, "out", "");
       Path err = Files.createTempFile(dir, "err", "");

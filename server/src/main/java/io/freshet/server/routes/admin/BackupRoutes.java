@@ -1,17 +1,12 @@
 package io.freshet.server.routes.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.freshet.control.ClusterMap;
-import io.freshet.model.Cell;
-import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.ItemId;
-import io.freshet.model.Version;
-import io.freshet.model.config.Configuration;
-import io.freshet.model.config.GroupSpec;
-import io.freshet.model.json.SavedCells;
-import io.freshet.runtime.UnavailableException;
+import io.freshet.server.backup.folder.Manifest;
+import io.freshet.server.backup.job.JobBoard;
+import io.freshet.server.backup.job.StoredJob;
+import io.freshet.server.backup.take.BackupOrder;
+import io.freshet.server.backup.take.Export;
+import io.freshet.server.backup.take.Exporter;
 import io.freshet.server.http.Bodies;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
@@ -20,199 +15,136 @@ import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.sources.Sources;
-import io.freshet.staging.ShardBackups;
-import io.freshet.staging.Staging;
-import java.util.ArrayList;
-import java.util.HexFormat;
+import io.freshet.sources.support.Activity;
+import io.freshet.storage.Location;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads staging out as the lines of {@code /v1/changes} that would build it again. Those of several
- * runs are sent newest first, and may be sent more than once.
- */
+/** Starts a backup by the nodes, or gives a cluster's pages to the command. */
 public final class BackupRoutes {
-  /** The bulk job that loads a backup. */
-  public static final String RESTORE_JOB = ShardBackups.RESTORE_JOB;
-
-  /** That of the lines, and so of a backup that holds them. */
-  public static final int FORMAT = 4;
-
   private static final Map<String, String> NO_STORE = Map.of("Cache-Control", "no-store");
+  private static final int MAX_URL_CHARS = 1400;
 
-  /** A dead letter may have 3 MiB, and each of its bytes may take seven in a backup's JSON. */
-  private static final int MAX_STATE_BYTES = 32 << 20;
-
-  /**
-   * PostgreSQL connectors sweep only the rows of earlier epochs, so a restored cluster has to count
-   * on from here.
-   */
-  static final String LAST_EPOCH = "sources/last-epoch";
+  /** An S3 server that cannot be reached is tried for much longer. */
+  private static final Duration LOOK_TIME = Duration.ofSeconds(15);
 
   /**
-   * @param fence a backup that begins now holds every write up to here
-   * @param epoch the value under {@link #LAST_EPOCH}, in hex; empty if there is none
-   * @param shards the hashes of each, by its number
+   * @param id the caller's own, so that it can send this twice
    */
-  private record Start(
-      String cluster,
-      long configuration,
-      String yaml,
-      String fence,
-      String epoch,
-      List<BackupState.Range> shards,
-      int format) {}
-
-  private record Page(
-      List<String> lines, List<BackupState.Entry> state, @Nullable String next, boolean diverged) {}
-
-  private record State(@Nullable List<BackupState.Entry> state) {}
+  private record Submission(@Nullable String id, @Nullable BackupOrder order) {}
 
   private final Backend backend;
-  private final BackupState state;
+  private final Exporter exporter;
 
   public BackupRoutes(Backend backend) {
     this.backend = backend;
-    state = new BackupState(backend);
+    exporter = new Exporter(backend);
   }
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/v1/backup", _ -> start()),
-        Route.get(
-                "/v1/backup/state",
-                call -> {
-                  requireWhole();
-                  String from = call.parameter("from");
-                  return Sources.inBackground(
-                      () -> Reply.value(state.read(from)).withHeaders(NO_STORE));
-                })
-            .taking("from"),
-        Route.put(
-            "/v1/backup/state",
-            call ->
-                call.body(MAX_STATE_BYTES)
-                    .thenCompose(body ->
-                        Sources.inBackground(() -> restore(Bodies.read(body, State.class))))),
+        Route.get("/v1/backup", _ -> blocking(exporter::start)),
+        Route.get("/v1/backup/state", this::state).taking("from"),
         Route.get("/v1/backup/rows", this::rows)
-            .taking("shard", "after", "through", "builds_on", "from", "format"));
+            .taking(
+                "shard",
+                "after",
+                "through",
+                "builds_on",
+                "from",
+                "format",
+                "configuration",
+                "shards"),
+        Route.get("/v1/backup/sight", BackupRoutes::look).taking("file"),
+        Route.post(
+            "/v1/backup/jobs",
+            call ->
+                call.body()
+                    .thenCompose(
+                        body -> blocking(() -> submit(Bodies.read(body, Submission.class))))),
+        Route.get("/v1/backup/jobs/{name}", this::job));
   }
 
-  private CompletableFuture<Reply> start() {
-    return backend
-        .staging()
-        .fence()
-        .thenCombine(
-            backend.metadata().get(LAST_EPOCH),
-            (fence, epoch) -> {
-              Configuration configuration = backend.configuration();
-              ClusterMap map = backend.map();
-              return Reply.value(
-                      new Start(
-                          map.clusterId(),
-                          configuration.version(),
-                          configuration.servedYaml(),
-                          fence.toString(),
-                          epoch
-                              .map(entry -> HexFormat.of().formatHex(entry.value().toByteArray()))
-                              .orElse(""),
-                          map.shards().stream()
-                              .map(shard -> BackupState.Range.of(map, shard.shard()))
-                              .toList(),
-                          FORMAT))
-                  .withHeaders(NO_STORE);
-            });
+  static CompletableFuture<Reply> blocking(Callable<Object> answer) {
+    return Sources.inBackground(() -> Reply.value(answer.call()).withHeaders(NO_STORE));
   }
 
-  private Reply restore(State given) throws InterruptedException {
-    if (given.state() == null || !given.state().stream().allMatch(BackupState.Entry::isWhole)) {
-      throw new InvalidInputException("each entry of state needs a kind, a name and a value");
+  /** A path would be one of the node's own disk. */
+  static Location inS3(@Nullable String url) {
+    if (url == null || url.length() > MAX_URL_CHARS || Location.schemeOf(url) == null) {
+      throw new InvalidInputException("nodes read and write only s3:// URLs");
     }
-    state.restore(given.state());
-    return Reply.value(Map.of("restored", given.state().size()));
+    return Location.parse(url);
   }
 
-  /** A cluster that is being restored may hold an item without its takedown. */
-  private void requireWhole() {
-    if (backend.isClosed()) {
-      throw new Refusal(
-          ErrorCode.CONFLICT,
-          "the cluster is closed for a restore; back it up once that has ended");
-    }
-  }
-
-  /**
-   * An earlier release's command would put these lines under its own manifest, which that release
-   * then cannot restore. It names no format, and is known only by its HTTP client.
-   */
-  private static void requirePresentFormat(Call call) {
-    int unnamed = call.userAgent().startsWith("Java-http-client") ? 1 : FORMAT;
-    if (call.number("format", unnamed, 1, Integer.MAX_VALUE) < FORMAT) {
-      throw new InvalidInputException(
-          "this cluster's backups are of format "
-              + FORMAT
-              + ", which an earlier release cannot restore; upgrade the freshet command. Another program adds the parameter format="
-              + FORMAT);
-    }
+  private CompletableFuture<Reply> state(Call call) {
+    String from = call.parameter("from");
+    return blocking(() -> exporter.state(from));
   }
 
   private CompletableFuture<Reply> rows(Call call) {
-    requirePresentFormat(call);
-    requireWhole();
-    int shard = call.number("shard", 0, 0, backend.map().shards().size() - 1);
-    long after = call.fence("after").sequence(shard);
-    long through = call.fence("through").sequence(shard);
-    BackupState.Range hashes = BackupState.Range.of(backend.map(), shard);
-    return backend
-        .backups()
-        .export(shard, after, call.parameter("builds_on"), call.parameter("from"))
-        .thenApplyAsync(
-            found -> {
-              requireWhole();
-              ShardBackups.Page page =
-                  found.orElseThrow(() ->
-                      new Refusal(
-                          ErrorCode.CONFLICT,
-                          "shard " + shard + " no longer has this snapshot; begin it again"));
-              if (!page.diverged() && page.sequence() < through) {
-                throw new UnavailableException(
-                    "shard " + shard + " has not reached the backup's fence");
-              }
-              Configuration configuration = backend.configuration();
-              List<String> lines = new ArrayList<>();
-              page.items().forEach(item -> addLines(configuration, item, after, lines));
-              return Reply.value(
-                  new Page(
-                      lines,
-                      page.windows().stream()
-                          .map(window -> BackupState.entry(hashes, window))
-                          .toList(),
-                      page.next(),
-                      page.diverged()));
-            },
-            backend.environment().workers().queries());
+    // An earlier release's command would find no lines here, and store a point without rows.
+    if (call.number("format", 1, 1, Integer.MAX_VALUE) < Manifest.FORMAT) {
+      throw new InvalidInputException(
+          "this cluster's backups are of format %1$d, which an earlier release cannot restore; upgrade the freshet command. Another program adds the parameter format=%1$d"
+              .formatted(Manifest.FORMAT));
+    }
+    int shards = call.number("shards", backend.map().shards().size(), 1, Integer.MAX_VALUE);
+    int shard = call.number("shard", 0, 0, shards - 1);
+    Export export =
+        new Export(
+            shard,
+            call.fence("after").sequence(shard),
+            call.fence("through").sequence(shard),
+            call.parameter("builds_on"),
+            call.parameter("from"),
+            call.longNumber("configuration", 0, 0, Long.MAX_VALUE),
+            shards);
+    return blocking(() ->
+        exporter
+            .rows(export)
+            .orElseThrow(() ->
+                new Refusal(
+                    ErrorCode.CONFLICT,
+                    "shard " + shard + " no longer has this snapshot; begin it again")));
   }
 
-  /** Derived groups, and an item's copy of its parent, are left out: a restore makes them anew. */
-  private static void addLines(
-      Configuration configuration, Staging.Item item, long after, List<String> lines) {
-    ItemId parent = item.parentName();
-    ItemId id = parent != null ? parent : item.id();
-    Version deletedAt = item.row().deletedAt();
-    List<Cell> cells = new ArrayList<>(item.row().cellsChangedAfter(after));
-    if (deletedAt != null
-        && cells.stream().noneMatch(cell -> cell.group() == configuration.owner())) {
-      cells.add(item.row().cell(configuration.owner()));
+  /**
+   * Whether this node sees a file that the command sees. Its endpoint and its rights are its own.
+   */
+  private static CompletableFuture<Reply> look(Call call) {
+    Location file = inS3(call.parameter("file"));
+    return Sources.inBackground(
+            () -> file.isFile() ? "" : "they see another bucket of that name, or none")
+        .exceptionally(Activity::describe)
+        .completeOnTimeout("S3 does not answer them", LOOK_TIME.toSeconds(), TimeUnit.SECONDS)
+        .thenApply(problem -> Reply.value(Map.of("seen", problem.isEmpty(), "problem", problem)));
+  }
+
+  private StoredJob submit(Submission given) throws InterruptedException {
+    BackupOrder order = given.order();
+    if (order == null || order.keepDays() < 0) {
+      throw new InvalidInputException("this takes an order, whose keep_days is not negative");
     }
-    for (Cell cell : cells) {
-      GroupSpec group = configuration.group(cell.group());
-      if (group != null && group.derive() == null && (group.link() == null || parent != null)) {
-        Change.RestoreCell saved =
-            new Change.RestoreCell(group.many() ? item.id() : id, cell, deletedAt);
-        lines.add(new String(SavedCells.write(configuration, group, saved), UTF_8));
-      }
-    }
+    String input = inS3(order.folder()).toString();
+    return new JobBoard(backend)
+        .submit(
+            order.jobName(),
+            StoredJob.of(Call.name("submission", given.id()), input, order),
+            _ -> false);
+  }
+
+  private CompletableFuture<Reply> job(Call call) {
+    String name = Call.name("job", call.path("name"));
+    return blocking(() ->
+        Optional.ofNullable(new JobBoard(backend).get(name))
+            .orElseThrow(
+                () -> new Refusal(ErrorCode.NOT_FOUND, "the cluster runs no job named " + name)));
   }
 }

@@ -19,6 +19,7 @@ import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.jobs.TimeLeft;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Permission;
 import io.freshet.sources.Sources;
@@ -65,6 +66,7 @@ public final class ConfigRoutes {
   }
 
   private final Backend backend;
+  private final TimeLeft buildLeft = new TimeLeft();
 
   public ConfigRoutes(Backend backend) {
     this.backend = backend;
@@ -231,7 +233,7 @@ public final class ConfigRoutes {
             .sum();
   }
 
-  private static Reply change(
+  private Reply change(
       Call call,
       Configuration present,
       Rebuilds.@Nullable Standing standing,
@@ -248,6 +250,10 @@ public final class ConfigRoutes {
         out.writeObjectPropertyStart("building");
         out.writeNumberProperty("index", target.index());
         out.writeNumberProperty("percent", (int) (100 * standing.share()));
+        Long seconds = buildLeft.seconds(present.version(), standing.share());
+        if (seconds != null) {
+          out.writeNumberProperty("seconds_left", seconds);
+        }
         out.writeNumberProperty("shards_ready", standing.shardsReady());
         out.writeNumberProperty("shards", standing.shards());
         out.writeEndObject();

@@ -7,6 +7,7 @@ import io.freshet.control.ControlStatus;
 import io.freshet.control.Placement;
 import io.freshet.control.wire.Split;
 import io.freshet.runtime.Futures;
+import io.freshet.server.jobs.TimeLeft;
 import io.freshet.server.routes.Backend;
 import io.freshet.staging.Staging;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The splits in the reply of {@code /v1/status}.
@@ -26,13 +28,25 @@ record Splitting(boolean automatic, int shardsWanted, List<Progress> splits) {
   /**
    * @param stage {@code founding}, {@code copying}, {@code taking_over} or {@code dropping}
    * @param progress about the share of the child's items that have been copied, or dropped
+   * @param secondsLeft of the stage; null until this node has seen it move
    */
-  record Progress(int parent, int child, String stage, double progress) {}
+  record Progress(
+      int parent, int child, String stage, double progress, @Nullable Long secondsLeft) {
+    Progress(int parent, int child, String stage, double progress) {
+      this(parent, child, stage, progress, null);
+    }
+
+    Progress timed(TimeLeft timeLeft) {
+      return new Progress(
+          parent, child, stage, progress, timeLeft.seconds(List.of(child, stage), progress));
+    }
+  }
 
   static CompletableFuture<Splitting> of(
       Backend backend,
       ClusterMap map,
       ControlStatus control,
+      TimeLeft timeLeft,
       CompletableFuture<List<Optional<Staging.ShardStatus>>> serving) {
     List<Placement> filling =
         map.placements().subList(map.shards().size(), map.placements().size());
@@ -55,6 +69,7 @@ record Splitting(boolean automatic, int shardsWanted, List<Progress> splits) {
                   control.shardsWanted(),
                   newest.values().stream()
                       .flatMap(child -> progress(child, statuses).stream())
+                      .map(split -> split.timed(timeLeft))
                       .toList());
             });
   }

@@ -6,6 +6,7 @@ import io.freshet.control.ControlStatus;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.jobs.TimeLeft;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.WarmUp;
 import io.freshet.server.security.Permission;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 public final class StatusRoutes {
   private final Backend backend;
   private final WarmUp warmUp;
+  private final TimeLeft splitsLeft = new TimeLeft();
 
   public StatusRoutes(Backend backend, WarmUp warmUp) {
     this.backend = backend;
@@ -48,7 +50,7 @@ public final class StatusRoutes {
             .thenCombine(
                 own, (absent, here) -> Stream.concat(here.stream(), absent.stream()).toList());
     var shards = backend.shardStatuses(map);
-    var splitting = Splitting.of(backend, map, control, shards);
+    var splitting = Splitting.of(backend, map, control, splitsLeft, shards);
     var sources = backend.attempt(backend.sourceStatuses());
     var audits = backend.attempt(backend.sources().audits());
     var copies =

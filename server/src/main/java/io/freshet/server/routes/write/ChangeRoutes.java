@@ -17,7 +17,6 @@ import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.Fences;
 import io.freshet.server.routes.MapProof;
-import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.security.Permission;
 import io.freshet.staging.Origin;
 import io.freshet.staging.wire.Atomicity;
@@ -74,16 +73,11 @@ public final class ChangeRoutes {
         reload == null
             ? corrected
             : row -> reload.meaning(backend.map(), configuration, corrected.apply(row));
-    boolean restores =
-        BackupRoutes.RESTORE_JOB.equals(call.parameter("bulk"))
-            && call.grant().isAdmin()
-            && asOf.sequences().isEmpty();
-    if (configuration.restoring() == Restoring.LOADING && !restores) {
+    if (configuration.restoring() == Restoring.LOADING) {
       throw new UnavailableException(
           "the cluster takes no writes while a backup is loaded into it");
     }
-    ChangeReader reader =
-        restores ? ChangeReader.forBackup(configuration) : reader(configuration, origin, asOf);
+    ChangeReader reader = reader(configuration, origin, asOf);
     ChangeBatch batch = new ChangeBatch(call, configuration, reader, meant, origin);
     return batch
         .read()

@@ -1,39 +1,30 @@
 package io.freshet.server.routes.write;
 
 import com.google.common.base.Ascii;
-import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
-import io.freshet.control.Metadata;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Outcome;
 import io.freshet.model.config.Names;
-import io.freshet.runtime.Futures;
-import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Bodies;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.jobs.Job;
+import io.freshet.server.jobs.JobTable;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.Fences;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,21 +33,14 @@ import org.jspecify.annotations.Nullable;
  * watch or cancel it, and a later run can resume it.
  */
 public final class JobRoutes {
-  private static final int MAX_JOBS = 500;
-
-  /** Only the tokens of a cluster with hundreds of shards come to this. */
-  private static final long MAX_BYTES = 8 << 20;
-
-  private static final int BYTES_BETWEEN_COUNTS = 4 << 10;
   private static final int MAX_TEXT_CHARS = 500;
-  private static final int MAX_ATTEMPTS = 5;
-  private static final String PREFIX = "jobs/v1/";
 
   /**
    * What an importer sends.
    *
    * @param start set on a run's first report, which alone may take up a cancelled job again
    * @param error set on the last report of a run that failed
+   * @param step set by a backup, which names no group
    */
   private record Report(
       @Nullable String group,
@@ -68,18 +52,15 @@ public final class JobRoutes {
       @Nullable SortedMap<String, Long> outcomes,
       @Nullable String token,
       @Nullable String reload,
-      @Nullable String error) {}
+      @Nullable String error,
+      @Nullable String step) {}
 
   private final Backend backend;
-  private final Metadata metadata;
-  private CompletableFuture<Void> lastRound = CompletableFuture.allOf();
-
-  /** The round of {@link #forgetSurplus} that has not begun yet. */
-  private @Nullable CompletableFuture<Void> nextRound;
+  private final JobTable table;
 
   public JobRoutes(Backend backend) {
     this.backend = backend;
-    metadata = backend.metadata();
+    table = new JobTable(backend.metadata());
   }
 
   public List<Route> routes() {
@@ -92,21 +73,19 @@ public final class JobRoutes {
   }
 
   private CompletableFuture<Reply> list(Grant grant) {
-    return readAll()
+    return table
+        .readAll()
         .thenApply(jobs ->
             Reply.value(Map.of("jobs", jobs.stream().filter(job -> maySee(grant, job)).toList())));
   }
 
   private CompletableFuture<Reply> get(Call call) {
     String name = Call.name("job", call.path("name"));
-    return metadata
-        .get(PREFIX + name)
+    return table
+        .get(name)
         .thenApply(entry ->
             Reply.value(
-                entry
-                    .map(JobRoutes::decode)
-                    .filter(job -> maySee(call.grant(), job))
-                    .orElseThrow(() -> absent(name))));
+                entry.filter(job -> maySee(call.grant(), job)).orElseThrow(() -> absent(name))));
   }
 
   private CompletableFuture<Reply> report(Call call) {
@@ -114,112 +93,29 @@ public final class JobRoutes {
     return call.body()
         .thenCompose(body -> {
           Report report = Bodies.read(body, Report.class);
-          Job reported = toJob(name, report);
-          boolean starts = Boolean.TRUE.equals(report.start());
-          return update(
-              call.grant(),
-              name,
-              MAX_ATTEMPTS,
-              stored ->
-                  !starts
-                          && reported.state().equals(Job.RUNNING)
-                          && stored.filter(job -> job.state().equals(Job.CANCELLED)).isPresent()
-                      ? reported.cancelled()
-                      : reported);
+          return table
+              .report(
+                  toJob(name, report),
+                  Boolean.TRUE.equals(report.start()),
+                  job -> requireWriter(call.grant(), job))
+              .thenApply(Reply::value);
         });
   }
 
   private CompletableFuture<Reply> cancel(Call call) {
     String name = Call.name("job", call.path("name"));
-    return update(
-        call.grant(),
-        name,
-        MAX_ATTEMPTS,
-        stored -> {
-          Job job = stored.orElseThrow(() -> absent(name));
-          if (job.state().equals(Job.DONE)) {
-            throw new Refusal(ErrorCode.CONFLICT, "the job " + name + " is already done");
-          }
-          return job.cancelled();
-        });
-  }
-
-  private CompletableFuture<Reply> update(
-      Grant grant, String name, int attempts, Function<Optional<Job>, Job> change) {
-    if (attempts == 0) {
-      throw new UnavailableException(
-          "the job " + name + " keeps changing; are two importers running it?");
-    }
-    return metadata
-        .get(PREFIX + name)
-        .thenCompose(entry -> {
-          Optional<Job> stored = entry.map(JobRoutes::decode);
-          stored.ifPresent(job -> requireWriter(grant, job));
-          Job next = change.apply(stored);
-          requireWriter(grant, next);
-          return metadata
-              .compareAndSet(
-                  PREFIX + name,
-                  entry.map(Metadata.Entry::revision).orElse(0L),
-                  ByteString.copyFrom(Bodies.MAPPER.writeValueAsBytes(next)))
-              .thenCompose(written -> {
-                if (!written) {
-                  return update(grant, name, attempts - 1, change);
-                }
-                boolean grew =
-                    stored
-                        .map(job ->
-                            bytesOf(next) / BYTES_BETWEEN_COUNTS
-                                > bytesOf(job) / BYTES_BETWEEN_COUNTS)
-                        .orElse(true);
-                return (grew ? forgetSurplus() : CompletableFuture.allOf())
-                    .thenApply(_ -> Reply.value(next));
-              });
-        });
-  }
-
-  /** One round at a time, so that a flood of new names does not list the jobs for each. */
-  private synchronized CompletableFuture<Void> forgetSurplus() {
-    if (nextRound == null) {
-      CompletableFuture<Void> round = new CompletableFuture<>();
-      CompletableFuture<Void> before = lastRound;
-      nextRound = round;
-      lastRound = round;
-      before.whenComplete((_, _) -> Futures.forward(beginRound(), round));
-    }
-    return lastRound;
-  }
-
-  private synchronized CompletableFuture<Void> beginRound() {
-    nextRound = null;
-    return readAll()
-        .thenCompose(jobs ->
-            CompletableFuture.allOf(
-                surplus(jobs).stream()
-                    .map(job -> metadata.delete(PREFIX + job.name()))
-                    .toArray(CompletableFuture[]::new)));
-  }
-
-  /**
-   * The jobs that are past the limits: the oldest of the group that has most, so that one group's
-   * writer cannot push out another's.
-   */
-  private static List<Job> surplus(List<Job> newestFirst) {
-    Map<String, Deque<Job>> byGroup = new TreeMap<>();
-    newestFirst.forEach(
-        job -> byGroup.computeIfAbsent(job.group(), _ -> new ArrayDeque<>()).add(job));
-    long bytes = newestFirst.stream().mapToLong(JobRoutes::bytesOf).sum();
-    List<Job> surplus = new ArrayList<>();
-    while (newestFirst.size() - surplus.size() > MAX_JOBS || bytes > MAX_BYTES) {
-      surplus.add(
-          Collections.max(byGroup.values(), Comparator.comparingInt(Deque::size)).removeLast());
-      bytes -= bytesOf(surplus.getLast());
-    }
-    return surplus;
-  }
-
-  private static long bytesOf(Job job) {
-    return Bodies.MAPPER.writeValueAsBytes(job).length;
+    return table
+        .update(
+            name,
+            job -> requireWriter(call.grant(), job),
+            stored -> {
+              Job job = stored.orElseThrow(() -> absent(name));
+              if (job.state().equals(Job.DONE)) {
+                throw new Refusal(ErrorCode.CONFLICT, "the job " + name + " is already done");
+              }
+              return job.cancelled();
+            })
+        .thenApply(Reply::value);
   }
 
   private String token(String text) {
@@ -230,17 +126,6 @@ public final class JobRoutes {
       throw new InvalidInputException("the token names more shards than this cluster has");
     }
     return Fences.write(map, token);
-  }
-
-  /** The newest first. */
-  private CompletableFuture<List<Job>> readAll() {
-    return metadata
-        .list(PREFIX, "", 2 * MAX_JOBS)
-        .thenApplyAsync(entries ->
-            entries.stream()
-                .map(JobRoutes::decode)
-                .sorted(Comparator.comparing(Job::updatedAt).reversed())
-                .toList());
   }
 
   private Job toJob(String name, Report report) {
@@ -254,7 +139,7 @@ public final class JobRoutes {
     }
     return new Job(
         name,
-        Call.groupName(report.group()),
+        report.group() == null && report.step() != null ? "" : Call.groupName(report.group()),
         Ascii.truncate(Objects.requireNonNullElse(report.input(), ""), MAX_TEXT_CHARS, "..."),
         Boolean.TRUE.equals(report.done())
             ? Job.DONE
@@ -267,23 +152,25 @@ public final class JobRoutes {
             ? null
             : ReloadToken.read(backend.map(), report.reload()).write(backend.map()),
         Instant.now(),
-        report.error() == null ? null : Ascii.truncate(report.error(), MAX_TEXT_CHARS, "..."));
+        report.error() == null ? null : Ascii.truncate(report.error(), MAX_TEXT_CHARS, "..."),
+        report.step() == null ? null : Ascii.truncate(report.step(), MAX_TEXT_CHARS, "..."),
+        null);
   }
 
   private static boolean maySee(Grant grant, Job job) {
-    return grant.allows(Permission.MONITOR) || grant.mayWrite(job.group());
+    return grant.allows(Permission.MONITOR) || mayWrite(grant, job);
+  }
+
+  private static boolean mayWrite(Grant grant, Job job) {
+    return job.group().isEmpty() ? grant.isAdmin() : grant.mayWrite(job.group());
   }
 
   private static void requireWriter(Grant grant, Job job) {
-    if (!grant.mayWrite(job.group())) {
+    if (!mayWrite(grant, job)) {
       throw new Refusal(
           ErrorCode.FORBIDDEN,
           "the key " + Names.quote(grant.name()) + " may not write the group of job " + job.name());
     }
-  }
-
-  private static Job decode(Metadata.Entry entry) {
-    return Bodies.MAPPER.readValue(entry.value().toByteArray(), Job.class).asSeenAt(Instant.now());
   }
 
   private static Refusal absent(String name) {

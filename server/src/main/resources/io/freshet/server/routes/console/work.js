@@ -17,8 +17,8 @@ export async function jobs(_, act) {
   const rows = [...places].flatMap((name) => byName.get(name) ?? []).map((job) => [
     job.name,
     job.group,
-    state(job),
-    h("progress", { value: job.progress }),
+    [state(job), job.step ? h("div", { class: "quiet" }, job.step) : null],
+    [h("progress", { value: job.progress }), timeLeft(job)],
     // An importer writes ahead of its last report.
     job.state === "done" ? count(job.rows) : `at least ${count(job.rows)}`,
     Object.entries(job.outcomes).map(([outcome, rows]) => `${count(rows)} ${outcome}`).join(", "),
@@ -31,8 +31,14 @@ export async function jobs(_, act) {
 
 function cancelButton(job, act) {
   const cancel = act(() => call("POST", `v1/jobs/${job.name}/cancel`));
-  const question = `Cancel ${job.name}, which loads ${job.input || "rows"} into the group ${job.group}? The rows that it has written stay.`;
+  const question = job.step
+    ? `Cancel ${job.name}? A cluster that is being restored stays closed.`
+    : `Cancel ${job.name}, which loads ${job.input || "rows"} into the group ${job.group}? The rows that it has written stay.`;
   return h("button", { "aria-label": `Cancel ${job.name}`, click: () => confirm(question) && cancel() }, "Cancel");
+}
+
+function timeLeft({ seconds_left: seconds }) {
+  return seconds ? h("div", { class: "quiet" }, seconds < 100 ? `${seconds} s left` : `${Math.ceil(seconds / 60)} min left`) : null;
 }
 
 function state(job) {

@@ -1,4 +1,4 @@
-package io.freshet.cli.backup;
+package io.freshet.server.backup.folder;
 
 import com.google.common.collect.Iterables;
 import io.freshet.storage.Location;

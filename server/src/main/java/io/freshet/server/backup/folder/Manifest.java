@@ -1,18 +1,16 @@
-package io.freshet.cli.backup;
+package io.freshet.server.backup.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingInputStream;
-import com.google.common.io.ByteStreams;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.ChildGroups;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
-import io.freshet.server.routes.admin.BackupRoutes;
+import io.freshet.server.jobs.InParallel;
 import io.freshet.storage.Location;
 import java.io.IOException;
 import java.time.Instant;
@@ -38,10 +36,10 @@ import tools.jackson.databind.node.ObjectNode;
  * @param cursors by shard, one from its last export, by which it tells whether a run may build on
  *     this
  * @param items about how many the cluster had; null if the backup does not say
- * @param runs the parts of change lines that each run added, the oldest run first
+ * @param runs the parts of rows that each run added, the oldest run first
  * @param state checkpoints, keys, dead letters and writers' windows, all from the last run
  */
-record Manifest(
+public record Manifest(
     int format,
     String cluster,
     long configuration,
@@ -49,16 +47,22 @@ record Manifest(
     String fence,
     String epoch,
     Instant takenAt,
-    JsonNode shards,
+    @Nullable List<Hashes> shards,
     @Nullable Map<Integer, String> cursors,
     @Nullable Long items,
     List<List<Part>> runs,
     List<Part> state) {
   /**
    * Before format 3, a line was a put, an announcement or a delete, and kept no marks. Format 4 has
-   * more marks.
+   * more marks. In format 5 the rows are binary blocks.
    */
-  static final int FORMAT = BackupRoutes.FORMAT;
+  public static final int FORMAT = 5;
+
+  /** How many files one process reads or writes side by side. */
+  public static final int FILES_AT_ONCE = 8;
+
+  /** A folder's points name mostly the same parts, and all are read at once. */
+  private static final Interner<Part> PARTS = Interners.newWeakInterner();
 
   /** The configuration without its connectors, for starting the cluster to restore into. */
   static final String GROUPS_FILE = "groups.yaml";
@@ -66,23 +70,25 @@ record Manifest(
   private static final String FILE = "manifest.json";
 
   /**
-   * One gzipped file of JSON lines.
+   * One {@link PartFile}.
    *
+   * @param lines how many lines or cells it holds
    * @param seal what it got from a store which guards its content; null from any other
+   * @param hash that of one of its rows, which tells where to load it; null for a file of lines
    */
-  record Part(
+  public record Part(
       String file,
       long lines,
       String sha256,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String seal) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String seal,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long hash) {}
+
+  public Manifest {
+    runs = runs.stream().map(run -> run.stream().map(PARTS::intern).toList()).toList();
+  }
 
   static final class DamagedException extends IOException {
     private static final long serialVersionUID = 1;
-  }
-
-  /** That of the lines which a cluster gives. Up to 0.3.0 its start named none. */
-  static int formatOf(JsonNode start) {
-    return start.has("format") ? FORMAT : 3;
   }
 
   static Location fileIn(Location folder) {
@@ -132,30 +138,22 @@ record Manifest(
     return ChildGroups.withoutSources(yaml);
   }
 
-  /** The owner alone, without any of its fields. One change leads from there to the groups. */
-  String blankGroups() {
-    Configuration parsed = Configuration.parse(yaml);
-    GroupSpec owner = requireNonNull(parsed.group(parsed.owner()));
-    return "{owner: '%1$s', groups: {'%1$s': {versions: %2$s, fields: {_until_restored: long}}}}"
-        .formatted(owner.name(), owner.numberedByStaging() ? "staging" : "source");
-  }
-
   /** Earlier lines count fields by their ids, so they need a cluster that gives out the same. */
-  boolean namesFields() {
+  public boolean namesFields() {
     return format >= 4;
   }
 
-  boolean hasMarks() {
+  public boolean hasMarks() {
     return format >= 3;
   }
 
   /** Tells this point from any other, of any cluster. */
-  String point() {
+  public String point() {
     return cluster + " " + takenAt;
   }
 
   /** Those that neither a connector nor Freshet itself fills. */
-  List<String> groupsWithoutConnector() {
+  public List<String> groupsWithoutConnector() {
     Configuration parsed = Configuration.parse(yaml);
     return parsed.groups().stream()
         .filter(group -> group.derive() == null)
@@ -168,36 +166,26 @@ record Manifest(
   }
 
   /** The first of the parts that is not as it was written. */
-  static Optional<Location> firstDamaged(Location folder, List<Part> parts) throws IOException {
+  public static Optional<Location> firstDamaged(Location folder, List<Part> parts)
+      throws IOException, InterruptedException {
     List<Callable<Optional<Location>>> checks = new ArrayList<>();
     for (Part part : parts) {
       Location file = folder.resolve(part.file());
-      checks.add(() -> isWhole(file, part) ? Optional.empty() : Optional.of(file));
+      checks.add(
+          () -> new PartReader(folder, part).isWhole() ? Optional.empty() : Optional.of(file));
     }
-    return InParallel.run(checks).stream().flatMap(Optional::stream).findFirst();
+    return InParallel.run(FILES_AT_ONCE, checks).stream().flatMap(Optional::stream).findFirst();
   }
 
-  /** A file that has kept its seal need not be fetched. */
-  private static boolean isWhole(Location file, Part part) throws IOException {
-    Location.Facts facts = file.facts();
-    if (facts == null || (part.seal() != null && part.seal().equals(facts.seal()))) {
-      return facts != null;
-    }
-    try (HashingInputStream in = new HashingInputStream(Hashing.sha256(), file.read())) {
-      ByteStreams.exhaust(in);
-      return in.hash().toString().equals(part.sha256());
-    }
-  }
-
-  List<Part> rowParts() {
+  public List<Part> rowParts() {
     return runs.stream().flatMap(List::stream).toList();
   }
 
-  List<Part> allParts() {
+  public List<Part> allParts() {
     return Stream.concat(rowParts().stream(), state.stream()).toList();
   }
 
-  long lines() {
-    return rowParts().stream().mapToLong(Part::lines).sum();
+  public long lines() {
+    return runs.stream().flatMap(List::stream).mapToLong(Part::lines).sum();
   }
 }

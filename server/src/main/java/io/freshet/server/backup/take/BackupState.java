@@ -1,4 +1,4 @@
-package io.freshet.server.routes.admin;
+package io.freshet.server.backup.take;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
@@ -6,6 +6,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.server.backup.folder.Hashes;
 import io.freshet.server.http.Bodies;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Keys;
@@ -27,7 +28,7 @@ import tools.jackson.databind.JsonNode;
  * What a backup holds beside its rows: checkpoints, gaps, spellings of ids, API keys, dead letters
  * and writers' windows. Restoring an entry twice is harmless. The methods block.
  */
-final class BackupState {
+public final class BackupState {
   private static final String CHECKPOINT = "checkpoint";
   private static final String EPOCH = "epoch";
   private static final String FLOORS = "floors";
@@ -41,7 +42,11 @@ final class BackupState {
   /**
    * @param name of the source, the group, the key or the writer
    */
-  record Entry(String kind, String name, JsonNode value) {
+  public record Entry(String kind, String name, JsonNode value) {
+    public boolean holdsApiKey() {
+      return KEY.equals(kind);
+    }
+
     static boolean isWhole(@Nullable Entry given) {
       return given != null
           && given.kind != null
@@ -51,37 +56,20 @@ final class BackupState {
     }
   }
 
-  record Page(List<Entry> state, @Nullable String next) {}
-
-  /** The unsigned item hashes of a shard, both ends included. */
-  record Range(long first, long last) {
-    static Range of(ClusterMap map, int shard) {
-      return new Range(
-          Integer.toUnsignedLong(map.placement(shard).firstHash()),
-          Integer.toUnsignedLong(map.lastHash(shard)));
-    }
-
-    boolean holds(Range other) {
-      return first <= other.first && other.last <= last;
-    }
-
-    boolean overlaps(Range other) {
-      return first <= other.last && other.first <= last;
-    }
-  }
+  public record Page(List<Entry> state, @Nullable String next) {}
 
   private record Seqs(
-      Range hashes, long floor, List<Long> seqs, @Nullable List<Integer> fingerprints) {}
+      Hashes hashes, long floor, List<Long> seqs, @Nullable List<Integer> fingerprints) {}
 
   private final Backend backend;
 
-  BackupState(Backend backend) {
+  public BackupState(Backend backend) {
     this.backend = backend;
   }
 
-  static Entry entry(Range shard, ShardBackups.Window window) {
+  static Entry entry(Hashes shard, ShardBackups.Window window) {
     HashRange own = window.range();
-    Range hashes = own == null ? shard : new Range(own.getFirst(), own.getLast());
+    Hashes hashes = own == null ? shard : new Hashes(own.getFirst(), own.getLast());
     return new Entry(
         WRITER,
         window.writer(),
@@ -94,7 +82,7 @@ final class BackupState {
    *
    * @param from a source's name, a slash, and the position of its last letter so far
    */
-  Page read(@Nullable String from) throws InterruptedException {
+  public Page read(@Nullable String from) throws InterruptedException {
     SourceBackups sources = backend.sources().backups();
     List<Entry> entries = new ArrayList<>();
     if (from == null) {
@@ -136,7 +124,10 @@ final class BackupState {
             : startOf(place[0]) + entries.getLast().value().get("position").asString());
   }
 
-  void restore(List<Entry> entries) throws InterruptedException {
+  public void restore(@Nullable List<Entry> entries) throws InterruptedException {
+    if (entries == null || !entries.stream().allMatch(Entry::isWhole)) {
+      throw new InvalidInputException("each entry of state needs a kind, a name and a value");
+    }
     if (!backend.configuration().sources().isEmpty()
         && entries.stream().anyMatch(entry -> !entry.kind().equals(KEY))) {
       throw new InvalidInputException("a backup's state goes to a cluster that has no sources yet");
@@ -190,7 +181,7 @@ final class BackupState {
    */
   private void distribute(Entry entry, Map<Integer, List<ShardBackups.Window>> byShard) {
     Seqs saved = Bodies.MAPPER.treeToValue(entry.value(), Seqs.class);
-    Range old = saved.hashes();
+    Hashes old = saved.hashes();
     if (old == null) {
       throw new InvalidInputException("a writer's entry needs its hashes");
     }
@@ -202,7 +193,7 @@ final class BackupState {
             Objects.requireNonNullElse(saved.fingerprints(), List.of()));
     ClusterMap map = backend.map();
     for (Placement shard : map.shards()) {
-      Range range = Range.of(map, shard.shard());
+      Hashes range = Hashes.of(map, shard.shard());
       if (range.overlaps(old)) {
         byShard
             .computeIfAbsent(shard.shard(), _ -> new ArrayList<>())
