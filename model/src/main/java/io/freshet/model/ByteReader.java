@@ -119,7 +119,10 @@ public final class ByteReader {
     return Math.toIntExact(varint());
   }
 
-  /** A number of elements that follow. Each takes a byte at least, so a damaged number allocates little. */
+  /**
+   * A number of elements that follow. Each takes a byte at least, so a damaged number allocates
+   * little.
+   */
   public int count() {
     return Objects.checkIndex(varint32(), bytes.length + 1);
   }

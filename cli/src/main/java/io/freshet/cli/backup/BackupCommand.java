@@ -1,9 +1,11 @@
 package io.freshet.cli.backup;
 
+import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
 import io.freshet.model.InvalidInputException;
+import io.freshet.server.backup.folder.BackupFolder;
 import io.freshet.server.backup.folder.Manifest;
 import io.freshet.server.backup.take.BackupOrder;
 import io.freshet.server.backup.take.BackupRun;
@@ -81,7 +83,7 @@ public final class BackupCommand extends RemoteCommand {
   }
 
   /** A job that began before this command may lack the writes since, so another must follow it. */
-  private static BackupRun.Result byTheNodes(JobFollower job, BackupOrder order)
+  private BackupRun.Result byTheNodes(JobFollower job, BackupOrder order)
       throws IOException, InterruptedException {
     String id = UUID.randomUUID().toString();
     Request submit = Request.of("POST", "/v1/backup/jobs");
@@ -94,6 +96,14 @@ public final class BackupCommand extends RemoteCommand {
                       + " is still writing to this folder. This run begins once that has ended."));
       job.follow(_ -> false);
     }
-    return JobFollower.resultOf(job.follow(_ -> false), BackupRun.Result.class);
+    BackupRun.Result taken = JobFollower.resultOf(job.follow(_ -> false), BackupRun.Result.class);
+    if (new BackupFolder(folder)
+        .newest()
+        .filter(point -> !point.takenAt().isBefore(taken.takenAt()))
+        .isEmpty()) {
+      throw new CommandException(
+          folder + " lacks the new point. Do all nodes have the same S3 endpoint?");
+    }
+    return taken;
   }
 }

@@ -1,11 +1,13 @@
 package io.freshet.cli.remote;
 
 import io.freshet.client.FreshetClient;
+import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -29,12 +31,14 @@ public final class StatusCommand extends RemoteCommand {
     }
     JsonNode status = client.call(Request.of("GET", "/v1/status"));
     if (!sizes) {
-      print(status, _ -> {
-        describe(status);
-        if (!status.path("partial").asBoolean()) {
-          describeWork(client);
-        }
-      });
+      print(
+          status,
+          _ -> {
+            describe(status);
+            if (!status.path("partial").asBoolean()) {
+              describeWork(client);
+            }
+          });
     }
     return check && !status.path("healthy").asBoolean() ? 1 : 0;
   }
@@ -106,7 +110,8 @@ public final class StatusCommand extends RemoteCommand {
         new TextTable()
             .column("splitting", split -> "shard " + split.path("parent").asInt())
             .properties("child", "stage")
-            .column("done", split -> Math.round(100 * split.path("progress").asDouble()) + " %").column("left", JobsCommand::timeLeft));
+            .column("done", split -> Math.round(100 * split.path("progress").asDouble()) + " %")
+            .column("left", JobsCommand::timeLeft));
     if (splitting.path("shards_wanted").asInt(0) > status.path("shards").size()) {
       say(
           "Shards are being split, until there are "
@@ -118,7 +123,11 @@ public final class StatusCommand extends RemoteCommand {
   /** The running jobs, and a second index. Only a gateway of a configured cluster knows them. */
   private void describeWork(FreshetClient client) {
     section(
-        ifAnswered(client, "/v1/jobs").path("jobs").valueStream().filter(job -> job.path("state").asString().equals("running")).toList(),
+        ifAnswered(client, "/v1/jobs")
+            .path("jobs")
+            .valueStream()
+            .filter(job -> job.path("state").asString().equals("running"))
+            .toList(),
         new TextTable()
             .column("job", job -> job.path("name").asString())
             .column("step", job -> job.path("step").asString("importing"))

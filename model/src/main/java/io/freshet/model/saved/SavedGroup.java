@@ -37,7 +37,8 @@ record SavedGroup(String name, boolean many, Map<Integer, String> fields) {
   /** Call this before a value is decoded, which takes room for each id up to its last. */
   void requireNamed(Fields saved) {
     int width = saved.width();
-    if (width > 0 && !fields.containsKey(width - 1)) {
+    // A list of children has its ledger as field 0.
+    if (width > 1 && !fields.containsKey(width - 1)) {
       throw new InvalidInputException("a saved value of " + name + " has a field without a name");
     }
   }

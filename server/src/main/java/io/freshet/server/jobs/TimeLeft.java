@@ -17,7 +17,7 @@ public final class TimeLeft {
   private record Look(long nanos, double share) {}
 
   /** The pace is counted from the older, which the newer replaces once it is a window old. */
-  private record Looks(Look older, Look newer) {}
+  private record Looks(Look older, Look newer, double lastShare) {}
 
   private final LongSupplier clock;
   private final Map<Object, Looks> byWork =
@@ -45,12 +45,12 @@ public final class TimeLeft {
   }
 
   private static Looks next(@Nullable Looks looks, Look now) {
-    if (looks == null || now.share() == 0 || now.share() < looks.newer().share() - SETBACK) {
-      return new Looks(now, now);
+    if (looks == null || now.share() == 0 || now.share() < looks.lastShare() - SETBACK) {
+      return new Looks(now, now, now.share());
     }
     return now.nanos() - looks.newer().nanos() > WINDOW_NANOS
-        ? new Looks(looks.newer(), now)
-        : looks;
+        ? new Looks(looks.newer(), now, now.share())
+        : new Looks(looks.older(), looks.newer(), now.share());
   }
 
   void forget(Object work) {

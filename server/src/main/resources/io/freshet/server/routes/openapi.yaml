@@ -783,15 +783,6 @@ paths:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
 
-  /v1/backup/restore/open:
-    put:
-      operationId: openRestored
-      summary: Lets a restored cluster answer queries.
-      x-roles: [admin]
-      responses:
-        "200": {$ref: "#/components/responses/Done"}
-        default: {$ref: "#/components/responses/Error"}
-
   /v1/backup/state:
     get:
       operationId: readBackupState

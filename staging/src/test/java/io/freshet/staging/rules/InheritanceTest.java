@@ -16,6 +16,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.saved.BlockReader;
 import io.freshet.model.saved.BlockWriter;
 import java.util.List;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -14,6 +14,7 @@ import io.freshet.model.config.Plan;
 import io.freshet.model.config.Transition;
 import io.freshet.model.saved.BlockReader;
 import io.freshet.model.saved.BlockWriter;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** A value is judged by the fields that its sender knew. */

@@ -22,6 +22,7 @@ import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Assertions;
 
 class RestoresTest {
   private static final List<Integer> GROUPS = List.of(CATALOG, MODERATION);

@@ -92,6 +92,33 @@ class BackupFolderTest {
   }
 
   @Test
+  void eachEarlierReleaseKeepsItsOwnPoints() throws Exception {
+    Path backup = Files.createDirectory(dir.resolve("backup"));
+    Path fourth = Files.createDirectory(backup.resolve("format-4"));
+    try (LocalCluster upgraded = start("upgraded")) {
+      Caller node = new Caller(upgraded.url(0));
+      String cluster = node.get("/v1/backup").json().get("cluster").asString();
+      copyThirdReleasesBackup(backup, cluster, Instant.EPOCH.toString());
+      copyBackup("0.4.0", fourth, cluster, Instant.now().minus(Duration.ofDays(5)).toString());
+      Map<String, String> ofThird = filesAtTheTop(backup);
+      Map<String, String> ofFourth = filesAtTheTop(fourth);
+
+      backUp(node, backup, 1);
+      assertThat(filesAtTheTop(backup)).isEqualTo(ofThird);
+      assertThat(node.command("restore", backup, "--list").out()).hasLineCount(4);
+
+      assertThat(node.command("backup", backup, "--keep-days=2").out()).contains("incremental");
+      assertThat(filesAtTheTop(backup))
+          .isEqualTo(Map.of("groups.yaml", ofFourth.get("groups.yaml")));
+      assertThat(filesAtTheTop(fourth)).isEqualTo(ofFourth);
+      assertThat(fourth.resolve("points")).doesNotExist();
+
+      assertThat(node.command("backup", backup, "--keep-days=0").out()).contains("incremental");
+      assertThat(filesAtTheTop(fourth)).doesNotContainKey("manifest.json");
+    }
+  }
+
+  @Test
   void earlierReleasesCommandGetsNoRowsToPutUnderItsOwnManifest() throws Exception {
     try (LocalCluster upgraded = start("upgraded")) {
       Caller node = new Caller(upgraded.url(0));
@@ -199,7 +226,12 @@ class BackupFolderTest {
 
   private static void copyThirdReleasesBackup(Path to, String cluster, String takenAt)
       throws IOException {
-    for (Path file : MoreFiles.listFiles(Path.of("src/test/resources/backups/0.3.0"))) {
+    copyBackup("0.3.0", to, cluster, takenAt);
+  }
+
+  private static void copyBackup(String release, Path to, String cluster, String takenAt)
+      throws IOException {
+    for (Path file : MoreFiles.listFiles(Path.of("src/test/resources/backups", release))) {
       Files.copy(file, to.resolve(file.getFileName()));
     }
     Path file = to.resolve("manifest.json");

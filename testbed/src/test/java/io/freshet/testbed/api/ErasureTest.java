@@ -345,7 +345,9 @@ class ErasureTest {
 
   private static byte[] expandBlocks(InputStream part) throws IOException {
     ByteArrayOutputStream plain = new ByteArrayOutputStream();
-    for (byte[] length; (length = part.readNBytes(Integer.BYTES)).length > 0; ) {
+    for (byte[] length = part.readNBytes(Integer.BYTES);
+        length.length > 0;
+        length = part.readNBytes(Integer.BYTES)) {
       plain.write(Block.expand(part.readNBytes(Ints.fromByteArray(length))));
     }
     return plain.toByteArray();

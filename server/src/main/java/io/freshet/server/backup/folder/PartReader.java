@@ -49,7 +49,9 @@ public final class PartReader {
   /** Gives each block's frame. */
   public void readBlocks(Taker<byte[]> taker) throws IOException, InterruptedException {
     try (HashingInputStream in = open()) {
-      for (byte[] head; (head = in.readNBytes(Integer.BYTES)).length == Integer.BYTES; ) {
+      for (byte[] head = in.readNBytes(Integer.BYTES);
+          head.length == Integer.BYTES;
+          head = in.readNBytes(Integer.BYTES)) {
         int length = Ints.fromByteArray(head);
         require(length > 0 && length <= Block.MAX_BYTES);
         taker.take(in.readNBytes(length));

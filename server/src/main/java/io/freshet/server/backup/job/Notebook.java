@@ -30,11 +30,12 @@ public final class Notebook {
 
   /** Also of what earlier jobs of the name have left. */
   void clear() throws InterruptedException {
-    for (List<Metadata.Entry> page;
-        !(page = Task.await(metadata.list(ofName, "", PAGE))).isEmpty(); ) {
+    List<Metadata.Entry> page;
+    do {
+      page = Task.await(metadata.list(ofName, "", PAGE));
       for (Metadata.Entry entry : page) {
         Task.await(metadata.delete(entry.key()));
       }
-    }
+    } while (!page.isEmpty());
   }
 }

@@ -55,8 +55,9 @@ public record PortionWriter(Backend backend, long version) implements Portion.Si
       try {
         changes.add(reader.read(text, 0, text.length));
       } catch (InvalidInputException e) {
-        refusals.add(
-            new String(text, 0, Math.min(text.length, 100), UTF_8) + "...: " + e.getMessage());
+        // The control group keeps this text, where no erasure reaches, so it ends before the value.
+        String start = new String(text, 0, Math.min(text.length, 100), UTF_8);
+        refusals.add(start.replaceFirst("(?s)\"fields\".*", "") + "...: " + e.getMessage());
       }
     }
     int lines = changes.size() + refusals.size();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds one restore point to a folder. */
@@ -117,9 +118,9 @@ public final class BackupRun {
     Location parts = backups.partsOfNext(before.formatOfRows());
     Optional<Manifest> base = whole.filter(last -> canAddTo(last, before));
     if (earlier != null && earlier.footing().equals(footing(backups, before, base))) {
-      Optional<Manifest> taken = copyRows(parts, before, base, earlier);
       // Another writer may have had the lock in between, and have cleared unnamed parts away.
-      return taken.isPresent() && Manifest.firstDamaged(parts, taken.get().allParts()).isEmpty()
+      Optional<Manifest> taken = copyRows(parts, before, base, earlier);
+      return taken.isPresent() && firstLost(parts, taken.get()).isEmpty()
           ? taken
           : Optional.empty();
     }
@@ -134,7 +135,23 @@ public final class BackupRun {
     Begun begun =
         new Begun(footing(backups, start, base), takenAt, start.fence(), start.shards(), state);
     cluster.remember(BEGUN, begun);
-    return copyRows(parts, start, base, begun);
+    Optional<Manifest> taken = copyRows(parts, start, base, begun);
+    Optional<Location> lost = taken.isPresent() ? firstLost(parts, taken.get()) : Optional.empty();
+    if (lost.isPresent()) {
+      throw new BackupException(
+          lost.get() + " was written, but is not there. Do all nodes have the same S3 endpoint?");
+    }
+    return taken;
+  }
+
+  /** Of the run's own parts in S3. Those on a disk were written by this process. */
+  private static Optional<Location> firstLost(Location parts, Manifest taken)
+      throws IOException, InterruptedException {
+    return Manifest.firstDamaged(
+        parts,
+        Stream.concat(taken.runs().getLast().stream(), taken.state().stream())
+            .filter(_ -> parts.path() == null)
+            .toList());
   }
 
   private static Footing footing(BackupFolder backups, Start start, Optional<Manifest> base) {
