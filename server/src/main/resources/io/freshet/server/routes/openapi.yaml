@@ -1428,6 +1428,7 @@ components:
       properties:
         level: {type: integer, description: The level whose formats the nodes write.}
         target_level: {type: integer, description: It is above `level` while an upgrade is unfinished.}
+        unfinished: {type: boolean}
         obstacles: {$ref: "#/components/schemas/Names"}
         nodes:
           type: array
