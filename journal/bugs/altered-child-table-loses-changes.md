@@ -33,3 +33,9 @@ Another model read the fix and found a hole, which a test confirmed. An id that 
 
 `PostgresAlterTest` holds the snapshot back, and also runs random transactions through rewrites. Seven of its first eight cases failed before the fix; the eighth alters a table that has one row for each item.
 `NormalisedSchemaTest` rewrites every kind of table on three nodes.
+
+## A second cause of torn transactions
+
+That test then failed once on a busy machine: a video had no parts. The stream writes children's own rows ahead of their items.
+A reading that pays a debt leaves out each child whose own row says that it has gone. So it could show a `DELETE` before the rest of its transaction, after any debt of a child table.
+The answer now waits until the stream has passed the own rows that it went by. `PostgresAlterTest` forces that order.

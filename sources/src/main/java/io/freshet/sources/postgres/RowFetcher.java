@@ -167,6 +167,10 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
       }
     }
     children.paying(families, payable).forEach(paid -> answers.put(paid.id(), () -> paid));
+    if (ChildHomes.areNeeded(table)) {
+      // The answers go by the children's own rows too, which are ahead of their items.
+      session.watermark.catchUp(reader.connection());
+    }
     List<Supplier<Change>> inOrder = new ArrayList<>();
     families.asked().forEach(id -> inOrder.add(requireNonNull(answers.get(id))));
     return filledUp(inOrder, debts.size());

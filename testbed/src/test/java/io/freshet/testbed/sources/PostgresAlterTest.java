@@ -3,12 +3,14 @@ package io.freshet.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.freshet.model.Change;
 import io.freshet.model.Gap;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +136,37 @@ class PostgresAlterTest extends PostgresFixture {
 
     rig.sources.resume("db").join();
     expectTheTables();
+  }
+
+  @Test
+  void childrenThatAreReadAgainShowNoDeleteAheadOfItsTransaction() throws InterruptedException {
+    sql("update offers set id = 777 where video_id = 'v1'");
+    awaitSlot();
+    rig.stop();
+    sql("insert into offers values (888, 'v1', 2)");
+    sql("alter table offers alter price type bigint");
+    CompletableFuture<Void> read = new CompletableFuture<>();
+    CompletableFuture<Void> ownRow =
+        rig.holdBack(change ->
+            change instanceof Change.Put put
+                && put.id().toString().endsWith("777")
+                && put.version().size() > 3
+                && read.complete(null));
+    startWithSnapshotHeld();
+    Rig.eventually(() -> assertThat(read).isDone());
+    Set<String> served = rig.watchServed("catalog", "offers");
+    CompletableFuture<Void> item = rig.holdBack(change -> change.group() == rig.group("catalog"));
+    rig.applied.clear();
+    sql("delete from offers where id = 777; update videos set name = '2' where id = 'v1'");
+    Rig.eventually(
+        () -> assertThat(List.copyOf(rig.applied)).anyMatch(Change.Remove.class::isInstance));
+    ownRow.complete(null);
+    Thread.sleep(500);
+    item.complete(null);
+
+    expectTitle("v1", "2");
+    rig.expect("v1", "offers", "{'price':[2]}");
+    assertThat(served).doesNotContain("v1 {'title':'1'} {'price':[2]}");
   }
 
   @Test
