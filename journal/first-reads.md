@@ -25,6 +25,8 @@ They were served without the new group a moment ago, so holding back new items w
 A child table of blocks promises more, and has a gap. That is now opened before the configuration is stored, and closes nothing until the group exists, so there is no moment between the two.
 It is an outage, so a cluster with items refuses the change unless the source states `on_gap`.
 
+A rollback first went round this rule. It gives the group its old id, which was noted as read, so items that had been blocked meanwhile were served. It now takes the same step as `config apply`.
+
 ## An empty topic
 
 Debezium fills its topics one after another, and sends nothing for an empty table. A time limit would be wrong for a large table that comes before it.

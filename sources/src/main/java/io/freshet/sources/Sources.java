@@ -105,10 +105,9 @@ public final class Sources implements AutoCloseable {
         Thread::startVirtualThread);
   }
 
-  /** Call it before a configuration is stored. It fails as {@link NewBlocks#openGaps} does. */
-  public CompletableFuture<?> prepareFor(@Nullable Configuration present, Configuration next) {
+  public NewBlocks newBlocksOf(Configuration next) {
     ClusterMap map = requireNonNull(view.map());
-    return new NewBlocks(staging, new SourceGaps(metadata), map, present, next).openGaps();
+    return new NewBlocks(staging, metadata, map, map.configuration(), next);
   }
 
   /** Contacts each source's server from here, and says what would keep it from working. */

@@ -3,6 +3,7 @@ package io.freshet.sources.postgres;
 import com.google.common.collect.Iterables;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Backoff;
@@ -40,9 +41,15 @@ final class Snapshot {
     // Each was opened before this epoch began.
     List<Gap> gaps =
         session.context.gaps().ofSource(session.activity.name()).stream()
-            .filter(gap -> !isOfBrokenTable(gap))
+            .filter(gap -> !isOfBrokenTable(gap) && !isOfComingTable(gap))
             .toList();
     if (session.holdsOnlyThisEpoch()) {
+      if (gaps.stream().anyMatch(FirstReads::isGap)) {
+        // A source that is brought back may find its slot, with all that it has missed.
+        try (Connection connection = session.connect()) {
+          session.watermark.catchUp(connection);
+        }
+      }
       // A snapshot of release 0.4.0 or earlier has left no such note.
       for (Table table : session.catalog.readable()) {
         noteRead(table);
@@ -84,6 +91,14 @@ final class Snapshot {
         }
       }
     }
+  }
+
+  /** Its group comes with the index that is being built. */
+  private boolean isOfComingTable(Gap gap) {
+    Configuration present = session.context.configuration();
+    return FirstReads.isGap(gap)
+        && present.building() != null
+        && present.group(gap.group()) == null;
   }
 
   private boolean isOfBrokenTable(Gap gap) {

@@ -11,9 +11,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What viewers get while the tables that can hide items are read for the first time. */
 @Timeout(300)
@@ -82,10 +85,64 @@ class FirstReadTest {
             .isEqualTo(200);
         assertThat(search(node).status()).isEqualTo(503);
         connection.commit();
-        await().atMost(Duration.ofMinutes(2)).until(() -> search(node).status() == 200);
+        patiently().until(() -> search(node).status() == 200);
         assertThat(idsIn(search(node))).containsExactly("free");
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackServesNoItemThatWasBlockedMeanwhile(boolean hasOwnSource, @TempDir Path folder)
+      throws IOException, SQLException {
+    try (PostgresServer postgres = PostgresServer.start("fsync=off")) {
+      postgres.execute(DATABASE, TABLES.replace("20000", "2"));
+      String url = postgres.url(DATABASE);
+      String without = YAML.replace("URL", url);
+      String table = "      - {table: blocks";
+      String source = "  other:\n    type: postgres\n    url: \"" + url + "\"\n    tables:\n";
+      String with = without.replace("#", "").replace(table, (hasOwnSource ? source : "") + table);
+      try (LocalCluster cluster =
+          LocalCluster.builder(folder).nodes(1).yaml(with).jvmOptions("-Xmx512m").start()) {
+        Caller node = new Caller(cluster.url(0));
+        patiently().until(() -> idsIn(search(node)).contains("free"));
+        removeBlocks(node, without);
+        for (String path : List.of("/v1/config/rollback/plan", "/v1/config/rollback")) {
+          assertThat(node.send("POST", path, "").body()).contains("on_gap: close");
+        }
+        assertThat(node.send("POST", "/v1/config/plan", with).body()).contains("on_gap: close");
+
+        String closing = with + "    on_gap: close\n";
+        assertThat(node.send("PUT", "/v1/config", closing).status()).isEqualTo(200);
+        patiently().until(() -> idsIn(search(node)).contains("free"));
+        removeBlocks(node, without);
+        postgres.execute(
+            DATABASE,
+            """
+            insert into blocks (video_id, region) select n, 'eu' from generate_series(1, 20000) n;
+            insert into blocks (video_id, region) values ('free', 'world')
+            """);
+        assertThat(node.send("POST", "/v1/config/rollback", "").status()).isEqualTo(200);
+        // The file without blocks stays in force until the second index is built.
+        patiently()
+            .pollInterval(Duration.ofMillis(1))
+            .until(() -> !node.get("/v1/config/change").body().contains("building"));
+        Caller.Answer answer;
+        do {
+          answer = search(node);
+          assertThat(idsIn(answer)).isEmpty();
+        } while (answer.status() != 200 || answer.json().has("stale_sources"));
+      }
+    }
+  }
+
+  private static void removeBlocks(Caller node, String yaml) {
+    assertThat(node.send("PUT", "/v1/config?reveal=true", yaml).status()).isEqualTo(200);
+    patiently().until(() -> node.get("/v1/config/change").body().contains("settled"));
+  }
+
+  private static ConditionFactory patiently() {
+    return await().atMost(Duration.ofMinutes(2));
   }
 
   private static Caller.Answer search(Caller node) {

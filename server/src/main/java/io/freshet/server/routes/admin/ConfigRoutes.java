@@ -23,12 +23,14 @@ import io.freshet.server.jobs.TimeLeft;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Permission;
 import io.freshet.sources.Sources;
+import io.freshet.sources.children.NewBlocks;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -76,12 +78,18 @@ public final class ConfigRoutes {
     return List.of(
         Route.get("/v1/config", _ -> completedFuture(schema(backend.configuration())))
             .allowAnyKey(),
-        Route.put("/v1/config", call -> confirmed(call, admitted(call)).thenCompose(this::install))
+        Route.put(
+                "/v1/config",
+                call ->
+                    confirmed(call, admitted(call))
+                        .thenCompose(this::prepared)
+                        .thenCompose(this::install))
             .taking("reveal"),
         Route.post(
                 "/v1/config/rollback",
                 call ->
                     confirmed(call, backend.rebuilds().planRollback())
+                        .thenCompose(this::prepared)
                         .thenCompose(plan -> notToBeRepeated(install(plan), plan)))
             .taking("reveal"),
         Route.post(
@@ -134,14 +142,25 @@ public final class ConfigRoutes {
   }
 
   private CompletableFuture<Plan> admit(Plan plan, Configuration given) {
-    Configuration present = backend.map().configuration();
-    return Sources.admit(present, given)
-        .thenCompose(_ -> backend.sources().prepareFor(present, plan.target()))
-        .thenApply(_ -> plan);
+    return Sources.admit(backend.map().configuration(), given).thenApply(_ -> plan);
+  }
+
+  private CompletableFuture<Plan> prepared(Plan plan) {
+    return forNewBlocks(plan, NewBlocks::openGaps);
+  }
+
+  /** A restore waits for every source by itself. */
+  private CompletableFuture<Plan> forNewBlocks(
+      Plan plan, Function<NewBlocks, CompletableFuture<?>> step) {
+    return backend.isClosed()
+        ? completedFuture(plan)
+        : step.apply(backend.sources().newBlocksOf(plan.target())).thenApply(_ -> plan);
   }
 
   private CompletableFuture<Reply> preview(Plan plan) {
-    return reveals(plan).thenApply(count -> outline(plan, false, count));
+    return forNewBlocks(plan, NewBlocks::check)
+        .thenCompose(this::reveals)
+        .thenApply(count -> outline(plan, false, count));
   }
 
   private CompletableFuture<Reveals.Count> reveals(Plan plan) {
