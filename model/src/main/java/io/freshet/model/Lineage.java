@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param refused the highest version that a tombstone has answered with {@code deleted}
  * @param ended the last writes of earlier lives that no later life's version has passed
  * @param formerItems in a child's own row, the items that it has left and that may still list it
+ * @param sent in the owner's cell that of its last delete; in any other, that of its snapshot's row
+ * @param rowAhead the digest of a snapshot's row that went with its item before the stream had
+ *     reached it; else 0
  */
 public record Lineage(
     Logged logged,
     @Nullable Life life,
     @Nullable Version refused,
     List<LastWrite> ended,
-    List<ItemId> formerItems) {
+    List<ItemId> formerItems, Sent sent, long rowAhead) {
   /** What an earlier life last wrote to a group that can hide. */
   public record LastWrite(Life life, Version version, boolean hides) {}
 
@@ -77,32 +80,42 @@ public record Lineage(
     }
   }
 
-  public static final Lineage NONE = new Lineage(Logged.NOTHING, null, null, List.of(), List.of());
+  public static final Lineage NONE = new Lineage(Logged.NOTHING, null, null, List.of(), List.of(), Sent.UNKNOWN, 0);
 
   private static final int HAS_LOGGED = 1;
   private static final int HAS_LIFE = 2;
   private static final int HAS_REFUSED = 4;
   private static final int HAS_ENDED = 8;
   private static final int HAS_FORMER_ITEMS = 64;
+  private static final int HAS_SENT = 128;
+  private static final int HAS_ROW_AHEAD = 256;
 
   public Lineage withLogged(Logged other) {
-    return new Lineage(other, life, refused, ended, formerItems);
+    return new Lineage(other, life, refused, ended, formerItems, sent, rowAhead);
   }
 
   public Lineage withLife(@Nullable Life other) {
-    return new Lineage(logged, other, refused, ended, formerItems);
+    return new Lineage(logged, other, refused, ended, formerItems, sent, rowAhead);
   }
 
   public Lineage withRefused(@Nullable Version other) {
-    return new Lineage(logged, life, other, ended, formerItems);
+    return new Lineage(logged, life, other, ended, formerItems, sent, rowAhead);
   }
 
   public Lineage withEnded(List<LastWrite> other) {
-    return new Lineage(logged, life, refused, other, formerItems);
+    return new Lineage(logged, life, refused, other, formerItems, sent, rowAhead);
   }
 
   public Lineage withFormerItems(List<ItemId> other) {
-    return new Lineage(logged, life, refused, ended, other);
+    return new Lineage(logged, life, refused, ended, other, sent, rowAhead);
+  }
+
+  public Lineage withSent(Sent other) {
+    return new Lineage(logged, life, refused, ended, formerItems, other, rowAhead);
+  }
+
+  public Lineage withRowAhead(long other) {
+    return new Lineage(logged, life, refused, ended, formerItems, sent, other);
   }
 
   /** Whether an earlier life's takedown binds the item, whatever the cell's own value says. */
@@ -123,7 +136,7 @@ public record Lineage(
         | (life != null ? HAS_LIFE : 0)
         | (refused != null ? HAS_REFUSED : 0)
         | (ended.isEmpty() ? 0 : HAS_ENDED)
-        | (formerItems.isEmpty() ? 0 : HAS_FORMER_ITEMS);
+        | (formerItems.isEmpty() ? 0 : HAS_FORMER_ITEMS) | (sent.equals(Sent.UNKNOWN) ? 0 : HAS_SENT) | (rowAhead != 0 ? HAS_ROW_AHEAD : 0);
   }
 
   void writeTo(ByteWriter out) {
@@ -149,6 +162,13 @@ public record Lineage(
       out.varint(formerItems.size());
       formerItems.forEach(item -> out.sized(item.utf8()));
     }
+    Version sending = sent.asList();
+    if (sending != null) {
+      sending.writeTo(out);
+    }
+    if (rowAhead != 0) {
+      out.varint(rowAhead);
+    }
   }
 
   static Lineage readFrom(ByteReader in) {
@@ -162,7 +182,7 @@ public record Lineage(
             : List.of(),
         (flags & HAS_FORMER_ITEMS) != 0
             ? Stream.generate(() -> ItemId.fromUtf8(in.sized())).limit(in.varint32()).toList()
-            : List.of());
+            : List.of(), Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null), (flags & HAS_ROW_AHEAD) != 0 ? in.varint() : 0);
   }
 
   private static LastWrite readLastWrite(ByteReader in) {

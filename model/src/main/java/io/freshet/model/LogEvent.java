@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param aheadUntil for a snapshot's row that may be ahead of the stream, a time after its reading:
  *     a change that is dated earlier may be older than the row, though it follows it. Else 0
  * @param images null unless several changes of its row may have this position
+ * @param sent known only for a delete, and for a row that was read beside the stream
  */
 public record LogEvent(
     Kind kind,
@@ -22,7 +23,7 @@ public record LogEvent(
     boolean opensStream,
     long epochMillis,
     long aheadUntil,
-    @Nullable Images images) {
+    @Nullable Images images, Sent sent) {
   /**
    * Digests of the row before and after a change. Each is 0 if there is no row.
    *
@@ -52,6 +53,7 @@ public record LogEvent(
   }
 
   private static final int HAS_IMAGES = 1 << 6;
+  private static final int HAS_SENT = 1 << 7;
   private static final Kind[] KINDS = Kind.values();
   private static final Numbering[] NUMBERINGS = Numbering.values();
 
@@ -62,7 +64,7 @@ public record LogEvent(
       long commit,
       boolean opensStream,
       long epochMillis) {
-    this(kind, numbering, position, commit, opensStream, epochMillis, 0, null);
+    this(kind, numbering, position, commit, opensStream, epochMillis, 0, null, Sent.UNKNOWN);
   }
 
   public boolean isOfSnapshot() {
@@ -70,16 +72,20 @@ public record LogEvent(
   }
 
   public LogEvent inEpoch(long millis) {
-    return new LogEvent(kind, numbering, position, commit, opensStream, millis, aheadUntil, images);
+    return new LogEvent(kind, numbering, position, commit, opensStream, millis, aheadUntil, images, sent);
   }
 
   @SuppressWarnings("EnumOrdinal")
   public void writeTo(ByteWriter out) {
     int flags = kind.ordinal() << 3 | numbering.ordinal() << 1 | (opensStream ? 1 : 0);
-    out.varint(images == null ? flags : flags | HAS_IMAGES);
+    Version sending = sent.asList();
+    out.varint(flags | (images == null ? 0 : HAS_IMAGES) | (sending == null ? 0 : HAS_SENT));
     out.varint(position).varint(commit).varint(epochMillis).varint(aheadUntil);
     if (images != null) {
       out.varint(images.before).varint(images.after).varint(images.followsAHole ? 1 : 0);
+    }
+    if (sending != null) {
+      sending.writeTo(out);
     }
   }
 
@@ -93,6 +99,6 @@ public record LogEvent(
         (flags & 1) != 0,
         in.varint(),
         in.varint(),
-        (flags & HAS_IMAGES) != 0 ? new Images(in.varint(), in.varint(), in.varint() != 0) : null);
+        (flags & HAS_IMAGES) != 0 ? new Images(in.varint(), in.varint(), in.varint() != 0) : null, Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null));
   }
 }

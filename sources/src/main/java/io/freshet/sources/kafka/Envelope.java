@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.LogEvent;
+import io.freshet.model.Sent;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
@@ -153,6 +154,19 @@ final class Envelope {
     return Math.max(
         began.sourceMillis() + (began.hasRoundedTime() ? 1000 : 0),
         LogPosition.count(payload, "ts_ms") + 1);
+  }
+
+  /** Whether it is a row of any snapshot but its connector's first. */
+  boolean isBesideStream(KafkaEvent event) {
+    return is("r") && (isOfIncrementalSnapshot() || aheadUntil(event) != 0);
+  }
+
+  Sent sent() {
+    String connector = text(payload.path("source").path("name"));
+    return new Sent(
+        Hashing.farmHashFingerprint64().hashUnencodedChars(connector).asInt() >>> 1,
+        LogPosition.count(payload, "ts_ms"),
+        inLog.reached(payload.path("source")));
   }
 
   /** For a change whose old row is whole, a snapshot's row with that content; else null. */

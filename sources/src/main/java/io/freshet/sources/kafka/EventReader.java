@@ -10,6 +10,7 @@ import io.freshet.model.Life;
 import io.freshet.model.LogEvent;
 import io.freshet.model.LogEvent.Kind;
 import io.freshet.model.LogEvent.Numbering;
+import io.freshet.model.Sent;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
@@ -211,7 +212,7 @@ final class EventReader {
               kindOf(envelope),
               numbering(envelope),
               envelope.aheadUntil(event),
-              envelope.images(event, changesId));
+              envelope.images(event, changesId), envelope.is("d") || envelope.isBesideStream(event) ? envelope.sent() : Sent.UNKNOWN);
       if (envelope.is("d")) {
         requireTrueId(envelope);
         // An old row that is not whole has a default there.
@@ -227,7 +228,7 @@ final class EventReader {
       Version version = version();
       life = values.life(document, schema);
       if (mapping.isDeleted(document)) {
-        log = log.isOfSnapshot() ? log : inLog.as(Kind.DELETE, log.numbering(), 0, log.images());
+        log = log.isOfSnapshot() ? log : inLog.as(Kind.DELETE, log.numbering(), 0, log.images(), envelope.sent());
         return removal(id, version);
       }
       Fields read = values.ofEnvelope(document, schema);

@@ -3,6 +3,7 @@ package io.freshet.sources.kafka;
 import static io.freshet.sources.kafka.Columns.text;
 
 import io.freshet.model.LogEvent;
+import io.freshet.model.Sent;
 import io.freshet.model.Version;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +24,7 @@ record LogPosition(
   static final LogPosition NONE = new LogPosition(0, Version.of(0), 0, false, false);
 
   private static final Pattern LAST_COMMIT = Pattern.compile("\\[\\s*(?:null|\"(\\d{1,18})\")");
+  private static final Pattern LAST_CHANGE = Pattern.compile("\"(\\d{1,18})\"\\s*]");
   private static final Pattern FILE_NUMBER = Pattern.compile("\\.(\\d{1,8})$");
 
   /** A file of the binary log ends with the first transaction past a gigabyte. */
@@ -65,6 +67,15 @@ record LogPosition(
         : 0;
   }
 
+  /** How far the stream had come. An incremental snapshot's row may say so only in its sequence. */
+  long reached(JsonNode source) {
+    if (position != 0 || commit != 0) {
+      return Math.max(position, commit);
+    }
+    Matcher change = LAST_CHANGE.matcher(text(source.path("sequence")));
+    return change.find() ? Long.parseLong(change.group(1)) : 0;
+  }
+
   boolean isInBinaryLog() {
     return version.size() > 1;
   }
@@ -73,7 +84,7 @@ record LogPosition(
       LogEvent.Kind kind,
       LogEvent.Numbering numbering,
       long aheadUntil,
-      LogEvent.@Nullable Images images) {
-    return new LogEvent(kind, numbering, position, commit, opensStream, 0, aheadUntil, images);
+      LogEvent.@Nullable Images images, Sent sent) {
+    return new LogEvent(kind, numbering, position, commit, opensStream, 0, aheadUntil, images, sent);
   }
 }

@@ -7,6 +7,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.sources.stream.Reading;
 import io.freshet.staging.rules.FieldEdits;
+import io.freshet.staging.rules.LogOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,6 +23,9 @@ final class WaitingChanges {
 
   /** Whether a row is the one that the cell holds, or is missing like it. */
   static boolean isContentOf(Cell cell, @Nullable Change row) {
+    if (LogOrder.hadRowAhead(cell)) {
+      return LogOrder.reachesRowAhead(cell, row);
+    }
     if (row == null || isRemoval(row)) {
       return row != null && !cell.hasRow();
     }

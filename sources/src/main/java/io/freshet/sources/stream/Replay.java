@@ -11,7 +11,9 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.Outcome;
+import io.freshet.model.LogEvent;
 import io.freshet.model.Row;
+import io.freshet.model.Sent;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.GroupSpec;
@@ -198,11 +200,12 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
         || !target.equals(attempt.letter().target())) {
       return false;
     }
+    LogEvent log = attempt.reading().event().log();
     return EarlyRows.wentWithItsItem(
         context.configuration(),
         requireNonNull(rows.get(target)),
         target.group(),
-        attempt.reading().event().inStream(),
+        attempt.reading().event().inStream(), log == null ? Sent.UNKNOWN : log.sent(),
         attempt.reading().change());
   }
 

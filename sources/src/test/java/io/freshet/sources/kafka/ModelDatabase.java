@@ -32,8 +32,9 @@ final class ModelDatabase {
 
   /**
    * @param value null in a tombstone
+   * @param deleted for an item's delete, its {@code born}; else 0
    */
-  record Message(String id, String value) {}
+  record Message(String id, String value, long deleted) {}
 
   private record Write(String table, String id, String op, Tuple row, long lsn, long millis) {}
 
@@ -285,9 +286,10 @@ final class ModelDatabase {
     if (op.equals("u") && brand != Brand.POSTGRES) {
       event.putObject("before").put("id", id).put("n", before.n()).put("born", before.born());
     }
-    topics.get(table).add(new Message(id, event.toString()));
+    long deleted = op.equals("d") && table.equals("items") ? row.born() : 0;
+    topics.get(table).add(new Message(id, event.toString(), deleted));
     if (op.equals("d")) {
-      topics.get(table).add(new Message(id, null));
+      topics.get(table).add(new Message(id, null, 0));
     }
   }
 

@@ -26,9 +26,11 @@ import io.freshet.staging.rules.WriteRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +105,9 @@ class ModelDatabaseTest {
     /** By id, the life for which another writer has last sent a note. */
     private final Map<String, Long> notes = new HashMap<>();
 
+    /** The {@code born} of each item whose delete has been staged. */
+    private final Set<Long> deleted = new HashSet<>();
+
     private long sequence;
 
     Run(Configuration configuration, Brand brand, String paths, Random random) {
@@ -171,6 +176,16 @@ class ModelDatabaseTest {
       Tuple item = database.rows.get("items" + id);
       boolean isNoted = item != null && notes.getOrDefault(id, 0L) == item.born();
       assertThat(valueOf(id, NOTE)).as("note").isEqualTo(isNoted ? item.born() : null);
+    }
+
+    /** Two tables' changes in one compressed entry have no order. */
+    private void checkStats(Message staged) {
+      deleted.add(staged.deleted());
+      if (database.brand != Brand.COMPRESSED && valueOf(staged.id(), 1) != null) {
+        assertThat((Long) row(staged.id()).cell(1).fields().get(1))
+            .as("a deleted item's stats")
+            .isNotIn(deleted);
+      }
     }
 
     private Row row(String id) {
@@ -330,6 +345,9 @@ class ModelDatabaseTest {
           assertThat(decision.outcome())
               .as(decision.reason())
               .isNotIn(Outcome.CONFLICT, Outcome.INVALID);
+          if (read.event().log() != null && read.event().inStream().hasSource()) {
+          checkStats(database.topics.get(table).get((int) read.event().inStream().offset()));
+          }
         }
       }
     }

@@ -4,7 +4,9 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.Marks;
+import io.freshet.model.Lineage;
 import io.freshet.model.Row;
+import io.freshet.model.Sent;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import java.util.List;
@@ -14,8 +16,17 @@ import org.jspecify.annotations.Nullable;
  * Topics have no order among each other, so a group's row for an id's next item may come before
  * that item's creation, or before the old item's delete. A row that its database made after the
  * delete is not the old item's. It waits on the tombstone, and the next item starts with it.
+ *
+ * <p>A snapshot's row that its connector sent before the delete is the old item's, whenever it was
+ * read. If the next item has a row, the stream brings it after that delete, and so after this one.
+ *
+ * @param deleteSent that of the delete against which rows are judged
  */
-public record EarlyRows(Step step) {
+public record EarlyRows(Step step, Sent deleteSent) {
+  EarlyRows(Step step) {
+    this(step, step.row().cell(step.configuration().owner()).marks().lineage().sent());
+  }
+
   /**
    * Whether the database made an event before it deleted the item, and the group, which is not the
    * owner, has had nothing since.
@@ -26,7 +37,7 @@ public record EarlyRows(Step step) {
       Configuration configuration,
       Row row,
       int group,
-      Change.@Nullable Place made,
+      Change.@Nullable Place made, Sent sent,
       @Nullable Change change) {
     Cell cell = row.cell(group);
     GroupSpec spec = configuration.group(group);
@@ -39,8 +50,8 @@ public record EarlyRows(Step step) {
       return false;
     }
     // A truncation sets that mark too, but only a delete leaves a cell that has nothing.
-    Change.Place delete = row.cell(configuration.owner()).marks().lastDelete();
-    return precedes(made, delete);
+    Marks owner = row.cell(configuration.owner()).marks();
+    return precedes(made, owner.lastDelete()) || (made != null && made.sourcePosition() == 0 && sent.isAtOrBefore(owner.lineage().sent()));
   }
 
   /** A takedown outlasts its item. What lets an item be served must not. */
@@ -62,7 +73,7 @@ public record EarlyRows(Step step) {
         && group != null
         && cell.hasRow()
         && cell.owed() == null
-        && precedes(madeAt(cell, lastDelete()), lastDelete())
+        && isFromBefore(cell, lastDelete())
         && approves(group, step.valueOf(cell))
         && !step.hidAtLastChange(cell);
   }
@@ -101,7 +112,7 @@ public record EarlyRows(Step step) {
     for (Cell cell : step.row().cells()) {
       if (isStated(cell)
           && !tombstones.isKept(cell)
-          && precedes(madeAt(cell, step.place()), step.place())
+          && isFromBefore(cell, step.place())
           && !outlasts(cell, step.place())) {
         row = new Inheritance(step).without(cell, row);
       }
@@ -124,15 +135,23 @@ public record EarlyRows(Step step) {
   }
 
   private boolean outlasts(Cell cell, Change.@Nullable Place delete) {
-    boolean mayBeReadLater =
-        delete != null
-            && delete.sourcePosition() != 0
-            && delete.sourceMillis() < LogOrder.aheadUntil(cell);
-    return (mayBeReadLater
-            || follows(madeAt(cell, delete), delete)
+    return ((follows(madeAt(cell, delete), delete) && !wasSentBefore(cell, delete))
             || new Lives(step).isOfNextItem(cell))
         && (cell.hasRow() || cell.owed() != null)
         && isStated(cell);
+  }
+
+  private boolean isFromBefore(Cell cell, Change.@Nullable Place delete) {
+    return precedes(madeAt(cell, delete), delete) || wasSentBefore(cell, delete);
+  }
+
+  /** The delete may be a copy. The row's own stream has then passed it, and brings nothing new. */
+  private boolean wasSentBefore(Cell cell, Change.@Nullable Place delete) {
+    Change.Place row = cell.marks().valueAt();
+    Lineage.Logged last = cell.marks().lineage().logged();
+    return row != null
+        && cell.marks().lineage().sent().isAtOrBefore(deleteSent)
+        && !(last.position() != 0 && mayFollow(row.madeAt(last.millis(), last.position()), delete));
   }
 
   /** Where a time is in whole seconds, a snapshot's position shows that a delete came later. */
@@ -146,7 +165,6 @@ public record EarlyRows(Step step) {
             && (row.hasRoundedTime() || delete.hasRoundedTime())
             && snapshot != 0
             && snapshot < delete.sourcePosition()
-            && LogOrder.aheadUntil(cell) == 0
         ? LogOrder.inLog(row, snapshot)
         : row;
   }

@@ -66,7 +66,7 @@ record Lives(Step step) {
     Life life = life();
     if (named != null && life != null) {
       if (life.isAfter(named)) {
-        return Decision.unchanged(Outcome.SUPERSEDED, owner().latest());
+        return ofEarlierItem(change);
       }
       if (named.isAfter(life) && (isKnown(life) || step.row().isDeleted())) {
         return begin(change, named);
@@ -84,6 +84,14 @@ record Lives(Step step) {
     }
     boolean isLearnt = !named.equals(life) && isPresent(change, decision);
     return isCreated || isLearnt ? inLife(named, decision) : decision;
+  }
+
+  /** It loses. But the log's delete still ends the rows that other tables had for that item. */
+  private Decision ofEarlierItem(Change change) {
+    Decision lost = Decision.unchanged(Outcome.SUPERSEDED, owner().latest());
+    boolean isLogged = change instanceof Change.Placed placed && placed.log() != null;
+    Row row = isLogged && change.stated().deletes() ? withinOneLife(change).row() : null;
+    return row == null || row.isDeleted() ? lost : with(lost, row);
   }
 
   private Decision begin(Change change, Life named) {

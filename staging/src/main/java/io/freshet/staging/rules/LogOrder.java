@@ -2,7 +2,10 @@ package io.freshet.staging.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
+import io.freshet.model.Fields;
+import io.freshet.model.Sent;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Place;
 import io.freshet.model.Lineage.Logged;
@@ -151,12 +154,17 @@ public final class LogOrder {
     // A column tells better than any position whether a snapshot's row includes the change.
     if (event.position() == 0 || (isByColumn() && event.kind() != Kind.DELETE)) {
       boolean isOfNextRow =
-          followsItsDelete || (event.position() != 0 && held.equals(marks.lastDelete()));
+          followsItsDelete || (event.position() != 0 && (held.equals(marks.lastDelete()) || wentWithItsItem()));
       return place.wasMadeAfter(held) || (isOfNextRow && held.liesBefore(place))
           ? Verdict.NEWER
           : Verdict.UNKNOWN;
     }
     return liesBefore(held) || wasCommittedBefore(held) ? Verdict.OLDER : Verdict.NEWER;
+  }
+
+  /** Whether the cell's last row was read beside the stream, and has ended with its item. */
+  private boolean wentWithItsItem() {
+    return cell.version() == null && marks.valueAt() != null && !marks.lineage().sent().equals(Sent.UNKNOWN);
   }
 
   /** Whether it follows a change of its row that has the same position. */
@@ -191,7 +199,7 @@ public final class LogOrder {
   }
 
   /** Whether it is of that transaction, and the insert has been staged first. */
-  private boolean wasWaitedFor() {
+  boolean wasWaitedFor() {
     return event.position() > last.position()
         && event.position() < last.commit()
         && place.liesBefore(held);
@@ -414,12 +422,33 @@ public final class LogOrder {
     Place held = until == 0 ? null : placeOf(cell);
     return held != null
             && !hasPosition(held)
-            && (cell.hasRow() || held.equals(cell.marks().lastDelete()))
+            && (cell.hasRow() || hadRowAhead(cell) || held.equals(cell.marks().lastDelete()))
         ? until
         : 0;
   }
 
-  /** The same once this event has made the cell so. A row that changes nothing is not ahead. */
+  /** Whether such a row went with its item. It was served, so no older one may follow it. */
+  public static boolean hadRowAhead(Cell cell) {
+    return cell.version() == null && cell.marks().lineage().rowAhead() != 0;
+  }
+
+  /** Whether a change has the content of that row. */
+  public static boolean reachesRowAhead(Cell cell, @Nullable Change change) {
+    return hadRowAhead(cell)
+        && (change instanceof Change.Put || change instanceof Change.Create)
+        && digest(((Change.Valued) change).fields()) == cell.marks().lineage().rowAhead();
+  }
+
+  /** It is stored, so it must not change. It is positive. */
+  static long digest(Fields row) {
+    return Hashing.farmHashFingerprint64().hashBytes(row.bytes()).asLong() >>> 15 | 1;
+  }
+
+  Sent sent() {
+    return event.sent();
+  }
+
+  /** {@link #aheadUntil} once this event has made the cell so. A row that changes nothing is not ahead. */
   long aheadUntilIn(Cell after) {
     if (!event.isOfSnapshot() || !place.isAt(placeOf(after))) {
       return last.aheadUntil();

@@ -11,6 +11,7 @@ import io.freshet.model.LogEvent;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
+import io.freshet.model.Sent;
 import io.freshet.model.Version;
 import io.freshet.staging.earlier.NewRows;
 import io.freshet.staging.rules.WriteRules.Decision;
@@ -52,7 +53,31 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     Version deletedAt =
         cell.group() == step.configuration().owner() ? step.row().deletedAt() : null;
     LogOrder order = new LogOrder(cell, deletedAt, place, log, holdsCell);
-    return new Places(step, order.place(), order).inLogOrder(change, cell, order);
+    Places places = new Places(step, order.place(), order);
+    return places.notingSent(change, places.inLogOrder(change, cell, order), order.sent());
+  }
+
+  /** Keeps what orders a snapshot's row against its item's delete, and against its own stream. */
+  private Decision notingSent(Change change, Decision decision, Sent sent) {
+    Row row = decision.row();
+    if (row == null) {
+      return decision;
+    }
+    Cell cell = row.cell(change.group());
+    Marks marks = cell.marks();
+    Lineage lineage = marks.lineage();
+    if (place.isAt(isOwner(cell) ? marks.lastDelete() : marks.valueAt())) {
+      lineage = lineage.withSent(marks.gone() ? Sent.UNKNOWN : sent);
+    }
+    if (cell.version() != null || LogOrder.reachesRowAhead(cell, change.stated())) {
+      lineage = lineage.withRowAhead(0);
+    }
+    return lineage.equals(marks.lineage()) ? decision : marked(decision, row, change, marks.withLineage(lineage));
+  }
+
+  /** The other groups' rows, as this step's delete finds them. */
+  private EarlyRows atDelete(Step found) {
+    return order == null ? new EarlyRows(found) : new EarlyRows(found, order.sent());
   }
 
   /** A delete whose time is not known came after its row's last change, perhaps just after. */
@@ -108,7 +133,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     if (step.row().isDeleted() || !change.stated().deletes()) {
       return decide(change);
     }
-    EarlyRows early = new EarlyRows(step);
+    EarlyRows early = atDelete(step);
     Decision decision = new Places(step.on(early.forDelete()), place, order).decide(change);
     Row row = decision.row();
     return row != null && row.isDeleted()
@@ -182,7 +207,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
             || Stream.of(place, order.placeInLog())
                 .anyMatch(made ->
                     EarlyRows.wentWithItsItem(
-                        step.configuration(), step.row(), change.group(), made, change.stated())));
+                        step.configuration(), step.row(), change.group(), made, order.sent(), change.stated())));
   }
 
   /** Whether a snapshot repeats what the stream has brought, or the other way round. */
@@ -307,7 +332,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
   private Decision overtaken(Change change, Change stated, Cell cell) {
     if (stated.deletes() && isNewsOfAnEarlierItem(cell)) {
       Row row = new Inheritance(step).withoutEarlierItem();
-      row = order == null ? row : new EarlyRows(step.on(row)).withoutEarlierRows();
+      row = order == null ? row : atDelete(step.on(row)).withoutEarlierRows();
       Marks marks = row.cell(cell.group()).marks().withLastDelete(place);
       Step ended = step.on(row.with(row.cell(cell.group()).withMarks(marks)));
       Row released =
@@ -342,7 +367,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     Marks marks = owner.marks();
     return !step.row().isDeleted()
         && (Inheritance.awaitsDelete(owner) || (order != null && place.sourcePosition() != 0))
-        && place.isBefore(marks.lastCreation())
+        && (place.isBefore(marks.lastCreation()) || (order != null && order.wasWaitedFor()))
         && !place.isCopyOf(marks.lastCreation())
         && !place.isAtOrBefore(marks.lastDelete())
         && !place.isCopyOf(marks.lastDelete());
