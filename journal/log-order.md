@@ -87,7 +87,7 @@ Two tables' changes in one entry have no order either. The rule for doubts holds
 - MySQL's snapshot is later than a delete only if its time is. That time is rounded down to a second.
 - A row is the old item's only if both time and position say so. Across a move only the time can.
 
-In doubt, another table's row now stays, since its own delete will end it. So a MySQL snapshot's row can show on an item that was deleted and inserted again in the snapshot's second, until its own topic is read.
+In doubt, another table's row then stayed, since its own delete would end it. [That guess has since been replaced](bugs/snapshot-shows-old-items-row.md) by the order in which the connector sent the two.
 
 ## The cost
 

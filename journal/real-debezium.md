@@ -49,5 +49,5 @@ It found these, all in the new code for 0.5.0:
 | A sweep kept a value for good, because its item's delete had changed its cell | `KafkaReloadTest.valueThatOutlivesItsItemDuringTheSweepIsStillWithdrawn` |
 | A MySQL snapshot's row landed on a new item that was made in the same second | `RoundedSnapshotTest` |
 
-One case is left. An incremental snapshot's row has Connect's time. If Debezium is over a second behind, the row looks later than its item's delete, and shows on the next item until its own delete is read.
+An incremental snapshot's row has Connect's time. If Debezium was over a second behind, the row looked later than its item's delete, and [showed on the next item](bugs/snapshot-shows-old-items-row.md).
 Its position would tell, but positions of two groups may be of different databases, and a wrong guess would lose the row for good. A `life` settles it.

@@ -1,9 +1,9 @@
 # snapshot-shows-old-items-row
 
-Status: open
+Status: a limit
 Rank: 2
 
-Unless both tables name a `life`, a new item can show the old item's row of another table around a Debezium snapshot or after compaction, until that row's own delete is read.
+Unless both tables name a `life`, a new item can show the old item's row of another table if the owner's delete event is lost or late, or nothing orders the two, until that row's own delete is read.
 
 ## Who found it, and how it showed
 
@@ -12,33 +12,45 @@ The run also truncates the tables, and loses deletes in its moves. The count is 
 
 ## The cause
 
-A snapshot's row does not say when it was inserted. Take an owner's row that a snapshot changes, and another table's row from before it, after which both topics are silent.
-Either the item was edited, and the other row is right, or it was deleted and inserted again, and Debezium has not sent the two deletes yet. The events are the same.
-To withhold the row, or to name its source, would do so for ever in the first case, after each edit that a snapshot mends on a quiet table.
-
-An incremental snapshot's row has Connect's time, and a lone tombstone has none. So neither shows whether the other table's row came before the delete.
+Another table's row was judged against the owner's delete by its time, and a snapshot's row has no exact one.
+A blocking or repeated snapshot is dated by its start, and an incremental one by Connect's clock. In doubt the row was kept, which was a guess.
 
 ## The fix
 
-There is none for a source without a `life`. If the row's delete is in its topic, the row goes within 5 seconds, or replies name its source. Only a delete that Debezium has not sent is missed in silence, like any other change that it holds back.
+**A snapshot's row that its connector sent before the delete ends with the item, whenever it was read.** If the next item has a row, it was inserted after the delete, so the stream will still bring it. A takedown binds as before.
 
-Two parts are mended. The owner's delete that came behind the snapshot's new item left no mark unless the old row was already there, so that row landed when it came later.
-And MySQL dates a snapshot in whole seconds, so a row that was staged before a delete of the same second outlasted it, though the positions showed their order. They now decide.
+`Sent` holds the connector's name, Connect's time and the stream's position, and all three must agree. Positions alone would mislead after a move of the database, or across two databases. Times alone would mislead for a copy of the delete.
 
-What is left is of two kinds:
+The ended row may have been the next item's, and may have been served on the old one. So its cell keeps a digest of it, and the row's changes wait in `BehindSnapshot` until they reach it. No older value is served.
+The next item does start without the row, as it did in the database. A reader who follows the id across both items can see the row, then none, then the row.
 
-| The owner's delete | Why the row shows |
+| Option for the row in doubt | Trouble |
 |---|---|
-| Is lost, or comes after the new item's row | The id's events did not arrive in order. This is the proof above. |
-| Comes in order, but a blocking, repeated or incremental snapshot may have read the other row after it, or the delete is a lone tombstone | In doubt the row is kept. That is a guess. |
+| Keep it (before) | A wrong answer, for good after MySQL's unlogged cascade |
+| Show the group as pending (not built) | After such a cascade no event ends the wait. A stalled stream has the same events, so both must show no row |
+| End it, and forget its content (not built) | The stream's older changes would be served after it |
+| **End it, and keep a digest** | Chosen. A first version let a second snapshot's equal row count as the stream's, and a read went back at seeds 249 and 406 |
 
-For a blocking or a repeated snapshot the guess could be avoided, since the other table's stream will bring either the row's delete or its insert. The group could be pending until then.
-That is not built. MySQL logs no cascade, so such a group could stay pending for good. Dropping the row instead would let a read go back, if it was the new item's.
+The stricter model also found two late deletes that ended nothing: one that names an older life, and one for which PostgreSQL's next insert had waited. Both are mended.
+
+## What is left
+
+Each case has two histories with the same events. In the first the row is the old item's. In the second it is right, and no later event would bring it back.
+
+| Case | First history | Second history |
+|---|---|---|
+| The owner's delete is lost, or comes after a snapshot's new item. The id's events did not arrive in order | The item was deleted and inserted again | The item was edited |
+| Compaction left only the delete's tombstone, which has no time and no position. The row is later than the owner's last change that was read | Row, delete, insert | Delete, row, insert |
+| Both changes are in one of MySQL's compressed transactions | Row, delete, insert | Delete, insert, row |
+| An incremental snapshot's row comes from another connector, whose log may be another | It was read before the delete, and sent late | It was read afterwards, and mends a lost insert |
+
+A blocking or repeated snapshot by another connector goes by its start, so there the clocks must agree.
 
 ## The test
 
-`SnapshotLivesTest` and `RoundedSnapshotTest` have the mended parts. With a `life` in each table, `ModelDatabaseTest` and `DebeziumRandomTest` allow no such read.
+`ModelDatabaseTest` now allows no item to show the stats of one whose delete event has been staged, except in compressed transactions. Without the fix, all ten other setups that lack a `life` in a table failed by seed 7.
+It also plays unlogged cascades. `SnapshotLivesTest` and `RoundedSnapshotTest` have the parts that were mended earlier.
 
 ## The cost
 
-An old item's counts show on the new one for that time.
+By the encoding, about 20 bytes for an id that Debezium has deleted, and for each row outside the owner's table whose last event is of a later snapshot.

@@ -21,7 +21,9 @@ public record Lineage(
     @Nullable Life life,
     @Nullable Version refused,
     List<LastWrite> ended,
-    List<ItemId> formerItems, Sent sent, long rowAhead) {
+    List<ItemId> formerItems,
+    Sent sent,
+    long rowAhead) {
   /** What an earlier life last wrote to a group that can hide. */
   public record LastWrite(Life life, Version version, boolean hides) {}
 
@@ -80,7 +82,8 @@ public record Lineage(
     }
   }
 
-  public static final Lineage NONE = new Lineage(Logged.NOTHING, null, null, List.of(), List.of(), Sent.UNKNOWN, 0);
+  public static final Lineage NONE =
+      new Lineage(Logged.NOTHING, null, null, List.of(), List.of(), Sent.UNKNOWN, 0);
 
   private static final int HAS_LOGGED = 1;
   private static final int HAS_LIFE = 2;
@@ -136,7 +139,9 @@ public record Lineage(
         | (life != null ? HAS_LIFE : 0)
         | (refused != null ? HAS_REFUSED : 0)
         | (ended.isEmpty() ? 0 : HAS_ENDED)
-        | (formerItems.isEmpty() ? 0 : HAS_FORMER_ITEMS) | (sent.equals(Sent.UNKNOWN) ? 0 : HAS_SENT) | (rowAhead != 0 ? HAS_ROW_AHEAD : 0);
+        | (formerItems.isEmpty() ? 0 : HAS_FORMER_ITEMS)
+        | (sent.equals(Sent.UNKNOWN) ? 0 : HAS_SENT)
+        | (rowAhead != 0 ? HAS_ROW_AHEAD : 0);
   }
 
   void writeTo(ByteWriter out) {
@@ -182,7 +187,9 @@ public record Lineage(
             : List.of(),
         (flags & HAS_FORMER_ITEMS) != 0
             ? Stream.generate(() -> ItemId.fromUtf8(in.sized())).limit(in.varint32()).toList()
-            : List.of(), Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null), (flags & HAS_ROW_AHEAD) != 0 ? in.varint() : 0);
+            : List.of(),
+        Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null),
+        (flags & HAS_ROW_AHEAD) != 0 ? in.varint() : 0);
   }
 
   private static LastWrite readLastWrite(ByteReader in) {

@@ -23,7 +23,8 @@ public record LogEvent(
     boolean opensStream,
     long epochMillis,
     long aheadUntil,
-    @Nullable Images images, Sent sent) {
+    @Nullable Images images,
+    Sent sent) {
   /**
    * Digests of the row before and after a change. Each is 0 if there is no row.
    *
@@ -72,7 +73,8 @@ public record LogEvent(
   }
 
   public LogEvent inEpoch(long millis) {
-    return new LogEvent(kind, numbering, position, commit, opensStream, millis, aheadUntil, images, sent);
+    return new LogEvent(
+        kind, numbering, position, commit, opensStream, millis, aheadUntil, images, sent);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -99,6 +101,7 @@ public record LogEvent(
         (flags & 1) != 0,
         in.varint(),
         in.varint(),
-        (flags & HAS_IMAGES) != 0 ? new Images(in.varint(), in.varint(), in.varint() != 0) : null, Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null));
+        (flags & HAS_IMAGES) != 0 ? new Images(in.varint(), in.varint(), in.varint() != 0) : null,
+        Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null));
   }
 }

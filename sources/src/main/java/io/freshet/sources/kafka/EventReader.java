@@ -212,7 +212,8 @@ final class EventReader {
               kindOf(envelope),
               numbering(envelope),
               envelope.aheadUntil(event),
-              envelope.images(event, changesId), envelope.is("d") || envelope.isBesideStream(event) ? envelope.sent() : Sent.UNKNOWN);
+              envelope.images(event, changesId),
+              envelope.is("d") || envelope.isBesideStream(event) ? envelope.sent() : Sent.UNKNOWN);
       if (envelope.is("d")) {
         requireTrueId(envelope);
         // An old row that is not whole has a default there.
@@ -228,7 +229,10 @@ final class EventReader {
       Version version = version();
       life = values.life(document, schema);
       if (mapping.isDeleted(document)) {
-        log = log.isOfSnapshot() ? log : inLog.as(Kind.DELETE, log.numbering(), 0, log.images(), envelope.sent());
+        log =
+            log.isOfSnapshot()
+                ? log
+                : inLog.as(Kind.DELETE, log.numbering(), 0, log.images(), envelope.sent());
         return removal(id, version);
       }
       Fields read = values.ofEnvelope(document, schema);

@@ -84,7 +84,9 @@ record LogPosition(
       LogEvent.Kind kind,
       LogEvent.Numbering numbering,
       long aheadUntil,
-      LogEvent.@Nullable Images images, Sent sent) {
-    return new LogEvent(kind, numbering, position, commit, opensStream, 0, aheadUntil, images, sent);
+      LogEvent.@Nullable Images images,
+      Sent sent) {
+    return new LogEvent(
+        kind, numbering, position, commit, opensStream, 0, aheadUntil, images, sent);
   }
 }

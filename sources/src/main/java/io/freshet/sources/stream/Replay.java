@@ -10,8 +10,8 @@ import com.google.common.collect.Table;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
-import io.freshet.model.Outcome;
 import io.freshet.model.LogEvent;
+import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Sent;
 import io.freshet.model.Version;
@@ -205,7 +205,8 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
         context.configuration(),
         requireNonNull(rows.get(target)),
         target.group(),
-        attempt.reading().event().inStream(), log == null ? Sent.UNKNOWN : log.sent(),
+        attempt.reading().event().inStream(),
+        log == null ? Sent.UNKNOWN : log.sent(),
         attempt.reading().change());
   }
 

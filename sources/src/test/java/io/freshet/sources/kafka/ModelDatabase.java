@@ -2,9 +2,11 @@ package io.freshet.sources.kafka;
 
 import io.freshet.model.json.Json;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -53,6 +55,8 @@ final class ModelDatabase {
   boolean hasLostEdits;
 
   final Brand brand;
+  private final boolean cascades;
+  private final Set<Write> unlogged = new HashSet<>();
   private final Random random;
 
   /** By the id whose rows each has locked. */
@@ -66,7 +70,11 @@ final class ModelDatabase {
   private long clock = 1_700_000_000_000L;
   private long n;
 
-  ModelDatabase(Brand brand, Random random) {
+  /**
+   * @param cascades whether an item's delete takes its stats without a word in the log
+   */
+  ModelDatabase(Brand brand, boolean cascades, Random random) {
+    this.cascades = cascades;
     this.brand = brand;
     this.random = random;
     IDS.forEach(this::write);
@@ -93,6 +101,9 @@ final class ModelDatabase {
     } else {
       if (stats != null) {
         add("stats", id, "d", stats);
+        if (cascades && choice == 5) {
+          unlogged.add(open.get(id).getLast());
+        }
       }
       if (choice == 5) {
         add("items", id, "d", item);
@@ -139,7 +150,10 @@ final class ModelDatabase {
       end += brand == Brand.MYSQL || brand == Brand.MARIADB ? 100 : 0;
       long position = brand == Brand.POSTGRES ? write.lsn() : end;
       long millis = brand == Brand.MARIADB ? write.millis() / 1000 * 1000 : clock;
-      log.add(new Entry(write, rows.get(write.table() + write.id()), position, lastCommit, millis));
+      if (!unlogged.remove(write)) {
+        log.add(
+            new Entry(write, rows.get(write.table() + write.id()), position, lastCommit, millis));
+      }
       rows.compute(write.table() + id, (_, _) -> write.op().equals("d") ? null : write.row());
     }
     lastCommit = end += 50;

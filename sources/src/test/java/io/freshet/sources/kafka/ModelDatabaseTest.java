@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -60,6 +61,17 @@ class ModelDatabaseTest {
   @ParameterizedTest
   @MethodSource("setups")
   void stagingEndsEqualToTheDatabaseAndNeverGoesBack(Brand brand, String paths) {
+    play(brand, paths, false);
+  }
+
+  /** Compaction is left out: with the item's delete, it would take the cascade's only trace. */
+  @ParameterizedTest
+  @CsvSource({"MYSQL, ''", "MYSQL, version: after.n", "MARIADB, ''"})
+  void unloggedCascadeLeavesNoRow(Brand brand, String paths) {
+    play(brand, paths, true);
+  }
+
+  private static void play(Brand brand, String paths, boolean cascades) {
     Configuration configuration =
         Configuration.parse(
             """
@@ -74,7 +86,7 @@ class ModelDatabaseTest {
             """
                 .formatted(paths, paths.equals(OWNERS_LIFE) ? "" : paths));
     for (int seed = 0; seed < SEEDS; seed++) {
-      Run run = new Run(configuration, brand, paths, new Random(seed));
+      Run run = new Run(configuration, brand, paths, cascades, new Random(seed));
       try {
         run.play();
       } catch (AssertionError | RuntimeException e) {
@@ -96,6 +108,7 @@ class ModelDatabaseTest {
 
     private final Configuration configuration;
     private final String paths;
+    private final boolean cascades;
     private final Random random;
     private final ModelDatabase database;
     private final List<Reader> readers;
@@ -110,16 +123,17 @@ class ModelDatabaseTest {
 
     private long sequence;
 
-    Run(Configuration configuration, Brand brand, String paths, Random random) {
+    Run(Configuration configuration, Brand brand, String paths, boolean cascades, Random random) {
+      this.cascades = cascades;
       this.configuration = configuration;
       this.paths = paths;
       this.random = random;
-      database = new ModelDatabase(brand, random);
+      database = new ModelDatabase(brand, cascades, random);
       readers = TABLES.stream().map(Reader::new).toList();
     }
 
     void play() {
-      boolean compacts = random.nextBoolean();
+      boolean compacts = random.nextBoolean() && !cascades;
       for (int step = 0; step < 150; step++) {
         Reader reader = readers.get(random.nextInt(2));
         switch (random.nextInt(40)) {
@@ -346,7 +360,7 @@ class ModelDatabaseTest {
               .as(decision.reason())
               .isNotIn(Outcome.CONFLICT, Outcome.INVALID);
           if (read.event().log() != null && read.event().inStream().hasSource()) {
-          checkStats(database.topics.get(table).get((int) read.event().inStream().offset()));
+            checkStats(database.topics.get(table).get((int) read.event().inStream().offset()));
           }
         }
       }

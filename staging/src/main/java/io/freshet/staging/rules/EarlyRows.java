@@ -3,8 +3,8 @@ package io.freshet.staging.rules;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
-import io.freshet.model.Marks;
 import io.freshet.model.Lineage;
+import io.freshet.model.Marks;
 import io.freshet.model.Row;
 import io.freshet.model.Sent;
 import io.freshet.model.config.Configuration;
@@ -37,7 +37,8 @@ public record EarlyRows(Step step, Sent deleteSent) {
       Configuration configuration,
       Row row,
       int group,
-      Change.@Nullable Place made, Sent sent,
+      Change.@Nullable Place made,
+      Sent sent,
       @Nullable Change change) {
     Cell cell = row.cell(group);
     GroupSpec spec = configuration.group(group);
@@ -51,7 +52,10 @@ public record EarlyRows(Step step, Sent deleteSent) {
     }
     // A truncation sets that mark too, but only a delete leaves a cell that has nothing.
     Marks owner = row.cell(configuration.owner()).marks();
-    return precedes(made, owner.lastDelete()) || (made != null && made.sourcePosition() == 0 && sent.isAtOrBefore(owner.lineage().sent()));
+    return precedes(made, owner.lastDelete())
+        || (made != null
+            && made.sourcePosition() == 0
+            && sent.isAtOrBefore(owner.lineage().sent()));
   }
 
   /** A takedown outlasts its item. What lets an item be served must not. */

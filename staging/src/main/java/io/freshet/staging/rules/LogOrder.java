@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
-import io.freshet.model.Fields;
-import io.freshet.model.Sent;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Place;
+import io.freshet.model.Fields;
 import io.freshet.model.Lineage.Logged;
 import io.freshet.model.LogEvent;
 import io.freshet.model.LogEvent.Kind;
 import io.freshet.model.LogEvent.Numbering;
 import io.freshet.model.Marks;
+import io.freshet.model.Sent;
 import io.freshet.model.Version;
 import io.freshet.model.json.VersionJson;
 import io.freshet.staging.earlier.NewRows;
@@ -154,7 +154,8 @@ public final class LogOrder {
     // A column tells better than any position whether a snapshot's row includes the change.
     if (event.position() == 0 || (isByColumn() && event.kind() != Kind.DELETE)) {
       boolean isOfNextRow =
-          followsItsDelete || (event.position() != 0 && (held.equals(marks.lastDelete()) || wentWithItsItem()));
+          followsItsDelete
+              || (event.position() != 0 && (held.equals(marks.lastDelete()) || wentWithItsItem()));
       return place.wasMadeAfter(held) || (isOfNextRow && held.liesBefore(place))
           ? Verdict.NEWER
           : Verdict.UNKNOWN;
@@ -164,7 +165,9 @@ public final class LogOrder {
 
   /** Whether the cell's last row was read beside the stream, and has ended with its item. */
   private boolean wentWithItsItem() {
-    return cell.version() == null && marks.valueAt() != null && !marks.lineage().sent().equals(Sent.UNKNOWN);
+    return cell.version() == null
+        && marks.valueAt() != null
+        && !marks.lineage().sent().equals(Sent.UNKNOWN);
   }
 
   /** Whether it follows a change of its row that has the same position. */
@@ -419,10 +422,13 @@ public final class LogOrder {
    */
   public static long aheadUntil(Cell cell) {
     long until = cell.marks().lineage().logged().aheadUntil();
+    if (hadRowAhead(cell)) {
+      return until;
+    }
     Place held = until == 0 ? null : placeOf(cell);
     return held != null
             && !hasPosition(held)
-            && (cell.hasRow() || hadRowAhead(cell) || held.equals(cell.marks().lastDelete()))
+            && (cell.hasRow() || held.equals(cell.marks().lastDelete()))
         ? until
         : 0;
   }
@@ -448,7 +454,10 @@ public final class LogOrder {
     return event.sent();
   }
 
-  /** {@link #aheadUntil} once this event has made the cell so. A row that changes nothing is not ahead. */
+  /**
+   * {@link #aheadUntil} once this event has made the cell so. A row that changes nothing is not
+   * ahead.
+   */
   long aheadUntilIn(Cell after) {
     if (!event.isOfSnapshot() || !place.isAt(placeOf(after))) {
       return last.aheadUntil();

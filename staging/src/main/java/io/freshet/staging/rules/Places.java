@@ -69,10 +69,13 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     if (place.isAt(isOwner(cell) ? marks.lastDelete() : marks.valueAt())) {
       lineage = lineage.withSent(marks.gone() ? Sent.UNKNOWN : sent);
     }
-    if (cell.version() != null || LogOrder.reachesRowAhead(cell, change.stated())) {
+    if (cell.version() != null
+        || (place.sourcePosition() != 0 && LogOrder.reachesRowAhead(cell, change.stated()))) {
       lineage = lineage.withRowAhead(0);
     }
-    return lineage.equals(marks.lineage()) ? decision : marked(decision, row, change, marks.withLineage(lineage));
+    return lineage.equals(marks.lineage())
+        ? decision
+        : marked(decision, row, change, marks.withLineage(lineage));
   }
 
   /** The other groups' rows, as this step's delete finds them. */
@@ -207,7 +210,12 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
             || Stream.of(place, order.placeInLog())
                 .anyMatch(made ->
                     EarlyRows.wentWithItsItem(
-                        step.configuration(), step.row(), change.group(), made, order.sent(), change.stated())));
+                        step.configuration(),
+                        step.row(),
+                        change.group(),
+                        made,
+                        order.sent(),
+                        change.stated())));
   }
 
   /** Whether a snapshot repeats what the stream has brought, or the other way round. */
