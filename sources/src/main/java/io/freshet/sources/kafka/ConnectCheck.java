@@ -78,17 +78,20 @@ final class ConnectCheck {
     return true;
   }
 
-  /** PostgreSQL's connector dates an offset in microseconds, and MySQL's in seconds. */
+  /**
+   * PostgreSQL's connector dates an offset in microseconds, and MySQL's in seconds. Only the log's
+   * events have a server's id, and one of the snapshot's own second may be from before it.
+   */
   private static boolean isPast(JsonNode offset, Snapshot snapshot) {
     long taken = snapshot.last().place().sourceMillis();
-    boolean isWithinASnapshot =
-        !offset.path("snapshot").asString("false").equals("false")
-            && !offset.path("snapshot_completed").asBoolean(false)
-            && !offset.path("last_snapshot_record").asBoolean(false);
-    return !isWithinASnapshot
+    boolean endsASnapshot =
+        offset.path("snapshot_completed").asBoolean(false)
+            || offset.path("last_snapshot_record").asBoolean(false);
+    boolean isOfTheLog = !endsASnapshot && offset.path("server_id").asLong(0) != 0;
+    return (endsASnapshot || offset.path("snapshot").asString("false").equals("false"))
         && taken != 0
         && (offset.path("ts_usec").asLong(-1) >= taken * 1000
-            || offset.path("ts_sec").asLong(-1) >= taken / 1000);
+            || offset.path("ts_sec").asLong(-1) >= taken / 1000 + (isOfTheLog ? 1 : 0));
   }
 
   private static List<Connector> writersOf(String topic, List<Connector> all) {

@@ -106,6 +106,9 @@ class KafkaReloadTest extends KafkaFixture {
       Rig.eventually(() -> assertThat(asked).hasValueGreaterThan(6));
       offset.set("{'ts_usec':1002000,'snapshot':'INITIAL','snapshot_completed':false}");
       Rig.eventually(() -> assertThat(asked).hasValueGreaterThan(12));
+      // The signal that asks for a snapshot is often of the snapshot's own second.
+      offset.set("{'ts_sec':1,'server_id':7}");
+      Rig.eventually(() -> assertThat(asked).hasValueGreaterThan(16));
       assertThat(rig.sources.wholeAsOfNanos()).isEmpty();
       row(1, "true", "late");
       producer.flush();
