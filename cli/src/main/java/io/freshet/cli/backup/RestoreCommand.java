@@ -17,7 +17,6 @@ import io.freshet.server.backup.restore.RestoreJob;
 import io.freshet.server.backup.restore.RestoreOrder;
 import io.freshet.server.backup.restore.RestoreState;
 import io.freshet.server.backup.take.BackupState;
-import io.freshet.server.http.Bodies;
 import io.freshet.server.security.Keys;
 import io.freshet.storage.Location;
 import java.io.IOException;
@@ -111,14 +110,17 @@ public final class RestoreCommand extends RemoteCommand {
   }
 
   private static RestoreState stateOf(FreshetClient client) {
-    JsonNode state =
-        client
-            .find(Request.of("GET", "/v1/backup/restore"))
-            .filter(found -> found.has("configuration"))
-            .orElseThrow(() ->
-                new InvalidInputException(
-                    "this cluster is of an earlier release; restore with that release's own command"));
-    return Bodies.MAPPER.treeToValue(state, RestoreState.class);
+    try {
+      return Calls.read(
+          client,
+          Request.of("GET", "/v1/backup/restore").with("format", Manifest.FORMAT),
+          RestoreState.class);
+    } catch (FreshetException e) {
+      throw e.code().equals("invalid") || e.code().equals("not_found")
+          ? new InvalidInputException(
+              "this cluster is of another release; restore with that release's own command")
+          : e;
+    }
   }
 
   private void requireClosedIfAsked(boolean isClosed) {

@@ -724,6 +724,8 @@ paths:
       operationId: readRestore
       summary: The point that this cluster is restored from, whether all of it is loaded, whether the cluster is closed, and its configuration's version.
       x-roles: [admin]
+      parameters:
+        - {name: format, in: query, required: true, schema: {type: integer}, description: The newest format of backup that the caller reads.}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}

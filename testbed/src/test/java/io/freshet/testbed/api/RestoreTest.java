@@ -10,6 +10,7 @@ import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
 import io.freshet.model.json.Json;
+import io.freshet.server.backup.restore.RestoreJob;
 import io.freshet.server.backup.restore.RestoreOrder;
 import io.freshet.server.http.Bodies;
 import io.freshet.testbed.sources.JsonServer;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A backup that exits 0 can be restored, and the cluster answers no query until it is whole. */
 @Timeout(300)
@@ -137,7 +139,7 @@ class RestoreTest {
             .atMost(Duration.ofSeconds(90))
             .until(() ->
                 restore.isDone()
-                    || node.get("/v1/backup/restore").json().get("loaded").asBoolean());
+                    || node.get("/v1/backup/restore?format=5").json().get("loaded").asBoolean());
         assertThat(restore.getNow(null)).isNull();
         assertClosed(node);
         assertThat(node.command("backup", dir.resolve("half")).err())
@@ -198,7 +200,10 @@ class RestoreTest {
             .atMost(Duration.ofSeconds(90))
             .until(() ->
                 restore.isDone()
-                    || node.get("/v1/backup/restore").json().path("loaded").asBoolean(false));
+                    || node.get("/v1/backup/restore?format=5")
+                        .json()
+                        .path("loaded")
+                        .asBoolean(false));
         assertThat(node.get("/v1/backup/restore/catch-up").body()).contains("group tags");
         assertClosed(node);
         works.set(true);
@@ -429,6 +434,34 @@ class RestoreTest {
         .atMost(Duration.ofSeconds(90))
         .until(() -> command.isDone() || told.toString().contains(words));
     assertThat(told.toString()).contains(words);
+  }
+
+  @Test
+  void cancelledRestoreLeavesTheClusterClosedUntilAnotherRun() throws Exception {
+    Path backup = Path.of("src/test/resources/backups/0.4.0");
+    String yaml = Files.readString(backup.resolve("groups.yaml"));
+    JsonNode manifest = Json.MAPPER.readTree(backup.resolve("manifest.json"));
+    try (LocalCluster fresh = start("new", yaml)) {
+      Caller node = new Caller(fresh.url(0));
+      beginRestore(
+          fresh,
+          manifest.get("cluster").asString() + " " + manifest.get("takenAt").asString(),
+          yaml);
+      await()
+          .atMost(Duration.ofSeconds(90))
+          .untilAsserted(
+              () -> assertThat(node.command("status").out()).contains(RestoreJob.TAKING_PARTS));
+
+      assertThat(node.command("jobs", "cancel", "restore").exitCode()).isZero();
+      await()
+          .atMost(Duration.ofSeconds(90))
+          .until(() -> node.get("/v1/backup/jobs/restore").body().contains("was cancelled"));
+      assertClosed(node);
+
+      assertThat(node.command("restore", backup).exitCode()).isZero();
+      assertThat(node.get("/v1/items/a").body()).contains("newer");
+      assertThat(node.get("/v1/jobs/restore").body()).contains("done");
+    }
   }
 
   @Test

@@ -66,7 +66,7 @@ class BackupJobsTest {
 
         write(client, 0, DOWN, _ -> "'group':'moderation','version':1,'fields':{'state':'down'}");
         write(client, DOWN, 2 * DOWN, _ -> "'delete':true,'version':2");
-        Process next = launch(s3, old, "backup");
+        Process next = launch(s3, old, "backup", BACKUP);
         assertThat(new String(next.getInputStream().readAllBytes(), UTF_8))
             .contains("An incremental backup of 200 changes")
             .doesNotContain("pass through");
@@ -87,6 +87,14 @@ class BackupJobsTest {
               .as("item %d", item)
               .isEqualTo(item < 2 * DOWN ? Optional.empty() : Optional.of(blob(item).hashCode()));
         }
+
+        // Each of these shards is larger than one part.
+        Process last = launch(s3, fresh, "backup", "s3://quill/large");
+        assertThat(new String(last.getInputStream().readAllBytes(), UTF_8))
+            .contains("A full backup of 4,100 changes");
+        assertThat(s3.objects("large/"))
+            .filteredOn(file -> file.key().endsWith(".rows"))
+            .hasSize(4);
       }
     }
   }
@@ -97,7 +105,7 @@ class BackupJobsTest {
       throws Exception {
     Request job = Request.of("GET", "/v1/jobs/%s", name);
     Request stored = Request.of("GET", "/v1/backup/jobs/%s", name);
-    Process command = launch(s3, cluster, verb);
+    Process command = launch(s3, cluster, verb, BACKUP);
     try (FreshetClient client = clientOf(cluster)) {
       await()
           .pollInterval(Duration.ofMillis(20))
@@ -169,7 +177,8 @@ class BackupJobsTest {
     }
   }
 
-  private Process launch(S3Server s3, LocalCluster cluster, String verb) throws IOException {
+  private Process launch(S3Server s3, LocalCluster cluster, String verb, String folder)
+      throws IOException {
     Map<String, String> settings =
         Map.of(
             "AWS_ENDPOINT_URL",
@@ -178,7 +187,7 @@ class BackupJobsTest {
             S3Server.KEY,
             "AWS_SECRET_ACCESS_KEY",
             S3Server.SECRET);
-    return S3Server.command(dir, settings, String.join(",", cluster.urls()), verb, BACKUP)
+    return S3Server.command(dir, settings, String.join(",", cluster.urls()), verb, folder)
         .redirectErrorStream(true)
         .start();
   }

@@ -88,13 +88,17 @@ public final class BackupRoutes {
     return blocking(() -> exporter.state(from));
   }
 
-  private CompletableFuture<Reply> rows(Call call) {
-    // An earlier release's command would find no lines here, and store a point without rows.
+  /** An earlier release's command would find no lines in a page, and store a point without rows. */
+  static void requirePresentFormat(Call call) {
     if (call.number("format", 1, 1, Integer.MAX_VALUE) < Manifest.FORMAT) {
       throw new InvalidInputException(
           "this cluster's backups are of format %1$d, which an earlier release cannot restore; upgrade the freshet command. Another program adds the parameter format=%1$d"
               .formatted(Manifest.FORMAT));
     }
+  }
+
+  private CompletableFuture<Reply> rows(Call call) {
+    requirePresentFormat(call);
     int shards = call.number("shards", backend.map().shards().size(), 1, Integer.MAX_VALUE);
     int shard = call.number("shard", 0, 0, shards - 1);
     Export export =

@@ -63,7 +63,7 @@ public final class RestoreRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/v1/backup/restore", _ -> blocking(() -> RestoreState.read(backend))),
+        Route.get("/v1/backup/restore", this::progress).taking("format"),
         Route.put("/v1/backup/restore", call -> withBody(call, Submission.class, this::submit)),
         Route.put("/v1/backup/restore/rows", this::rows).taking("configuration"),
         Route.put("/v1/backup/restore/parts", this::parts).taking("configuration"),
@@ -75,6 +75,11 @@ public final class RestoreRoutes {
       Call call, Class<T> type, Handler<T> handler) {
     return call.body(MAX_BODY_BYTES)
         .thenCompose(body -> blocking(() -> handler.handle(Bodies.read(body, type))));
+  }
+
+  private CompletableFuture<Reply> progress(Call call) {
+    BackupRoutes.requirePresentFormat(call);
+    return blocking(() -> RestoreState.read(backend));
   }
 
   private StoredJob submit(Submission given) throws InterruptedException {

@@ -153,7 +153,9 @@ public final class JobRoutes {
             : ReloadToken.read(backend.map(), report.reload()).write(backend.map()),
         Instant.now(),
         report.error() == null ? null : Ascii.truncate(report.error(), MAX_TEXT_CHARS, "..."),
-        report.step() == null ? null : Ascii.truncate(report.step(), MAX_TEXT_CHARS, "..."),
+        report.step() == null || Boolean.TRUE.equals(report.done())
+            ? null
+            : Ascii.truncate(report.step(), MAX_TEXT_CHARS, "..."),
         null);
   }
 
