@@ -22,8 +22,13 @@ Hidden items, bound keys and times of serving had been tested only without fault
 
 - [A second hop was absent while the first was pending](bugs/second-hop-absent-while-first-is-pending.md), in the first run, with no fault. Only a reader of hidden items could see that state here.
 - [A slow clock beside a dead node held the time, with no mark](bugs/slow-clock-holds-the-time-unmarked.md).
+- In `crash-in-move`, [erasure missed the entries kept for a copy](bugs/erasure-misses-entries-kept-for-a-copy.md), and [changed a table of statistics that was in use](bugs/erasure-changes-a-table-in-use.md).
 
-The checker was wrong once. It held a record of the feed to one step, and 11 findings in `crash-in-split` had an item of one step with the network of a later one.
+A wrong guess was that a node keeps an index which was moved off it while it was down. `LeftoverIndexTest` passed with no fix, since a node starts from the map that it had saved.
+
+The checker was wrong twice. It searched the disk of a drained and stopped node, which has left the cluster and is outside the promise. That disk is now searched only in the end, when the node is back.
+
+It also held a record of the feed to one step, and 11 findings in `crash-in-split` had an item of one step with the network of a later one.
 The feed reads the parents after the rows, and promises only what was acknowledged before the request. Each of the two must now fit a step by itself. A search must still fit one step whole.
 
 ## Planted bugs
@@ -35,3 +40,4 @@ The feed reads the parents after the rows, and promises only what was acknowledg
 | A search with facets ignores the key's filter | 96 |
 | Each gateway serves by its own clock | 105 |
 | Erasure keeps the Raft log, and does not wait for a silent node | 28 |
+| Erasure rewrites neither indexes nor stores | 36, all in indexes. So in a short run the search proves little about the stores, which `ErasureTest` reads by their keys |

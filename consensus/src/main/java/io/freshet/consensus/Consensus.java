@@ -409,6 +409,10 @@ public final class Consensus {
    * @return says, on the loop, whether they are gone
    */
   public BooleanSupplier beginLogAnew() {
-    return log.beginAnew();
+    BooleanSupplier isNew = log.beginAnew();
+    // These end by themselves. Ending one now would send a member's copy back to its start.
+    List<String> overflows = List.copyOf(services.overflowFolders());
+    return () ->
+        isNew.getAsBoolean() && Collections.disjoint(overflows, services.overflowFolders());
   }
 }

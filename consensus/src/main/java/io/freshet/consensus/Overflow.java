@@ -11,6 +11,7 @@ import io.freshet.runtime.Disk;
 import io.freshet.runtime.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Overflow {
   private static final String FOLDER = "raft/overflow";
   private static final int IDLE_TICKS = 300;
+  private static final Duration AFTER_FAILED_DELETE = Duration.ofSeconds(10);
 
   /** A run of entries in a file, by the index before its first. */
   private record Chunk(int previousTerm, int checksum) {}
@@ -68,6 +70,7 @@ final class Overflow {
       end();
       start = copied;
       folder = FOLDER + "/" + group + "." + services.loop().nanoTime();
+      services.overflowFolders().add(folder);
       tail.setPreviousIndex(copied.getIndex()).setPreviousTerm(copied.getTerm());
     }
     readers.add(reader);
@@ -180,14 +183,19 @@ final class Overflow {
     return append;
   }
 
+  private void delete(String ended) {
+    Outcomes.handle(
+        services.loop(),
+        services.overflowWorker().run(() -> services.env().disk().delete(ended)),
+        _ -> services.overflowFolders().remove(ended),
+        _ -> services.loop().schedule(AFTER_FAILED_DELETE, () -> delete(ended)));
+  }
+
   void end() {
     if (!chunks.isEmpty()) {
-      String ended = folder;
-      Outcomes.handle(
-          services.loop(),
-          services.overflowWorker().run(() -> services.env().disk().delete(ended)),
-          _ -> {},
-          _ -> {});
+      delete(folder);
+    } else if (start != null) {
+      services.overflowFolders().remove(folder);
     }
     start = null;
     readers.clear();

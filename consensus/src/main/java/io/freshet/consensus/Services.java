@@ -4,8 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
+import java.util.HashSet;
+import java.util.Set;
 
-/** What all the replicas of a node share. */
+/**
+ * What all the replicas of a node share.
+ *
+ * @param overflowFolders those that are in use, or have yet to be deleted
+ */
 record Services(
     Environment env,
     Limits limits,
@@ -16,7 +22,8 @@ record Services(
     Links links,
     CopySource copySource,
     CopyTarget copyTarget,
-    DiskWorker overflowWorker) {
+    DiskWorker overflowWorker,
+    Set<String> overflowFolders) {
   /** Recovers the log, which blocks. */
   static Services start(Environment env) {
     RaftQuorum.requireTrueMajority();
@@ -45,7 +52,8 @@ record Services(
         new Links(env, log, check),
         new CopySource(env.loop(), stores, limits),
         new CopyTarget(env, stores),
-        new DiskWorker(env, "raft-overflow"));
+        new DiskWorker(env, "raft-overflow"),
+        new HashSet<>());
   }
 
   Loop loop() {

@@ -11,6 +11,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.simulation.SimulatedDisk;
 import io.freshet.simulation.World;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -132,6 +133,28 @@ class BadDiskTest {
     cluster.start(other);
     cluster.assertConverges();
     assertThat(cluster.consensus(behind).problems()).isEmpty();
+  }
+
+  @Test
+  void aLogIsNotNewWhileEntriesThatWereKeptForACopyAreOnDisk() {
+    cluster.write(2000);
+    NodeId leader = cluster.leader();
+    NodeId wiped = cluster.followers().getFirst();
+    cluster.node(wiped).disk().wipe();
+    cluster.start(wiped);
+    for (int i = 0; i < 500; i++) {
+      cluster.propose(leader, GROUP, 1000);
+      cluster.world.runFor(ofMillis(20));
+    }
+    assertThat(cluster.node(leader).disk().files()).anyMatch(name -> name.contains("overflow"));
+
+    BooleanSupplier isNew = cluster.consensus(leader).beginLogAnew();
+    for (int i = 0; i < 600 && !isNew.getAsBoolean(); i++) {
+      cluster.world.runFor(ofMillis(100));
+    }
+
+    assertThat(isNew.getAsBoolean()).isTrue();
+    assertThat(cluster.node(leader).disk().files()).noneMatch(name -> name.contains("overflow"));
   }
 
   @Test

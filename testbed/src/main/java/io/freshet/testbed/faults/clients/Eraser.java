@@ -8,6 +8,7 @@ import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -103,8 +104,17 @@ final class Eraser implements Client {
     String progress = "/v1/erasure?round=" + begun.path("round");
     if (!askUntil("GET", progress, Eraser::isDone, pacer).isMissingNode()) {
       erased.add(victim);
-      inspect(start, List.of(victim));
+      inspect(start, List.of(victim), disksOfNodesThatCannotHaveLeft());
     }
+  }
+
+  /** A drained node leaves the cluster when it stops. Its disk is searched in the end. */
+  private List<Path> disksOfNodesThatCannotHaveLeft() {
+    List<Path> folders = new ArrayList<>(disks);
+    Event.only(Event.Act.class, recorder.history()).stream()
+        .filter(act -> act.what().equals("drain"))
+        .forEach(act -> act.nodes().forEach(node -> folders.remove(disks.get(node))));
+    return folders;
   }
 
   private static boolean isDone(JsonNode progress) {
@@ -132,15 +142,15 @@ final class Eraser implements Client {
     Operator operator = requests.operator();
     long start = recorder.now();
     operator.await("every erasure to be done", () -> isDone(operator.get("/v1/erasure")));
-    inspect(start, List.copyOf(erased));
-    if (filesWith(List.of(SPARED)).isEmpty()) {
+    inspect(start, List.copyOf(erased), disks);
+    if (filesWith(List.of(SPARED), disks).isEmpty()) {
       recorder.failed("the search of the disks misses a word that was never deleted");
     }
   }
 
-  private void inspect(long start, List<Victim> victims) {
+  private void inspect(long start, List<Victim> victims, List<Path> folders) {
     long end = recorder.now();
-    List<String> files = filesWith(victims);
+    List<String> files = filesWith(victims, folders);
     List<String> ids = victims.stream().map(Victim::id).toList();
     List<String> served = ids.stream().filter(this::isServedAfterALateWrite).toList();
     recorder.add(new Event.Erased(start, end, ids, files, served));
@@ -160,7 +170,7 @@ final class Eraser implements Client {
     return line;
   }
 
-  private List<String> filesWith(List<Victim> victims) {
-    return ByteSearch.find(victims.stream().map(Victim::secret).toList(), disks);
+  private static List<String> filesWith(List<Victim> victims, List<Path> folders) {
+    return ByteSearch.find(victims.stream().map(Victim::secret).toList(), folders);
   }
 }
