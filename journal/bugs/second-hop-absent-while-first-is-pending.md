@@ -19,12 +19,17 @@ Staging gives a group its cell once its input has a value. `RecordBuilder` made 
 
 ## The fix
 
-A group without a value is pending too while its input is. Its version is the input's and a 0, or just 0 if it has several inputs, and never below one that was shown.
+A second hop without a value is pending while the first is. Once that is read, it stays in the record as an empty cell.
 
 ## The test
 
-`RecordBuilderTest.soItIsBeforeItsFirstValue` and `aNewItemsSecondHopIsPendingWhileItsFirstIs`, which both failed before, and `SightUnderFaultsTest`.
+`RecordBuilderTest.aNewItemsSecondHopIsPendingWhileItsFirstIs`, which failed before, `SecondHopApiTest` and `SightUnderFaultsTest`.
 
-## The cost
+## What went wrong
 
-A record that an earlier release built in this state lacks the mark until its item changes or is audited.
+The first fix made up a pending cell for every kind of dependent group, and dropped it when the input came without a link. An index looks only at changed cells, so it would keep the mark.
+The audit then found a wrong record in `crash-in-move`, which this explains.
+
+## What is still open
+
+A first hop or a derived group that has never had a value is absent, and not pending, while its input is announced. Empty cells for those would make the records of 0.4.0's indexes differ from their rows.

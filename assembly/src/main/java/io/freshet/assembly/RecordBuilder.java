@@ -153,32 +153,25 @@ public final class RecordBuilder {
     boolean isOutdated =
         (input.owed() != null && (!source.serveStale() || input.waitsForNextLife()))
             || (firstHop != null && isOwedItsFirst(firstHop));
-    if (cell.owed() != null) {
-      return result;
+    if (firstHop != null && firstHop.changedAt() > 0 && cell.latest() == null) {
+      return result.with(unlinkedSecondHop(firstHop, cell));
     }
-    if (cell.version() != null) {
-      return isOutdated ? result.with(asPending(cell)) : result;
-    }
-    return isOutdated || isOwedItsFirst(input)
-        ? result.with(pendingBehind(served.cell(source.id()), cell))
+    return (isOutdated && cell.version() != null && cell.owed() == null)
+        ? result.with(asPending(cell))
         : result;
   }
 
-  /** If it were left absent, a filter that asks for the lack of some value would let it pass. */
-  private Cell pendingBehind(Cell input, Cell absent) {
-    Version lowest = Version.of(0);
-    Version awaited = asPending(input).owed();
-    boolean followsOnlyThat =
-        awaited != null && requireNonNull(sources.get(absent.group())).size() == 1;
-    Version owed = followsOnlyThat ? requireNonNull(awaited).append(lowest) : lowest;
-    return new Cell(
-        absent.group(),
-        input.changedAt(),
-        null,
-        Version.max(owed, absent.highestShown()),
-        false,
-        0,
-        null);
+  /**
+   * It is pending while the first hop is, or a filter for the lack of some value would let it pass.
+   * Afterwards it stays as an empty cell, since an index looks only at the cells that changed.
+   */
+  private static Cell unlinkedSecondHop(Cell firstHop, Cell second) {
+    Cell cell = second.at(Math.max(second.changedAt(), firstHop.changedAt()));
+    if (!isOwedItsFirst(firstHop)) {
+      return cell;
+    }
+    Version lowest = requireNonNull(firstHop.owed()).append(Version.of(0));
+    return withoutValue(cell.withOwed(lowest));
   }
 
   private boolean isKeptToHide(GroupSpec group, Cell cell) {
