@@ -87,7 +87,7 @@ Two tables' changes in one entry have no order either. The rule for doubts holds
 - MySQL's snapshot is later than a delete only if its time is. That time is rounded down to a second.
 - A row is the old item's only if both time and position say so. Across a move only the time can.
 
-In doubt, another table's row then stayed, since its own delete would end it. [That guess has since been replaced](bugs/snapshot-shows-old-items-row.md) by the order in which the connector sent the two.
+In doubt, another table's row stays, since its own delete will end it. The order in which the connector sent the two [now settles most such doubts](bugs/snapshot-shows-old-items-row.md).
 
 ## The cost
 

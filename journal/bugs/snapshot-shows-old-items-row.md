@@ -17,19 +17,20 @@ A blocking or repeated snapshot is dated by its start, and an incremental one by
 
 ## The fix
 
-**A snapshot's row that its connector sent before the delete ends with the item, whenever it was read.** If the next item has a row, it was inserted after the delete, so the stream will still bring it. A takedown binds as before.
+**A snapshot's row that its connector sent before the delete ends with the item.** If the next item has a row, it was inserted after the delete, so the stream will still bring it. A takedown binds as before.
 
 `Sent` holds the connector's name, Connect's time and the stream's position, and all three must agree. Positions alone would mislead after a move of the database, or across two databases. Times alone would mislead for a copy of the delete.
 
-The ended row may have been the next item's, and may have been served on the old one. So its cell keeps a digest of it, and the row's changes wait in `BehindSnapshot` until they reach it. No older value is served.
-The next item does start without the row, as it did in the database. A reader who follows the id across both items can see the row, then none, then the row.
+There is one exception. A blocking or repeated snapshot's row may be staged before the delete, be ahead of its stream, and have been read after the delete's time.
+It may be the next item's, and has been served. So it stays until its stream reaches it, and ends then if that change is from before the delete. That also covers MySQL's unlogged cascade.
 
-| Option for the row in doubt | Trouble |
+Until then, three histories have the same events: the row, the delete and the insert. Each possible answer is wrong in one of them.
+
+| Answer | The history in which it is wrong |
 |---|---|
-| Keep it (before) | A wrong answer, for good after MySQL's unlogged cascade |
-| Show the group as pending (not built) | After such a cascade no event ends the wait. A stalled stream has the same events, so both must show no row |
-| End it, and forget its content (not built) | The stream's older changes would be served after it |
-| **End it, and keep a digest** | Chosen. A first version let a second snapshot's equal row count as the stream's, and a read went back at seeds 249 and 406 |
+| No row (built, commit 7f197bca, with a digest to keep older changes out) | The row is the next item's, and the stream is late. The model passed 420 seeds, but on real Debezium a read went back for 3 of 300 ids |
+| Pending (not built) | The snapshot mended a lost insert of the next item's row. No event ever ends the wait |
+| **The row** (chosen) | The row is the old item's |
 
 The stricter model also found two late deletes that ended nothing: one that names an older life, and one for which PostgreSQL's next insert had waited. Both are mended.
 
@@ -41,6 +42,7 @@ Each case has two histories with the same events. In the first the row is the ol
 |---|---|---|
 | The owner's delete is lost, or comes after a snapshot's new item. The id's events did not arrive in order | The item was deleted and inserted again | The item was edited |
 | Compaction left only the delete's tombstone, which has no time and no position. The row is later than the owner's last change that was read | Row, delete, insert | Delete, row, insert |
+| The exception above, until the stream reaches the row or deletes it | It was read before the delete | It was read after the insert |
 | Both changes are in one of MySQL's compressed transactions | Row, delete, insert | Delete, insert, row |
 | An incremental snapshot's row comes from another connector, whose log may be another | It was read before the delete, and sent late | It was read afterwards, and mends a lost insert |
 
@@ -48,8 +50,8 @@ A blocking or repeated snapshot by another connector goes by its start, so there
 
 ## The test
 
-`ModelDatabaseTest` now allows no item to show the stats of one whose delete event has been staged, except in compressed transactions. Without the fix, all ten other setups that lack a `life` in a table failed by seed 7.
-It also plays unlogged cascades. `SnapshotLivesTest` and `RoundedSnapshotTest` have the parts that were mended earlier.
+`ModelDatabaseTest` now allows no item to show the stats of one whose delete event has been staged, except in compressed transactions and while the row is ahead of its stream.
+Before the fix, and without that last exception, ten setups failed by seed 7. It also plays unlogged cascades, with no lost events. `SnapshotLivesTest` and `RoundedSnapshotTest` have the parts that were mended earlier.
 
 ## The cost
 

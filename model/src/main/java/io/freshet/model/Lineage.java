@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param ended the last writes of earlier lives that no later life's version has passed
  * @param formerItems in a child's own row, the items that it has left and that may still list it
  * @param sent in the owner's cell that of its last delete; in any other, that of its snapshot's row
- * @param rowAhead the digest of a snapshot's row that went with its item before the stream had
- *     reached it; else 0
  */
 public record Lineage(
     Logged logged,
@@ -22,8 +20,7 @@ public record Lineage(
     @Nullable Version refused,
     List<LastWrite> ended,
     List<ItemId> formerItems,
-    Sent sent,
-    long rowAhead) {
+    Sent sent) {
   /** What an earlier life last wrote to a group that can hide. */
   public record LastWrite(Life life, Version version, boolean hides) {}
 
@@ -83,7 +80,7 @@ public record Lineage(
   }
 
   public static final Lineage NONE =
-      new Lineage(Logged.NOTHING, null, null, List.of(), List.of(), Sent.UNKNOWN, 0);
+      new Lineage(Logged.NOTHING, null, null, List.of(), List.of(), Sent.UNKNOWN);
 
   private static final int HAS_LOGGED = 1;
   private static final int HAS_LIFE = 2;
@@ -91,34 +88,29 @@ public record Lineage(
   private static final int HAS_ENDED = 8;
   private static final int HAS_FORMER_ITEMS = 64;
   private static final int HAS_SENT = 128;
-  private static final int HAS_ROW_AHEAD = 256;
 
   public Lineage withLogged(Logged other) {
-    return new Lineage(other, life, refused, ended, formerItems, sent, rowAhead);
+    return new Lineage(other, life, refused, ended, formerItems, sent);
   }
 
   public Lineage withLife(@Nullable Life other) {
-    return new Lineage(logged, other, refused, ended, formerItems, sent, rowAhead);
+    return new Lineage(logged, other, refused, ended, formerItems, sent);
   }
 
   public Lineage withRefused(@Nullable Version other) {
-    return new Lineage(logged, life, other, ended, formerItems, sent, rowAhead);
+    return new Lineage(logged, life, other, ended, formerItems, sent);
   }
 
   public Lineage withEnded(List<LastWrite> other) {
-    return new Lineage(logged, life, refused, other, formerItems, sent, rowAhead);
+    return new Lineage(logged, life, refused, other, formerItems, sent);
   }
 
   public Lineage withFormerItems(List<ItemId> other) {
-    return new Lineage(logged, life, refused, ended, other, sent, rowAhead);
+    return new Lineage(logged, life, refused, ended, other, sent);
   }
 
   public Lineage withSent(Sent other) {
-    return new Lineage(logged, life, refused, ended, formerItems, other, rowAhead);
-  }
-
-  public Lineage withRowAhead(long other) {
-    return new Lineage(logged, life, refused, ended, formerItems, sent, other);
+    return new Lineage(logged, life, refused, ended, formerItems, other);
   }
 
   /** Whether an earlier life's takedown binds the item, whatever the cell's own value says. */
@@ -140,8 +132,7 @@ public record Lineage(
         | (refused != null ? HAS_REFUSED : 0)
         | (ended.isEmpty() ? 0 : HAS_ENDED)
         | (formerItems.isEmpty() ? 0 : HAS_FORMER_ITEMS)
-        | (sent.equals(Sent.UNKNOWN) ? 0 : HAS_SENT)
-        | (rowAhead != 0 ? HAS_ROW_AHEAD : 0);
+        | (sent.equals(Sent.UNKNOWN) ? 0 : HAS_SENT);
   }
 
   void writeTo(ByteWriter out) {
@@ -171,9 +162,6 @@ public record Lineage(
     if (sending != null) {
       sending.writeTo(out);
     }
-    if (rowAhead != 0) {
-      out.varint(rowAhead);
-    }
   }
 
   static Lineage readFrom(ByteReader in) {
@@ -188,8 +176,7 @@ public record Lineage(
         (flags & HAS_FORMER_ITEMS) != 0
             ? Stream.generate(() -> ItemId.fromUtf8(in.sized())).limit(in.varint32()).toList()
             : List.of(),
-        Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null),
-        (flags & HAS_ROW_AHEAD) != 0 ? in.varint() : 0);
+        Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null));
   }
 
   private static LastWrite readLastWrite(ByteReader in) {

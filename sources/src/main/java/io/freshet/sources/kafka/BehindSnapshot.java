@@ -33,9 +33,6 @@ final class BehindSnapshot {
   /** After a change that is only narrowly later, the stream has so long to bring more. */
   private static final Duration GRACE = Duration.ofSeconds(20);
 
-  /** By this much the clocks of Connect and the database may differ. */
-  private static final long CLOCKS_MILLIS = 1500;
-
   private record TableInStream(int table, long stream) {
     static TableInStream of(Change.Place place) {
       return new TableInStream(place.table(), place.stream());
@@ -201,7 +198,7 @@ final class BehindSnapshot {
     for (Target target : List.copyOf(rows.keySet())) {
       WaitingChanges waiting = requireNonNull(rows.get(target));
       long millis = reached.getOrDefault(TableInStream.of(waiting.place()), 0L);
-      if (millis >= waiting.until() + CLOCKS_MILLIS
+      if (millis >= waiting.until() + LogOrder.CLOCKS_MILLIS
           || (millis >= waiting.until()
               && readUpToNanos - seemedPassedAt.computeIfAbsent(target, _ -> nowNanos)
                   >= GRACE.toNanos())) {

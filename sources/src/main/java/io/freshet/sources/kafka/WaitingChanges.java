@@ -7,7 +7,6 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.sources.stream.Reading;
 import io.freshet.staging.rules.FieldEdits;
-import io.freshet.staging.rules.LogOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,9 +22,6 @@ final class WaitingChanges {
 
   /** Whether a row is the one that the cell holds, or is missing like it. */
   static boolean isContentOf(Cell cell, @Nullable Change row) {
-    if (LogOrder.hadRowAhead(cell)) {
-      return LogOrder.reachesRowAhead(cell, row);
-    }
     if (row == null || isRemoval(row)) {
       return row != null && !cell.hasRow();
     }

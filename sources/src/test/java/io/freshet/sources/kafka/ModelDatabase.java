@@ -220,6 +220,9 @@ final class ModelDatabase {
   }
 
   private void loseEdits() {
+    if (cascades) {
+      return;
+    }
     hasLostEdits = true;
     rows.replaceAll((_, row) -> random.nextBoolean() ? row : new Tuple(++n, row.born()));
   }

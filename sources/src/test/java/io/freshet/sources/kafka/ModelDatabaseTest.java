@@ -64,7 +64,7 @@ class ModelDatabaseTest {
     play(brand, paths, false);
   }
 
-  /** Compaction is left out: with the item's delete, it would take the cascade's only trace. */
+  /** No event is lost or compacted here, since that could take a cascade's only trace. */
   @ParameterizedTest
   @CsvSource({"MYSQL, ''", "MYSQL, version: after.n", "MARIADB, ''"})
   void unloggedCascadeLeavesNoRow(Brand brand, String paths) {
@@ -192,10 +192,12 @@ class ModelDatabaseTest {
       assertThat(valueOf(id, NOTE)).as("note").isEqualTo(isNoted ? item.born() : null);
     }
 
-    /** Two tables' changes in one compressed entry have no order. */
+    /** Nothing dates a row that is ahead of its stream, or orders a compressed entry's tables. */
     private void checkStats(Message staged) {
       deleted.add(staged.deleted());
-      if (database.brand != Brand.COMPRESSED && valueOf(staged.id(), 1) != null) {
+      if (database.brand != Brand.COMPRESSED
+          && LogOrder.aheadUntil(row(staged.id()).cell(1)) == 0
+          && valueOf(staged.id(), 1) != null) {
         assertThat((Long) row(staged.id()).cell(1).fields().get(1))
             .as("a deleted item's stats")
             .isNotIn(deleted);

@@ -1,5 +1,7 @@
 package io.freshet.staging.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -9,6 +11,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Sent;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * that item's creation, or before the old item's delete. A row that its database made after the
  * delete is not the old item's. It waits on the tombstone, and the next item starts with it.
  *
- * <p>A snapshot's row that its connector sent before the delete is the old item's, whenever it was
- * read. If the next item has a row, the stream brings it after that delete, and so after this one.
+ * <p>A snapshot's row that its connector sent before the delete goes with the old item, since the
+ * stream has yet to bring any row of the next. One that is staged already, and ahead of its stream,
+ * stays until that stream shows whose it is.
  *
  * @param deleteSent that of the delete against which rows are judged
  */
@@ -124,6 +128,34 @@ public record EarlyRows(Step step, Sent deleteSent) {
     return row;
   }
 
+  /** Ends a row that outlasted a delete, once its stream has dated it before that. */
+  Decision settled(int group, Decision streamed) {
+    Cell before = step.row().cell(group);
+    Row row = requireNonNull(streamed.row());
+    Cell cell = row.cell(group);
+    boolean wasTheOldItems =
+        (LogOrder.aheadUntil(before) != 0 || precedes(before.marks().valueAt(), lastDelete()))
+            && wasSentAsDelete(lastDelete())
+            && isStated(cell)
+            && cell.hasRow()
+            && !new Tombstones(step).isKept(cell)
+            && isFromBefore(cell, lastDelete())
+            && !outlasts(cell, lastDelete());
+    return wasTheOldItems
+        ? step.changed(
+            streamed.outcome(),
+            requireNonNull(streamed.version()),
+            new Inheritance(step).without(cell, row))
+        : streamed;
+  }
+
+  /** A later truncation leaves the same mark, and ends no other table's row. */
+  private boolean wasSentAsDelete(Change.@Nullable Place mark) {
+    return mark != null
+        && mark.sourcePosition() <= deleteSent.position()
+        && mark.sourceMillis() <= deleteSent.millis() + LogOrder.CLOCKS_MILLIS;
+  }
+
   /** The row as this step's delete must see it: no early cell was inherited from the old item. */
   Row forDelete() {
     Row row = step.row();
@@ -139,7 +171,13 @@ public record EarlyRows(Step step, Sent deleteSent) {
   }
 
   private boolean outlasts(Cell cell, Change.@Nullable Place delete) {
-    return ((follows(madeAt(cell, delete), delete) && !wasSentBefore(cell, delete))
+    // It may have been served, and may be the next item's. To end it would let a read go back.
+    boolean mayBeReadLater =
+        delete != null
+            && delete.sourcePosition() != 0
+            && delete.sourceMillis() < LogOrder.aheadUntil(cell);
+    return (mayBeReadLater
+            || (follows(madeAt(cell, delete), delete) && !wasSentBefore(cell, delete))
             || new Lives(step).isOfNextItem(cell))
         && (cell.hasRow() || cell.owed() != null)
         && isStated(cell);

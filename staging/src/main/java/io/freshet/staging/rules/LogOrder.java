@@ -2,11 +2,9 @@ package io.freshet.staging.rules;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Place;
-import io.freshet.model.Fields;
 import io.freshet.model.Lineage.Logged;
 import io.freshet.model.LogEvent;
 import io.freshet.model.LogEvent.Kind;
@@ -42,6 +40,9 @@ public final class LogOrder {
    * a statement wait 50 seconds for a lock.
    */
   static final long LONGEST_STATEMENT_MILLIS = 55_000;
+
+  /** By this much the clocks of Connect and the database may differ. */
+  public static final long CLOCKS_MILLIS = 1500;
 
   private enum Verdict {
     OLDER,
@@ -422,32 +423,12 @@ public final class LogOrder {
    */
   public static long aheadUntil(Cell cell) {
     long until = cell.marks().lineage().logged().aheadUntil();
-    if (hadRowAhead(cell)) {
-      return until;
-    }
     Place held = until == 0 ? null : placeOf(cell);
     return held != null
             && !hasPosition(held)
             && (cell.hasRow() || held.equals(cell.marks().lastDelete()))
         ? until
         : 0;
-  }
-
-  /** Whether such a row went with its item. It was served, so no older one may follow it. */
-  public static boolean hadRowAhead(Cell cell) {
-    return cell.version() == null && cell.marks().lineage().rowAhead() != 0;
-  }
-
-  /** Whether a change has the content of that row. */
-  public static boolean reachesRowAhead(Cell cell, @Nullable Change change) {
-    return hadRowAhead(cell)
-        && (change instanceof Change.Put || change instanceof Change.Create)
-        && digest(((Change.Valued) change).fields()) == cell.marks().lineage().rowAhead();
-  }
-
-  /** It is stored, so it must not change. It is positive. */
-  static long digest(Fields row) {
-    return Hashing.farmHashFingerprint64().hashBytes(row.bytes()).asLong() >>> 15 | 1;
   }
 
   Sent sent() {

@@ -69,13 +69,11 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     if (place.isAt(isOwner(cell) ? marks.lastDelete() : marks.valueAt())) {
       lineage = lineage.withSent(marks.gone() ? Sent.UNKNOWN : sent);
     }
-    if (cell.version() != null
-        || (place.sourcePosition() != 0 && LogOrder.reachesRowAhead(cell, change.stated()))) {
-      lineage = lineage.withRowAhead(0);
-    }
-    return lineage.equals(marks.lineage())
-        ? decision
-        : marked(decision, row, change, marks.withLineage(lineage));
+    Decision noted =
+        lineage.equals(marks.lineage())
+            ? decision
+            : marked(decision, row, change, marks.withLineage(lineage));
+    return new EarlyRows(step).settled(change.group(), noted);
   }
 
   /** The other groups' rows, as this step's delete finds them. */

@@ -206,10 +206,6 @@ record Tombstones(Step step) {
     if (cell.group() != step.configuration().owner()) {
       // It tells a row that was inserted again, with lower versions, from the old item's.
       floor = floor.withValueAt(cell.marks().valueAt());
-      if (cell.hasRow() && LogOrder.aheadUntil(cell) != 0) {
-        floor =
-            floor.withLineage(floor.lineage().withRowAhead(LogOrder.digest(step.valueOf(cell))));
-      }
     }
     if (cell.marks().fetched() && cell.group() != step.configuration().owner()) {
       floor = floor.withFetched(true).withStreamed(cell.marks().streamed(), false);
