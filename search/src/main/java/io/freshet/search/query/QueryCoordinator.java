@@ -10,6 +10,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Cuts;
 import io.freshet.control.Metadata;
+import io.freshet.model.Cut;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -39,6 +40,7 @@ import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.Hub;
 import io.freshet.search.query.route.Hubs;
 import io.freshet.search.query.route.ReplicaChooser;
+import io.freshet.search.query.statistics.WordErasure;
 import io.freshet.search.query.statistics.WordTables;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
@@ -88,6 +90,7 @@ public final class QueryCoordinator {
   private final SearchBatches batches;
   private final LongPages longPages;
   private final WordTables statistics;
+  private final WordErasure wordErasure;
   private final SearchAdmission admission;
 
   /** For the wide searches that run here. Hubs are few, so each sees enough to judge the nodes. */
@@ -135,6 +138,7 @@ public final class QueryCoordinator {
     this.batches = new SearchBatches(replicas, leases);
     this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
+    this.wordErasure = new WordErasure(environment, cluster, metadata, statistics);
     this.admission = SearchAdmission.ofGateway(environment);
     this.hubAdmission = SearchAdmission.ofHub(environment);
     cluster.watch(map -> admission.shareAmong(Hubs.gateways(map).size()));
@@ -515,9 +519,22 @@ public final class QueryCoordinator {
     return briefly(memory -> readOne(Fence.NONE, attempt -> lookUp(id, fetch, attempt, memory)));
   }
 
-  /** Drops from the stored tables of statistics the words that the indexes no longer have. */
-  public CompletableFuture<List<Boolean>> dropUnusedWords() {
-    return atCut(Fence.NONE, Duration.ofMinutes(1), statistics::dropUnusedWords);
+  /**
+   * Drops from the stored tables of statistics the words that the indexes no longer have.
+   *
+   * @param catchUp brings this node's map up to date
+   * @param emptyChange makes a change that alters no item, and gives its fence
+   */
+  public CompletableFuture<Boolean> dropUnusedWords(
+      Supplier<CompletableFuture<?>> catchUp, Supplier<CompletableFuture<Fence>> emptyChange) {
+    Duration limit = Duration.ofMinutes(1);
+    Supplier<CompletableFuture<Cut>> moveCut =
+        () ->
+            emptyChange
+                .get()
+                .thenCompose(fence -> atCut(fence, limit, at -> completedFuture(at.cut())));
+    return atCut(
+        Fence.NONE, limit, attempt -> wordErasure.dropUnusedWords(attempt, catchUp, moveCut));
   }
 
   /** Gives a cut that covers the fence. From then on, every query reflects the fence. */

@@ -5,13 +5,19 @@ import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.freshet.model.Fence;
 import io.freshet.model.ItemRecord;
 import io.freshet.search.query.wire.StoredTable;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +72,42 @@ class ScoringTest {
     cluster.search("{'q':'river'}");
     add("new", 300, "der fluss");
     assertThat(cluster.tableOf(cluster.search("{'q':'der'}")).getWordsList()).contains("der");
+  }
+
+  @Test
+  void anErasureChangesNoUnmarkedScoreAtOneCut() {
+    add("kept", 30, "river walk");
+    add("gone", 3000, "rivet walk");
+    String search = "{'q':'rive','prefix':true}";
+    cluster.search(search);
+    // A count of other shards may miss a word too. This one misses it since it was planted.
+    cluster.tables.plant("rivez", 3030);
+    Map<String, Set<String>> scores = new TreeMap<>();
+    List<Boolean> marked = new ArrayList<>();
+    Consumer<TestCluster.Node> ask =
+        node -> {
+          JsonNode reply = cluster.search(node, TestCluster.json(search));
+          marked.add(reply.has("provisional_scores"));
+          if (!marked.getLast()) {
+            scores
+                .computeIfAbsent(reply.get("cut").asString(), _ -> new TreeSet<>())
+                .add(reply.findValuesAsString("score").toString());
+          }
+        };
+    ask.accept(cluster.nodes.getFirst());
+    CompletableFuture<Fence> change = new CompletableFuture<>();
+    var erased = cluster.gateway().queries.dropUnusedWords(CompletableFuture::allOf, () -> change);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.nodes.subList(0, 2).forEach(ask);
+    change.complete(cluster.commit(List.of()));
+    cluster.world.await(erased);
+    marked.clear();
+    cluster.nodes.forEach(ask);
+    assertThat(scores.values())
+        .hasSize(2)
+        .allMatch(atOneCut -> atOneCut.size() == 1)
+        .doesNotHaveDuplicates();
+    assertThat(marked).containsOnly(false);
   }
 
   @Test

@@ -50,11 +50,32 @@ final class SharedTables {
     return true;
   }
 
+  /** Adds a word that no item has to the first table. */
+  void plant(String word, long count) {
+    StoredTable.Builder table = history.getFirst().toBuilder();
+    Map<String, Long> counts = new TreeMap<>(Map.of(word, count));
+    for (int i = 0; i < table.getCounts().getWordsCount(); i++) {
+      counts.put(table.getCounts().getWords(i), table.getCounts().getCounts(i));
+    }
+    table
+        .getCountsBuilder()
+        .clearWords()
+        .clearCounts()
+        .addAllWords(counts.keySet())
+        .addAllCounts(counts.values());
+    String key = "word-tables/0";
+    entries.put(key, new Metadata.Entry(key, table.build().toByteString(), ++lastRevision));
+  }
+
   Metadata seenFrom(Loop loop) {
     return new Metadata() {
+      private CompletableFuture<Void> delay() {
+        return Futures.delay(loop, Duration.ofMillis(1 + loop.random().nextInt(3)));
+      }
+
       private <T> CompletableFuture<T> later(Supplier<T> answer) {
         calls++;
-        return Futures.delay(loop, Duration.ofMillis(1 + loop.random().nextInt(3)))
+        return (loop.isCurrent() ? delay() : Futures.onLoop(loop, this::delay))
             .thenApply(_ -> {
               if (isDown) {
                 throw new UnavailableException("the control group has no leader");

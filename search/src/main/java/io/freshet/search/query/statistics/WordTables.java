@@ -59,6 +59,9 @@ public final class WordTables {
   /** Longer than the control group takes to replace its leader. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+  /** In case the news that a table is settled was lost. */
+  private static final Duration REREAD_PERIOD = Duration.ofSeconds(5);
+
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(200);
 
   /**
@@ -83,6 +86,7 @@ public final class WordTables {
   private @Nullable CompletableFuture<Void> renewal;
   private boolean isFailing;
   private long failedNanos;
+  private long readNanos;
 
   /** When the renewals began of which none has succeeded yet. */
   private long tryingSinceNanos;
@@ -114,10 +118,16 @@ public final class WordTables {
       if (one.terms.getAfter() < age
           && age <= one.terms.getUntil()
           && one.terms.getIndex() >= attempt.index()) {
-        if (isDue) {
+        if (isDue
+            || (isUnsettled(one.terms) && loop.nanoTime() - readNanos > REREAD_PERIOD.toNanos())) {
           renewSoon(attempt);
         }
-        return completedFuture(new Choice(one.table, one.terms.getIndex() > attempt.index()));
+        return completedFuture(
+            new Choice(
+                one.table,
+                one.terms.getIndex() > attempt.index()
+                    || isUnsettled(one.terms)
+                    || age < one.terms.getSettledFrom()));
       }
     }
     return isDue
@@ -198,20 +208,40 @@ public final class WordTables {
 
   private CompletableFuture<Void> adoptOrMake(
       CountingTurn.State before, List<Metadata.Entry> stored, Attempt attempt) {
-    return Futures.supply(loop, worker, () -> stored.stream().map(WordTables::read).toList())
-        .thenCompose(tables -> {
-          tables.stream().filter(one -> one.terms.getFormat() == FORMAT).forEach(this::hold);
+    return adopt(stored)
+        .thenCompose(_ -> {
           return isNextDue(attempt.cut().sum(), attempt.index())
               ? turn.runOrAwait(before, () -> make(stored, attempt))
               : CompletableFuture.allOf();
         });
   }
 
+  private CompletableFuture<Void> adopt(List<Metadata.Entry> stored) {
+    return Futures.supply(loop, worker, () -> stored.stream().map(WordTables::read).toList())
+        .thenAccept(tables -> {
+          readNanos = loop.nanoTime();
+          tables.stream().filter(one -> one.terms.getFormat() == FORMAT).forEach(this::hold);
+        });
+  }
+
+  /** Takes up the editions that are stored now. */
+  CompletableFuture<Void> reread() {
+    return metadata.list(PREFIX, "", SLOTS).thenComposeAsync(this::adopt, loop);
+  }
+
+  static boolean isUnsettled(StoredTable table) {
+    return table.getEdition() % 2 == 1;
+  }
+
+  static List<String> keys() {
+    return IntStream.range(0, SLOTS).mapToObj(slot -> PREFIX + slot).toList();
+  }
+
   private static Held read(Metadata.Entry entry) {
     return heldOf(parse(entry));
   }
 
-  private static StoredTable parse(Metadata.Entry entry) {
+  static StoredTable parse(Metadata.Entry entry) {
     try {
       return StoredTable.parseFrom(entry.value());
     } catch (InvalidProtocolBufferException e) {
@@ -224,7 +254,10 @@ public final class WordTables {
   }
 
   private void hold(Held table) {
-    held.put(table.terms.getNumber(), table);
+    held.merge(
+        table.terms.getNumber(),
+        table,
+        (had, read) -> read.terms.getEdition() < had.terms.getEdition() ? had : read);
     held.headMap(held.lastKey() - SLOTS, /* inclusive= */ true).clear();
   }
 
@@ -260,43 +293,10 @@ public final class WordTables {
                     loop));
   }
 
-  /**
-   * Takes out of the stored tables each word that a count at this cut does not find. Every slot is
-   * written, so that no count from an earlier cut can be stored afterwards.
-   */
-  public CompletableFuture<List<Boolean>> dropUnusedWords(Attempt attempt) {
+  /** The words that a count at this cut finds. */
+  CompletableFuture<Set<String>> usedWords(Attempt attempt) {
     return count(attempt, StoredTable.newBuilder(), 0)
-        .thenCompose(fresh -> {
-          Set<String> used = Set.copyOf(fresh.getCounts().getWordsList());
-          return Futures.all(
-              IntStream.range(0, SLOTS).mapToObj(slot -> keepOnly(used, PREFIX + slot)).toList());
-        });
-  }
-
-  private CompletableFuture<Boolean> keepOnly(Set<String> used, String key) {
-    return metadata
-        .get(key)
-        .thenComposeAsync(
-            stored -> {
-              StoredTable.Builder table =
-                  stored
-                      .map(WordTables::parse)
-                      .orElse(StoredTable.newBuilder().setAfter(-1).build())
-                      .toBuilder();
-              WordCounts all = table.getCounts();
-              WordCounts.Builder kept = table.getCountsBuilder().clearWords().clearCounts();
-              for (int i = 0; i < all.getWordsCount(); i++) {
-                if (used.contains(all.getWords(i))) {
-                  kept.addWords(all.getWords(i)).addCounts(all.getCounts(i));
-                }
-              }
-              return metadata.compareAndSet(
-                  key,
-                  stored.map(Metadata.Entry::revision).orElse(0L),
-                  table.build().toByteString());
-            },
-            worker)
-        .thenComposeAsync(isStored -> isStored ? completedFuture(true) : keepOnly(used, key), loop);
+        .thenApply(fresh -> Set.copyOf(fresh.getCounts().getWordsList()));
   }
 
   /** Those that would come, at the rate since the last table, before another is worth its cost. */
