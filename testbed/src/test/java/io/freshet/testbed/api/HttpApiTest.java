@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 @Timeout(180)
 class HttpApiTest {
@@ -171,6 +172,16 @@ class HttpApiTest {
         .contains("did you mean 'search'");
     assertThat(node.send("PUT", "/v1/config", "owner: nobody").status()).isEqualTo(400);
     assertThat(node.get("/v1/keys").status()).isEqualTo(409);
+  }
+
+  @Test
+  void finishingAnUpgradeThatWasNotBegunChangesNothing() {
+    JsonNode before = node.get("/v1/upgrade").json();
+    assertThat(before.get("unfinished").asBoolean()).isFalse();
+    assertThat(before.get("level")).isEqualTo(before.at("/nodes/0/newest_level"));
+    assertThat(node.send("POST", "/v1/upgrade/finish", "").json()).isEqualTo(before);
+    assertThat(node.get("/v1/status").json().at("/nodes/0/release"))
+        .isEqualTo(before.at("/nodes/0/release"));
   }
 
   @Test

@@ -34,7 +34,8 @@ class SecondHopApiTest {
       String search = "{'filter':{'network.region':{'not':'x'}},'count':true}";
       await()
           .atMost(Duration.ofMinutes(1))
-          .until(() -> node.send("POST", "/v1/search", search).json().path("total").asInt(0) == ITEMS);
+          .until(
+              () -> node.send("POST", "/v1/search", search).json().path("total").asInt(0) == ITEMS);
       assertThat(node.get("/v1/items/v0").json().path("groups").has("network")).isFalse();
       assertThat(node.command("audit").exitCode()).isZero();
     }
