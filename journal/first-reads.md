@@ -34,6 +34,13 @@ But the snapshot's very last row is marked `last`, and a streamed change follows
 If the last table is not mapped and the database is idle, the items wait for its next change.
 A table that is added to a running connector has no such witness. For blocks the operator decides. For a plain table the empty topic counts as read, as in 0.4.0.
 
+A restored owner has a checkpoint, so it was no witness either, and a restore with an empty topic of blocks stayed closed. A backup now says which topics had been read.
+
+## A late partition
+
+The snapshot's last row was first taken to speak for all partitions, so a takedown in a slower one came after its item. The first read now asks for [the evidence that a sweep does](late-partitions.md).
+That costs a first load 10 s, or Connect's next commit, if a partition is quiet. A topic whose rows all stall still looks empty.
+
 ## A near miss
 
 The tables that can hide are now copied first. The snapshot's cursor named no table, so one stored under the old order would have skipped the first rows of another. It names its group now.

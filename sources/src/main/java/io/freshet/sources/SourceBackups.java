@@ -14,6 +14,7 @@ import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.Stored;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -45,8 +46,7 @@ public final class SourceBackups {
 
   /** Everything before it is in staging, or a dead letter. So read it before those. */
   public Optional<JsonNode> checkpoint(String source) throws InterruptedException {
-    JsonNode block = configuration.sources().get(source);
-    GroupSpec group = block == null ? null : configuration.group(block.path("group").asString(""));
+    GroupSpec group = groupOfTopics(source);
     Checkpoint.Saved saved =
         new CheckpointStore(context.metadata(), source).load(context.clusterId());
     return saved.offsets().isEmpty() || group == null
@@ -57,6 +57,26 @@ public final class SourceBackups {
   public void restoreCheckpoint(String source, JsonNode value) throws InterruptedException {
     Checkpoint.Saved saved = Json.MAPPER.treeToValue(value, Checkpoint.Saved.class);
     new CheckpointStore(context.metadata(), source).save(saved);
+  }
+
+  private @Nullable GroupSpec groupOfTopics(String source) {
+    JsonNode block = configuration.sources().get(source);
+    return block == null ? null : configuration.group(block.path("group").asString(""));
+  }
+
+  /** The group whose topics the source has read to their end once. Tables are copied again. */
+  public Optional<JsonNode> firstRead(String source) throws InterruptedException {
+    GroupSpec group = groupOfTopics(source);
+    return group != null && new FirstReads(context).hasEnded(source, group)
+        ? Optional.of(Json.MAPPER.createObjectNode().put("group", group.name()))
+        : Optional.empty();
+  }
+
+  public void restoreFirstRead(String source, JsonNode value) throws InterruptedException {
+    GroupSpec group = configuration.group(value.path("group").asString(""));
+    if (group != null) {
+      new FirstReads(context).note(source, group);
+    }
   }
 
   /** Read them after the checkpoints, which may have passed them. Groups go by name. */

@@ -42,19 +42,40 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
     }
     try (TopicTails tails = new TopicTails(context.configuration(), activity.secrets())) {
       Backoff backoff = new Backoff(LOOK_PERIOD, Duration.ofSeconds(1));
-      while (!hasEveryRow(tails, snapshots)) {
+      // A group that a rollback brings back has had its snapshot.
+      boolean wasRead = reads.readersOf(group.id()).contains(source.name);
+      while (!wasRead && !hasEveryRow(tails, snapshots)) {
         backoff.sleep();
       }
-      long whole = System.nanoTime();
-      boolean isEmpty = tails.isEmpty(source.name);
-      while (!isEmpty && activity.wholeAsOfNanos().orElse(whole) - whole <= 0) {
-        Thread.sleep(LOOK_PERIOD);
+      if (!tails.isEmpty(source.name)) {
+        awaitPresentEnds();
+        awaitLatePartitions(snapshots);
       }
     }
     reads.end(source.name, group);
   }
 
-  /** Whether the topics are known to lack no row of Debezium's first snapshot. */
+  private void awaitPresentEnds() throws InterruptedException {
+    long now = System.nanoTime();
+    while (activity.wholeAsOfNanos().orElse(now) - now <= 0) {
+      Thread.sleep(LOOK_PERIOD);
+    }
+  }
+
+  private void awaitLatePartitions(SnapshotLog snapshots) throws InterruptedException {
+    // In this order, one that is judged meanwhile is not missed.
+    List<Snapshot> ended = new ArrayList<>(snapshots.endingAt(snapshots.unjudgedEnds()));
+    ended.addAll(snapshots.judged());
+    for (SnapshotArrival arrival :
+        ended.stream().map(each -> new SnapshotArrival(source, activity, each)).toList()) {
+      while (!arrival.isComplete()) {
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+      awaitPresentEnds();
+    }
+  }
+
+  /** Whether Debezium is known to have sent every row of its first snapshot. */
   private boolean hasEveryRow(TopicTails tails, SnapshotLog snapshots) throws InterruptedException {
     if (!tails.isDebezium(source.name)) {
       return true;

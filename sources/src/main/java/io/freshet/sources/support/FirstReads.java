@@ -93,6 +93,11 @@ public record FirstReads(Context context) {
       context.awaitSearchable(group.id());
     }
     context.gaps().end(gapsOf(source, group));
+    note(source, group);
+  }
+
+  /** Notes a read that has ended, here or in the cluster that a backup was taken of. */
+  public void note(String source, GroupSpec group) throws InterruptedException {
     stored(group.id())
         .update(now ->
             new Readers(

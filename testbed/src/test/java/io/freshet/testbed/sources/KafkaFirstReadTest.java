@@ -26,12 +26,17 @@ class KafkaFirstReadTest extends KafkaFixture {
   }
 
   private void row(String to, String id, String columns, String marker) {
+    row(to, 0, id, columns, marker);
+  }
+
+  private void row(String to, int partition, String id, String columns, String marker) {
     String event =
         "{'op':'r','after':{'id':'%s',%s},'source':{'name':'db','lsn':1,'ts_ms':1,'snapshot':'%s'}}"
             .formatted(id, columns, marker);
     var _ =
         producer.send(
-            new ProducerRecord<>(to, 0, "{\"id\":\"" + id + "\"}", event.replace('\'', '"')));
+            new ProducerRecord<>(
+                to, partition, "{\"id\":\"" + id + "\"}", event.replace('\'', '"')));
     producer.flush();
   }
 
@@ -59,6 +64,25 @@ class KafkaFirstReadTest extends KafkaFixture {
     rig.start();
     Thread.sleep(WHILE_MILLIS);
     row(verdicts, "a", "'state':'taken_down'", "last");
+
+    rig.expect("a", "catalog", "{'title':'A'}");
+    Rig.eventually(() -> assertThat(served).contains("b "));
+    assertThat(served).containsExactly("b ");
+  }
+
+  @Test
+  void itemsWaitForATakedownThatTheSnapshotsLastRowHasOvertaken() throws InterruptedException {
+    broker.createTopic(verdicts, 2);
+    items("last_in_data_collection");
+    row(verdicts, "y", "'state':'fine'", "first_in_data_collection");
+    row(verdicts, "z", "'state':'fine'", "last");
+    Set<String> served = startBoth("");
+    rig.expect("z", "verdict", "{'state':'fine'}");
+    for (int late = 0; late < 3; late++) {
+      row(verdicts, 1, "x" + late, "'state':'fine'", "true");
+      Thread.sleep(WHILE_MILLIS);
+    }
+    row(verdicts, 1, "a", "'state':'taken_down'", "true");
 
     rig.expect("a", "catalog", "{'title':'A'}");
     Rig.eventually(() -> assertThat(served).contains("b "));

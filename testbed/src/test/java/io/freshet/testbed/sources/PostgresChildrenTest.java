@@ -193,6 +193,7 @@ class PostgresChildrenTest extends PostgresFixture {
     releaseSnapshot();
 
     expectTags("a", "blocked");
+    expectTitle("a", "edited");
     Rig.eventually(() -> assertThat(served).contains("b {'title':'edited'}"));
     // The snapshot's row may land before the edit's debt is paid.
     assertThat(served).isSubsetOf("b pending", "b {'title':'edited'}");

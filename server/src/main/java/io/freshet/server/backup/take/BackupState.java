@@ -36,6 +36,7 @@ public final class BackupState {
   private static final String IMPORT = "import";
   private static final String KEY = "key";
   private static final String LETTER = "letter";
+  private static final String READ = "read";
   private static final String SPELLING = "spelling";
   private static final String WRITER = "writer";
 
@@ -87,6 +88,7 @@ public final class BackupState {
     List<Entry> entries = new ArrayList<>();
     if (from == null) {
       for (String source : backend.configuration().sources().keySet()) {
+        sources.firstRead(source).ifPresent(value -> entries.add(new Entry(READ, source, value)));
         sources
             .checkpoint(source)
             .ifPresent(value -> entries.add(new Entry(CHECKPOINT, source, value)));
@@ -147,6 +149,7 @@ public final class BackupState {
           case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
           case LETTER ->
               letters.computeIfAbsent(entry.name(), _ -> new ArrayList<>()).add(entry.value());
+          case READ -> sources.restoreFirstRead(entry.name(), entry.value());
           case SPELLING -> sources.restoreSpelling(entry.name(), entry.value());
           case WRITER -> distribute(entry, windows);
           default ->
@@ -155,7 +158,16 @@ public final class BackupState {
                       "kind",
                       entry.kind(),
                       List.of(
-                          CHECKPOINT, EPOCH, FLOORS, GAP, IMPORT, KEY, LETTER, SPELLING, WRITER)));
+                          CHECKPOINT,
+                          EPOCH,
+                          FLOORS,
+                          GAP,
+                          IMPORT,
+                          KEY,
+                          LETTER,
+                          READ,
+                          SPELLING,
+                          WRITER)));
         }
       }
       for (Map.Entry<String, List<JsonNode>> source : letters.entrySet()) {
