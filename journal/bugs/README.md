@@ -3,21 +3,13 @@
 One file for each bug: who found it, how it showed, its cause, its fix or attempt, its test and its cost.
 Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordinary fault. Rank 2 is any other loss, wrong answer, crash or hang. Rank 3 is a late answer, a false alarm or a narrow refusal.
 
-## Open
-
-| Rank | Bug | What happened |
-|---|---|---|
-| 1 | [altered-child-table-loses-changes](altered-child-table-loses-changes.md) | After `ALTER COLUMN TYPE` on a child table under load, its changes from around that moment are missing until the new snapshot has ended, and a deleted block then stays. |
-| 1 | [first-copy-serves-hidden-items](first-copy-serves-hidden-items.md) | An item that is edited during the first snapshot of a PostgreSQL source is served until the rows that hide it have been copied: its takedown, its parent's ban, or its end of serving. |
-| 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Unless both tables name a `life`, a new item can show the old item's row of another table around a Debezium snapshot or after compaction, until that row's own delete is read. |
-| 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | After a repeated snapshot of Debezium's, its last few rows can be withdrawn for a moment, if their partition is written over ten seconds after the last row's. |
-| 2 | [truncation-overtakes-insert](truncation-overtakes-insert.md) | A row that was inserted just before a truncation stays served, if its event reaches its partition over ten seconds late, or is late while the connector restarts. |
-
 ## Limits
 
 | Rank | Bug | What happened |
 |---|---|---|
 | 2 | [joined-csv-header-among-word-ids](joined-csv-header-among-word-ids.md) | In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread. |
+| 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Unless both tables name a `life`, a new item can show the old item's row of another table if the owner's delete event is lost or late, or nothing orders the two, until that row's own delete is read. |
+| 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | Without Kafka Connect's address, a repeated snapshot's rows are withdrawn until they come, if Debezium sends nothing to their partitions for ten seconds after its last row. |
 
 ## Fixed
 
@@ -25,6 +17,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 |---|---|---|
 | 1 | [added-partition-revives-deleted-rows](added-partition-revives-deleted-rows.md) | On a Debezium topic that had been given more partitions, deleted rows were served for good. |
 | 1 | [added-topic-never-read](added-topic-never-read.md) | A topic that was added to a Kafka source was never read. |
+| 1 | [altered-child-table-loses-changes](altered-child-table-loses-changes.md) | After `ALTER COLUMN TYPE` on a child table under load, its changes from around that moment are missing until the new snapshot has ended, and a deleted block then stays. |
 | 1 | [announcement-swallows-ban](announcement-swallows-ban.md) | With `serve_stale`, a creator's ban that was followed at once by an announcement never reached its items. |
 | 1 | [background-audit-kills-idle-node](background-audit-kills-idle-node.md) | After a restart, the background audit ran an idle node with large items out of heap, at every start. |
 | 1 | [backup-after-move-cannot-be-restored](backup-after-move-cannot-be-restored.md) | A backup that was taken after a Debezium source's database had moved could not be restored. |
@@ -65,6 +58,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [fan-out-ignores-room](fan-out-ignores-room.md) | The copies of parents reached their items with no check of room, so 100 acknowledged lines ran a node out of heap, again after a restart. |
 | 1 | [feed-notices-out-of-order](feed-notices-out-of-order.md) | After a scan the feed gave an item's notices out of order, and across a split a deleted item could end on an older put. |
 | 1 | [field-named-deleted-lifts-takedown](field-named-deleted-lifts-takedown.md) | In flat events, a field named `deleted` was taken for the delete flag, so a takedown emptied its group. |
+| 1 | [first-copy-serves-hidden-items](first-copy-serves-hidden-items.md) | An item that is edited during the first snapshot of a PostgreSQL source is served until the rows that hide it have been copied: its takedown, its parent's ban, or its end of serving. |
 | 1 | [folded-creation-revives-deleted-item](folded-creation-revives-deleted-item.md) | An old creation and a later plain update in one poll brought a deleted item back. |
 | 1 | [foreign-commit-skips-events](foreign-commit-skips-events.md) | Offsets that another Kafka consumer committed were trusted, so takedowns were skipped for good. |
 | 1 | [foreign-gateway-writes](foreign-gateway-writes.md) | A node of another cluster was not refused by staging, so its writes were acknowledged into the wrong shards. |
@@ -374,10 +368,12 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [row-security-withdraws-items](row-security-withdraws-items.md) | After row security was switched on, each edited item vanished from search, while the source said `running`. |
 | 2 | [scan-loses-delete-of-reused-id](scan-loses-delete-of-reused-id.md) | If a deleted id was used again during a scan of the feed, its reader heard neither of the delete nor of the values that ended with it. |
 | 2 | [scan-skips-ban-of-announced-item](scan-skips-ban-of-announced-item.md) | A scan of the feed skipped the last change of a linked or derived group, such as a ban, if its input was announced during the scan. |
+| 2 | [second-hop-absent-while-first-is-pending](second-hop-absent-while-first-is-pending.md) | While a new item's creator had not been read, its network was served as absent and not as pending. A filter such as `{"network.region": {"not": "X"}}` holds for an absent value, so it would let the item through, in a key too. |
 | 2 | [second-revocation-revives-first-admin-key](second-revocation-revives-first-admin-key.md) | A revoked first admin key worked again under its own credentials, once that of newer credentials had been revoked too. |
 | 2 | [second-type-change-converts-the-first-value](second-type-change-converts-the-first-value.md) | A second change of type converted the value as it was first written, so equal values parted and a ban missed items. |
 | 2 | [shrunk-item-stays-hidden](shrunk-item-stays-hidden.md) | An item that had been too large for its parent's copy stayed hidden after it shrank, until its parent or its link changed. |
 | 2 | [silent-server-leaves-next-no-time](silent-server-leaves-next-no-time.md) | If the first server of a PostgreSQL URL was silent, the next had a millisecond to accept the connection, so a failover was not followed over a real network. |
+| 2 | [slow-clock-holds-the-time-unmarked](slow-clock-holds-the-time-unmarked.md) | With `serve`, one slow clock and another node down, the cluster's time stood still. Expired items were served, and no reply said `lagging`. |
 | 2 | [slow-read-brings-revoked-key-back](slow-read-brings-revoked-key-back.md) | A node that had confirmed a revocation accepted the key again when an older read of the keys ended after it. |
 | 2 | [slow-search-never-answers](slow-search-never-answers.md) | A slow search whose page was over 128 KiB started over until its timeout, while writes went on. |
 | 2 | [split-waits-for-removed-linked-group](split-waits-for-removed-linked-group.md) | After the only linked group was removed while its source wrote, a split never ended. |
@@ -407,6 +403,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [torn-last-frame](torn-last-frame.md) | Damage to the last frames of an only copy's log, together with a reboot, passed for a torn write, so the acknowledged writes in them were lost. |
 | 2 | [tried-old-copy-condemns-true-disk](tried-old-copy-condemns-true-disk.md) | An old copy that only waited for its witnesses made them condemn the true disk, whose log was then deleted. |
 | 2 | [truncated-rows-are-served](truncated-rows-are-served.md) | Rows that a transaction inserted and then truncated away were served until the sweep. |
+| 2 | [truncation-overtakes-insert](truncation-overtakes-insert.md) | A row that was inserted just before a truncation stayed served, if its event reached its partition after the sweep. |
 | 2 | [truncation-spares-renamed-table](truncation-spares-renamed-table.md) | If a table is renamed but keeps its Debezium topic, a later truncation leaves the rows that were last sent under the old name served, with no dead letter. |
 | 2 | [truncation-withdraws-other-tables-rows](truncation-withdraws-other-tables-rows.md) | If several tables shared a topic, truncating one withdrew the rows of all, in silence. Release 0.3.0 did not have this. |
 | 2 | [two-copies-stuck-in-move](two-copies-stuck-in-move.md) | With two staging copies, a disk that was lost while a replica moved stopped the shard for good, though the other copy was whole. |
@@ -473,6 +470,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [delta-protocol-not-read](delta-protocol-not-read.md) | `import` ignored a Delta table's reader features, and read a catalog-managed table at an old version. |
 | 3 | [edits-spend-advance](edits-spend-advance.md) | While a shard's search replicas were all away, edits that added nothing spent up to half of the room for new values, so new items were throttled early. |
 | 3 | [empty-gzip-part-stops-import](empty-gzip-part-stops-import.md) | One empty gzipped part stopped the import of a folder. |
+| 3 | [erasure-changes-a-table-in-use](erasure-changes-a-table-in-use.md) | After an erasure, two nodes can give a hit different scores at one cut, and neither says `provisional_scores`. The matches are right. It ends with the next table of word statistics. |
+| 3 | [erasure-misses-entries-kept-for-a-copy](erasure-misses-entries-kept-for-a-copy.md) | An erasure was confirmed while two leaders still had the erased word in `raft/overflow`. |
 | 3 | [explain-blames-unread-parent](explain-blames-unread-parent.md) | For an item that was hidden because its parent's copy did not fit, `explain` said that the parent had not been read yet. |
 | 3 | [failing-ids-hold-up-lookups](failing-ids-hold-up-lookups.md) | A few hundred ids that the service answered with 403 held up every other lookup. |
 | 3 | [false-statements-in-docs](false-statements-in-docs.md) | Thirteen statements or examples of the manual were false, and twelve more contradicted others. |
