@@ -27,13 +27,15 @@ final class CutReader {
 
   private final Loop loop;
   private final Cuts cuts;
+  private final SharedReads shared;
   private final StepTimes times;
   private @Nullable CompletableFuture<Cut> nextPoll;
   private @Nullable CompletableFuture<Cut> nextBatch;
   private long batchNanos;
   private int members;
 
-  CutReader(Loop loop, Cuts cuts, StepTimes times) {
+  CutReader(Loop loop, Cuts cuts, SharedReads shared, StepTimes times) {
+    this.shared = shared;
     this.times = times;
     this.loop = loop;
     this.cuts = cuts;
@@ -46,7 +48,7 @@ final class CutReader {
   }
 
   CompletableFuture<Cut> now() {
-    return times.time(Step.CUT, cuts.read());
+    return times.time(Step.CUT, shared.join());
   }
 
   /**

@@ -131,11 +131,12 @@ public final class QueryCoordinator {
     this.self = environment.self();
     this.cluster = cluster;
     StepTimes times = new StepTimes(environment);
-    this.cuts = new CutReader(loop, cuts, times);
+    SharedReads reads = new SharedReads(loop, cuts);
+    this.cuts = new CutReader(loop, cuts, reads, times);
     this.replicas = new ReplicaChooser(environment);
     ViewLeases leases = new ViewLeases(replicas);
     this.means = new SearchRun.Means(replicas, leases, times);
-    this.batches = new SearchBatches(replicas, leases);
+    this.batches = new SearchBatches(replicas, leases, reads);
     this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
     this.wordErasure = new WordErasure(environment, cluster, metadata, statistics);
@@ -195,7 +196,8 @@ public final class QueryCoordinator {
               cuts,
               request.timeout(),
               attempt ->
-                  answer(forIndexOf(attempt, request, body, sight), attempt, shards, memory));
+                  answer(
+                      forIndexOf(attempt, request, body, sight), attempt, shards, memory, ticket));
       CompletableFuture<Answer> answer =
           start(
               query,
@@ -433,9 +435,23 @@ public final class QueryCoordinator {
       Attempt attempt,
       BiFunction<Search, ClusterMap, BitSet> shards,
       Reservation memory) {
+    return answer(request, attempt, shards, memory, null);
+  }
+
+  private CompletableFuture<Answer> answer(
+      SearchRequest request,
+      Attempt attempt,
+      BiFunction<Search, ClusterMap, BitSet> shards,
+      Reservation memory,
+      @Nullable Ticket ticket) {
     BitSet asked = shards.apply(request.search(), attempt.map());
+    boolean worthBatching = replicas.isWide(attempt.map()) || (ticket != null && ticket.isBrief());
     SearchBatches shared =
-        isWide(asked, attempt.map()) && SearchBatches.suits(request) ? batches : null;
+        worthBatching
+                && asked.cardinality() == attempt.map().shards().size()
+                && SearchBatches.suits(request)
+            ? batches
+            : null;
     DueItems due = dueAt(attempt);
     long began = loop.nanoTime();
     CompletableFuture<Search> prepared = statistics.complete(request.search(), attempt);

@@ -15,6 +15,7 @@ import io.freshet.search.query.wire.FetchBatch;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RankBatch;
+import io.freshet.search.query.wire.RankQuestion;
 import io.freshet.search.query.wire.Search;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -41,12 +42,13 @@ final class SearchBatches {
 
   private final ReplicaChooser replicas;
   private final ViewLeases leases;
+  private final SharedReads reads;
   private final IdentityHashMap<Cut, Batch> rankings = new IdentityHashMap<>();
   private final IdentityHashMap<Cut, Batch> fetches = new IdentityHashMap<>();
 
   /**
    * @param alone makes its call for some of the shards
-   * @param shared makes its part of a batch of fetches
+   * @param shared makes its part of a batch
    * @param search null for a fetch
    */
   private record Member(
@@ -58,7 +60,8 @@ final class SearchBatches {
       int mergedDepth,
       CompletableFuture<Gathered> answer) {}
 
-  SearchBatches(ReplicaChooser replicas, ViewLeases leases) {
+  SearchBatches(ReplicaChooser replicas, ViewLeases leases, SharedReads reads) {
+    this.reads = reads;
     this.replicas = replicas;
     this.leases = leases;
   }
@@ -81,10 +84,18 @@ final class SearchBatches {
       BitSet shards,
       Search search,
       int mergedDepth,
+      Function<BitSet, RankQuestion> question,
       Function<BitSet, QueryRequest.Builder> alone) {
     return join(
         rankings,
-        new Member(attempt, shards, alone, alone, search, mergedDepth, new CompletableFuture<>()));
+        new Member(
+            attempt,
+            shards,
+            alone,
+            some -> QueryRequest.newBuilder().setRank(question.apply(some)),
+            search,
+            mergedDepth,
+            new CompletableFuture<>()));
   }
 
   CompletableFuture<Gathered> fetch(
@@ -147,7 +158,10 @@ final class SearchBatches {
       }
       boolean mayDetour = members.stream().anyMatch(member -> member.attempt().mayDetour());
       Attempt attempt = new Attempt(first.map(), first.cut(), deadline, failures, calls, mayDetour);
-      (members.getFirst().search() == null ? fetch(attempt, shards) : rank(attempt, shards))
+      CompletableFuture<Gathered> asked =
+          members.getFirst().search() == null ? fetch(attempt, shards) : rank(attempt, shards);
+      reads.rankingUntil(members.size(), asked);
+      asked
           .thenAccept(this::deal)
           .exceptionally(failure -> {
             members.forEach(member -> member.answer().completeExceptionally(failure));
@@ -164,6 +178,17 @@ final class SearchBatches {
     /** In a large cluster a few shards rank first, and their hits set a bar for all others. */
     private CompletableFuture<Gathered> rank(Attempt attempt, BitSet shards) {
       ViewLeases.Lease lease = leases.new Lease(attempt, shards);
+      if (!replicas.isWide(attempt.map())) {
+        return new Scatter(
+                replicas,
+                attempt,
+                some ->
+                    questionsIn(some)
+                        .setLot(SearchRun.lot(attempt))
+                        .setHoldMillis(lease.millisForCall()))
+            .ask(shards)
+            .whenComplete((_, _) -> lease.end());
+      }
       Scatter unbarred = ranking(attempt, lease, List.of());
       BitSet first = unbarred.firstGroup();
       BitSet rest = (BitSet) shards.clone();
@@ -177,6 +202,12 @@ final class SearchBatches {
                           .askThroughRelays(rest)
                           .thenApply(early::plus)))
           .whenComplete((_, _) -> lease.end());
+    }
+
+    private QueryRequest.Builder questionsIn(BitSet shards) {
+      RankBatch.Builder batch = RankBatch.newBuilder();
+      members.forEach(member -> batch.addQuestions(member.shared().apply(shards).getRank()));
+      return QueryRequest.newBuilder().setRankBatch(batch);
     }
 
     /** Each search is encoded once, for all nodes. */

@@ -97,7 +97,13 @@ final class SearchRun {
     CompletableFuture<Gathered> ranked =
         (batches == null
                 ? scatter(search).askThroughRelays(shards)
-                : batches.rank(attempt, shards, search, depth, some -> callFor(search, some)))
+                : batches.rank(
+                    attempt,
+                    shards,
+                    search,
+                    depth,
+                    some -> questionFor(search, some),
+                    some -> callFor(search, some)))
             .thenCompose(first ->
                 search.equals(request.search())
                     ? completedFuture(first)
@@ -148,6 +154,14 @@ final class SearchRun {
   private QueryRequest.Builder callFor(Search search, BitSet some) {
     QueryRequest.Builder call =
         QueryRequest.newBuilder().setMergedDepth(request.search().getDepth()).setLot(lot(attempt));
+    if (request.fetch() != null || search.hasResume() || !search.equals(request.search())) {
+      // Another round may follow, however this one is asked.
+      call.setHoldMillis(lease.millisForCall());
+    }
+    return call.setRank(questionFor(search, some));
+  }
+
+  private RankQuestion questionFor(Search search, BitSet some) {
     RankQuestion.Builder question = RankQuestion.newBuilder().setSearch(search);
     Fetch fetch = request.fetch();
     if (fetch != null
@@ -157,11 +171,7 @@ final class SearchRun {
         && !search.hasResume()) {
       question.setFetch(fetch).setFirstHit(request.offset());
     }
-    if (fetch != null || search.hasResume() || !search.equals(request.search())) {
-      // Another round may follow, however this one is asked.
-      call.setHoldMillis(lease.millisForCall());
-    }
-    return call.setRank(question);
+    return question.build();
   }
 
   /** As good as random, and the same for every attempt. */

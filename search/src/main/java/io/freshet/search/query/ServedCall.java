@@ -1,6 +1,5 @@
 package io.freshet.search.query;
 
-import com.google.protobuf.ByteString;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexView;
 import io.freshet.search.query.execute.Deadline;
@@ -11,6 +10,7 @@ import io.freshet.search.query.wire.FetchQuestion;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryReply.Refusal;
 import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RankBatch;
 import io.freshet.search.query.wire.RankQuestion;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
@@ -77,7 +77,10 @@ final class ServedCall {
 
   static int questionsOf(QueryRequest request) {
     return Math.max(
-        1, request.getRankBatch().getSearchesCount() + request.getFetchBatch().getMembersCount());
+        1,
+        request.getRankBatch().getSearchesCount()
+            + request.getRankBatch().getQuestionsCount()
+            + request.getFetchBatch().getMembersCount());
   }
 
   /** Cancelling the reply stops the work. */
@@ -85,7 +88,7 @@ final class ServedCall {
     switch (request.getQuestionCase()) {
       case RANK -> startRanking(request.getRank());
       case FETCH, QUESTION_NOT_SET -> startFetch(request.getFetch());
-      case RANK_BATCH -> startRankings(request.getRankBatch().getSearchesList());
+      case RANK_BATCH -> startRankings(request.getRankBatch());
       case FETCH_BATCH -> startFetches(request.getFetchBatch().getMembersList());
     }
     answer.whenComplete((_, _) -> deadlines.forEach(Deadline::abandon));
@@ -94,13 +97,7 @@ final class ServedCall {
 
   private void startRanking(RankQuestion question) {
     Deadline deadline = newDeadline();
-    Work work =
-        reply -> {
-          rank(question.getSearch(), deadline, reply);
-          if (question.hasFetch() && reply.getMissingShardsCount() == 0) {
-            fetch(question.getFetch(), hits(question, reply), deadline, reply);
-          }
-        };
+    Work work = reply -> answer(question, deadline, reply);
     if (ShardsInPlay.namedItems(question.getSearch()).isEmpty()) {
       node.queue().addSearch(deadline, request.getLot(), () -> runAlone(deadline, work));
     } else {
@@ -114,11 +111,14 @@ final class ServedCall {
     node.queue().addRead(deadline, () -> runAlone(deadline, work));
   }
 
-  private void startRankings(List<ByteString> searches) {
-    for (int place = 0; place < searches.size(); place++) {
+  private void startRankings(RankBatch batch) {
+    for (int place = 0; place < questionsOf(request); place++) {
       int member = place;
       Deadline deadline = newDeadline();
-      Work work = reply -> rank(Search.parseFrom(searches.get(member)), deadline, reply);
+      Work work =
+          batch.getQuestionsCount() > 0
+              ? reply -> answer(batch.getQuestions(member), deadline, reply)
+              : reply -> rank(Search.parseFrom(batch.getSearches(member)), deadline, reply);
       node.queue().addSearch(deadline, request.getLot(), () -> runMember(member, deadline, work));
     }
   }
@@ -187,6 +187,14 @@ final class ServedCall {
     deadline.check();
     work.answer(reply);
     reply.setWorkedMicros((node.clock().getAsLong() - began) / 1000);
+  }
+
+  private void answer(RankQuestion question, Deadline deadline, QueryReply.Builder reply)
+      throws IOException {
+    rank(question.getSearch(), deadline, reply);
+    if (question.hasFetch() && views.size() == request.getShardsCount()) {
+      fetch(question.getFetch(), hits(question, reply), deadline, reply);
+    }
   }
 
   private void rank(Search search, Deadline deadline, QueryReply.Builder reply) throws IOException {

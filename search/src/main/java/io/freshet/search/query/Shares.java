@@ -11,6 +11,9 @@ public final class Shares {
 
   /** The result is equal to the search if the node must rank a whole page. */
   public static Search narrow(Search search, double share) {
+    if (share >= 1) {
+      return search;
+    }
     Search.Builder asked =
         search.toBuilder().setDepth(Rankings.depthForShare(search.getDepth(), share));
     if (asked.hasVector() && search.getDepth() > 0 && share <= MOST_SHARE_OF_FEW_NEIGHBOURS) {

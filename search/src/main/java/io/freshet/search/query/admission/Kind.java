@@ -26,6 +26,7 @@ public final class Kind {
   /** A kind must not flood the nodes before its first answer. */
   private static final double UNKNOWN_WORK_NANOS = Duration.ofMillis(10).toNanos();
 
+  private static final double BRIEF_WORK_NANOS = Duration.ofMillis(5).toNanos();
   private static final double LEAST_WORK_NANOS = 50_000;
 
   final Deque<Ticket> line = new ArrayDeque<>();
@@ -64,6 +65,11 @@ public final class Kind {
   /** The nanoseconds of the nodes' work that it has lately been given in a second. */
   double load(long nowNanos) {
     return work.perSecond(nowNanos);
+  }
+
+  /** Whether its searches have been so short that others can wait for them in a batch. */
+  boolean isBrief() {
+    return workNanos < BRIEF_WORK_NANOS;
   }
 
   void started(long nowNanos) {

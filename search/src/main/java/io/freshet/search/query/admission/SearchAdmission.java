@@ -34,6 +34,7 @@ public final class SearchAdmission {
   public final class Ticket {
     private final Kind kind;
     private final boolean awaitsAWrite;
+    private final boolean isBrief;
     private final long arrivedNanos = loop.nanoTime();
     private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
     private Loop.@Nullable Timer overdue;
@@ -44,6 +45,7 @@ public final class SearchAdmission {
 
     private Ticket(Kind kind, boolean awaitsAWrite) {
       this.kind = kind;
+      this.isBrief = kind.isBrief();
       this.awaitsAWrite = awaitsAWrite;
     }
 
@@ -56,6 +58,11 @@ public final class SearchAdmission {
       }
       startNext();
       return turn;
+    }
+
+    /** Whether searches of its kind have lately cost little. */
+    public boolean isBrief() {
+      return isBrief;
     }
 
     /** How long it stood in line. */
