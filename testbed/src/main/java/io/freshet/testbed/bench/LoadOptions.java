@@ -91,6 +91,12 @@ final class LoadOptions {
       description = "Batches of live changes in flight (default: ${DEFAULT-VALUE}).")
   int connections = CONNECTIONS;
 
+  @Option(
+      names = "--viewers",
+      description =
+          "With --queries max, those in flight for each node (default: ${DEFAULT-VALUE}).")
+  int viewers = Plan.VIEWERS;
+
   @Option(names = "--parts", description = "How many load machines share the run.")
   int parts = 1;
 
@@ -103,7 +109,7 @@ final class LoadOptions {
 
   Plan plan() {
     return new Plan(
-        seed, items, part, parts, connections, new Content(mix == Mix.LONG, fullVectors));
+        seed, items, part, parts, connections, viewers, new Content(mix == Mix.LONG, fullVectors));
   }
 
   boolean hasBulk() {

@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -107,7 +109,7 @@ public final class Http implements AutoCloseable {
   private final Duration timeout;
   private final Rotation rotation;
   private final @Nullable Path authority;
-  private @Nullable Http viewers;
+  private final List<Http> viewers = new CopyOnWriteArrayList<>();
 
   /**
    * @param authority a PEM file of the certificates to trust, in place of the system's
@@ -143,11 +145,18 @@ public final class Http implements AutoCloseable {
    * A client for viewers' queries, with its own thread, connections and rotation. Viewers and
    * sources are different programs, so a flood of queries must not hold up writes inside the load.
    */
-  public synchronized Http forViewers() {
-    if (viewers == null) {
-      viewers = new Http(urls, authority, key, timeout);
+  public Http forViewers() {
+    if (viewers.isEmpty()) {
+      spreadViewers(1);
     }
-    return viewers;
+    return viewers.get(ThreadLocalRandom.current().nextInt(viewers.size()));
+  }
+
+  /** From now on, viewers share at least so many clients. */
+  synchronized void spreadViewers(int clients) {
+    while (viewers.size() < clients) {
+      viewers.add(new Http(urls, authority, key, timeout));
+    }
   }
 
   /**
@@ -255,9 +264,7 @@ public final class Http implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    if (viewers != null) {
-      viewers.close();
-    }
+    viewers.forEach(Http::close);
     vertx.close().await();
   }
 }

@@ -12,8 +12,12 @@ import java.util.stream.IntStream;
  *
  * @param part from 0 to {@code parts - 1}
  * @param connections how many batches of live changes may be unanswered
+ * @param viewers how many queries may be unanswered for each node, when they are sent flat out
  */
-public record Plan(long seed, int items, int part, int parts, int connections, Content content) {
+public record Plan(
+    long seed, int items, int part, int parts, int connections, int viewers, Content content) {
+  public static final int VIEWERS = 8;
+
   /** The most changes in one request. */
   public static final int BATCH = 2000;
 
@@ -21,7 +25,7 @@ public record Plan(long seed, int items, int part, int parts, int connections, C
   public static final Duration BATCH_GAP = Duration.ofMillis(5);
 
   public Plan {
-    if (items < 1 || connections < 1) {
+    if (items < 1 || connections < 1 || viewers < 1) {
       throw new InvalidInputException("a run needs at least one item and one connection");
     }
     if (part < 0 || part >= parts) {
@@ -31,7 +35,7 @@ public record Plan(long seed, int items, int part, int parts, int connections, C
   }
 
   public Plan(long seed, int items, int part, int parts, int connections) {
-    this(seed, items, part, parts, connections, Content.PLAIN);
+    this(seed, items, part, parts, connections, VIEWERS, Content.PLAIN);
   }
 
   public Catalogue catalogue() {

@@ -22,7 +22,9 @@ import tools.jackson.databind.JsonNode;
 record Viewers(
     Plan plan, Phase phase, Window window, Target target, ReadChecker reads, Findings findings) {
   private static final int OPEN_QUERIES = 1000;
-  private static final int FLAT_OUT_QUERIES_TO_EACH_NODE = 8;
+
+  /** One client's thread would otherwise be the limit of large nodes. */
+  private static final int VIEWERS_A_CLIENT = 16;
 
   /** Checking a reply costs more than making it, so only so many are checked in a second. */
   private static final int CHECKS_A_SECOND = 200;
@@ -42,8 +44,8 @@ record Viewers(
     QueryStream stream = new QueryStream(plan.seed(), phase.vectors());
     boolean flatOut = phase.queries() == Phase.FLAT_OUT;
     long nextCheck = 0;
-    try (Tasks open =
-        new Tasks(flatOut ? FLAT_OUT_QUERIES_TO_EACH_NODE * target.http().nodes() : OPEN_QUERIES)) {
+    target.http().spreadViewers(Math.ceilDiv(plan.viewers(), VIEWERS_A_CLIENT));
+    try (Tasks open = new Tasks(flatOut ? plan.viewers() * target.http().nodes() : OPEN_QUERIES)) {
       for (long count = 0; !window.isClosed(); count++) {
         open.awaitRoom();
         long due =
