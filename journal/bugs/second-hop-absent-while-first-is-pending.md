@@ -19,17 +19,17 @@ Staging gives a group its cell once its input has a value. `RecordBuilder` made 
 
 ## The fix
 
-A second hop without a value is pending while the first is. Once that is read, it stays in the record as an empty cell.
+A group without a value is pending too while its input is. An index drops the mark of a group that has left the record.
 
 ## The test
 
-`RecordBuilderTest.aNewItemsSecondHopIsPendingWhileItsFirstIs`, which failed before, `SecondHopApiTest` and `SightUnderFaultsTest`.
+`RecordBuilderTest.soItIsBeforeItsFirstValue` and `aNewItemsSecondHopIsPendingWhileItsFirstIs`, which failed before, `SecondHopApiTest` and `SightUnderFaultsTest`.
 
 ## What went wrong
 
-The first fix made up a pending cell for every kind of dependent group, and dropped it when the input came without a link. An index looks only at changed cells, so it would keep the mark.
-The audit then found a wrong record in `crash-in-move`, which this explains.
+The first fix left the index alone. That looks only at changed cells, so it would have kept the mark when the input came without a link.
+With that fix, the audit once found a wrong record of a withdrawn item, in `crash-in-move`. The mark is no part of what it compares, so the cause of that is not known.
 
-## What is still open
+## The cost
 
-A first hop or a derived group that has never had a value is absent, and not pending, while its input is announced. Empty cells for those would make the records of 0.4.0's indexes differ from their rows.
+A record that an earlier release built in this state lacks the mark until its input changes or the audit mends it.

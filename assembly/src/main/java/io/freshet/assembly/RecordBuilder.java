@@ -153,25 +153,23 @@ public final class RecordBuilder {
     boolean isOutdated =
         (input.owed() != null && (!source.serveStale() || input.waitsForNextLife()))
             || (firstHop != null && isOwedItsFirst(firstHop));
-    if (firstHop != null && firstHop.changedAt() > 0 && cell.latest() == null) {
-      return result.with(unlinkedSecondHop(firstHop, cell));
+    if (cell.latest() == null && (isOutdated || isOwedItsFirst(input))) {
+      return result.with(pendingBehind(served, source, cell));
     }
-    return (isOutdated && cell.version() != null && cell.owed() == null)
-        ? result.with(asPending(cell))
-        : result;
+    return (isOutdated && cell.owed() == null) ? result.with(asPending(cell)) : result;
   }
 
-  /**
-   * It is pending while the first hop is, or a filter for the lack of some value would let it pass.
-   * Afterwards it stays as an empty cell, since an index looks only at the cells that changed.
-   */
-  private static Cell unlinkedSecondHop(Cell firstHop, Cell second) {
-    Cell cell = second.at(Math.max(second.changedAt(), firstHop.changedAt()));
-    if (!isOwedItsFirst(firstHop)) {
-      return cell;
-    }
-    Version lowest = requireNonNull(firstHop.owed()).append(Version.of(0));
-    return withoutValue(cell.withOwed(lowest));
+  /** If it were left absent, a filter that asks for the lack of some value would let it pass. */
+  private Cell pendingBehind(Row served, GroupSpec source, Cell absent) {
+    List<GroupSpec> inputs = requireNonNull(sources.get(absent.group()));
+    Version lowest = Version.of(0);
+    Version awaited = asPending(served.cell(source.id())).owed();
+    long changedAt =
+        inputs.stream()
+            .mapToLong(input -> served.cell(input.id()).changedAt())
+            .reduce(absent.changedAt(), Math::max);
+    Version owed = awaited != null && inputs.size() == 1 ? awaited.append(lowest) : lowest;
+    return withoutValue(absent.at(changedAt).withOwed(owed));
   }
 
   private boolean isKeptToHide(GroupSpec group, Cell cell) {

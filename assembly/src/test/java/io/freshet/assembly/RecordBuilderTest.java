@@ -143,6 +143,14 @@ class RecordBuilderTest {
   }
 
   @Test
+  void soItIsBeforeItsFirstValue() {
+    Row row = Row.EMPTY.with(owedItsFirst(0, 9)).with(owedItsFirst(1, 8));
+    Row built = WITH_DEPENDENTS.build(ID, row).row();
+    assertThat(built.cell(2)).isEqualTo(owedItsFirst(2, 8, 0));
+    assertThat(built.cell(3)).isEqualTo(owedItsFirst(3, 9, 0));
+  }
+
+  @Test
   void aNewItemsSecondHopIsPendingWhileItsFirstIs() {
     RecordBuilder twoHops =
         new RecordBuilder(

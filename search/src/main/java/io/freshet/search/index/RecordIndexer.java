@@ -248,6 +248,9 @@ final class RecordIndexer {
     }
     int ordinal = held.isNew() ? records.add(held, record, replacement::coded) : held.ordinal();
     TextChange text = held.isNew() ? TextChange.ALL : TextChange.NONE;
+    if (!held.isNew()) {
+      fields.pending.dropEnded(ordinal, record.row());
+    }
     for (Cell cell : replacement.changed) {
       fields.pending.note(ordinal, cell);
       text = Comparators.max(text, change(ordinal, held, cell, replacement.coded(cell.group())));

@@ -20,7 +20,32 @@ class SecondHopApiTest {
         video: {fields: {creator: keyword}}
         creator: {link: video.creator, fields: {network: keyword}}
         network: {link: creator.network, fields: {region: keyword, name: text}}
+        sale: {fields: {shop: keyword, price: long}}
+        shop: {link: sale.shop, fields: {region: keyword}}
       """;
+
+  @Test
+  void aLinkIsPendingJustWhileItsFirstInputIsAnnounced(@TempDir Path dir) throws IOException {
+    try (LocalCluster cluster =
+        LocalCluster.builder(dir).nodes(1).yaml(YAML).jvmOptions("-Xmx512m").start()) {
+      Caller node = new Caller(cluster.url(0));
+      assertThat(passesAfter(node, "'group':'video','version':1,'fields':{}")).isTrue();
+      assertThat(passesAfter(node, "'group':'sale','announce':1")).isFalse();
+      // It packs the record as it is now.
+      assertThat(node.command("erase", "--all").exitCode()).isZero();
+      assertThat(passesAfter(node, "'group':'sale','version':1,'fields':{'price':1}")).isTrue();
+      Caller.Run audit = node.command("audit");
+      assertThat(audit.exitCode()).as(audit.toString()).isZero();
+    }
+  }
+
+  private static boolean passesAfter(Caller node, String change) {
+    Caller.Answer written =
+        await().until(() -> node.write("{'id':'v'," + change + "}"), it -> it.status() == 200);
+    String token = written.headers().firstValue("Freshet-Token").orElseThrow();
+    String search = "{'filter':{'shop.region':{'not':'x'}},'wait_for':'" + token + "'}";
+    return !node.send("POST", "/v1/search", search).json().required("hits").isEmpty();
+  }
 
   @Test
   void aSecondHopThatNeverComesDoesNotStayPending(@TempDir Path dir) throws IOException {
