@@ -19,7 +19,7 @@ Staging gives a group its cell once its input has a value. `RecordBuilder` made 
 
 ## The fix
 
-A group without a value is pending too while its input is. An index drops the mark of a group that has left the record.
+A group without a value is pending too while its input is. An index counts the end of that wait as a change of the group.
 
 ## The test
 
@@ -28,7 +28,8 @@ A group without a value is pending too while its input is. An index drops the ma
 ## What went wrong
 
 The first fix left the index alone. That looks only at changed cells, so it would have kept the mark when the input came without a link.
-With that fix, the audit once found a wrong record of a withdrawn item, in `crash-in-move`. The mark is no part of what it compares, so the cause of that is not known.
+With that fix, the audit once found a wrong record of a withdrawn item, in `crash-in-move`.
+Dropping only the mark was not enough: `SecondHopApiTest` then got the same finding, for a reused id whose record was packed during the wait.
 
 ## The cost
 

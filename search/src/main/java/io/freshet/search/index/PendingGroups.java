@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import io.freshet.model.Row;
 import com.google.common.collect.ImmutableMap;
 import io.freshet.model.Cell;
 import io.freshet.search.index.column.Column;
@@ -37,15 +36,6 @@ final class PendingGroups {
     }
     if (cell.group() < marks.size()) {
       marks.get(cell.group()).set(ordinal, pending ? 1 : 0);
-    }
-  }
-
-  /** A group that waited for its input may leave the record, and is then no changed cell. */
-  void dropEnded(int ordinal, Row row) {
-    for (int group = 0; group < marks.size(); group++) {
-      if (has(ordinal, group)) {
-        note(ordinal, row.cell(group));
-      }
     }
   }
 

@@ -156,9 +156,24 @@ final class RecordIndexer {
     boolean deleted = record.visibility() == Visibility.DELETED;
     if (held.isNew() ? !deleted : record.row().sequence() > held.sequence()) {
       List<Cell> changed = deleted ? List.of() : record.row().cellsChangedAfter(held.sequence());
+      if (!deleted && !held.isNew()) {
+        addEndedWaits(record, held, changed);
+      }
       into.add(
           new Replacement(
               deleted || held.isNew() ? record : stillPending(record, held), held, changed));
+    }
+  }
+
+  /**
+   * A group that waited for its input and got no value has changed, though staging's cell has not.
+   */
+  private void addEndedWaits(ItemRecord record, Held held, List<Cell> changed) {
+    for (int group = 0; group < fields.pending.limit(); group++) {
+      Cell cell = fields.pending.has(held.ordinal(), group) ? record.row().cell(group) : null;
+      if (cell != null && cell.latest() == null && cell.changedAt() <= held.sequence()) {
+        changed.add(cell);
+      }
     }
   }
 
@@ -248,9 +263,6 @@ final class RecordIndexer {
     }
     int ordinal = held.isNew() ? records.add(held, record, replacement::coded) : held.ordinal();
     TextChange text = held.isNew() ? TextChange.ALL : TextChange.NONE;
-    if (!held.isNew()) {
-      fields.pending.dropEnded(ordinal, record.row());
-    }
     for (Cell cell : replacement.changed) {
       fields.pending.note(ordinal, cell);
       text = Comparators.max(text, change(ordinal, held, cell, replacement.coded(cell.group())));

@@ -30,10 +30,15 @@ class SecondHopApiTest {
         LocalCluster.builder(dir).nodes(1).yaml(YAML).jvmOptions("-Xmx512m").start()) {
       Caller node = new Caller(cluster.url(0));
       assertThat(passesAfter(node, "'group':'video','version':1,'fields':{}")).isTrue();
-      assertThat(passesAfter(node, "'group':'sale','announce':1")).isFalse();
+      // An earlier item leaves the link a cell without a value.
+      assertThat(passesAfter(node, "'group':'sale','version':1,'fields':{'shop':'s'}")).isTrue();
+      assertThat(passesAfter(node, "'delete':true,'version':2")).isFalse();
+      assertThat(passesAfter(node, "'group':'video','version':3,'create':true,'fields':{}"))
+          .isTrue();
+      assertThat(passesAfter(node, "'group':'sale','announce':2")).isFalse();
       // It packs the record as it is now.
       assertThat(node.command("erase", "--all").exitCode()).isZero();
-      assertThat(passesAfter(node, "'group':'sale','version':1,'fields':{'price':1}")).isTrue();
+      assertThat(passesAfter(node, "'group':'sale','version':2,'fields':{'price':1}")).isTrue();
       Caller.Run audit = node.command("audit");
       assertThat(audit.exitCode()).as(audit.toString()).isZero();
     }
