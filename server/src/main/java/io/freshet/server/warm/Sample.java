@@ -7,6 +7,8 @@ import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
+import io.freshet.server.routes.Backend;
+import io.freshet.staging.Staging;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -16,6 +18,8 @@ import java.util.stream.Stream;
  * that none of them has gets {@link MadeUpValues}.
  */
 record Sample(Configuration configuration, List<Row> rows) {
+  private static final int ROWS = 400;
+
   /** Larger values would only slow a rehearsal down. */
   private static final int MAX_VALUE_BYTES = 32 << 10;
 
@@ -32,6 +36,22 @@ record Sample(Configuration configuration, List<Row> rows) {
         words: {derive: {from: [item.title], builtin: tokens}, fields: {words: keyword}}
         meaning: {fields: {vector: {type: vector, dimensions: 64}}}
       """;
+
+  /** It has no rows if the shard does not answer. It blocks. */
+  static Sample of(Backend backend, int shard) {
+    List<Row> rows =
+        backend
+            .staging()
+            .scan(shard, 0, null, ROWS)
+            .thenApply(Staging.Page::items)
+            .exceptionally(_ -> List.of())
+            .join()
+            .stream()
+            .map(Staging.Item::row)
+            .filter(row -> !row.isDeleted())
+            .toList();
+    return new Sample(backend.configuration(), rows);
+  }
 
   /** For a cluster that has no configuration yet. */
   static Sample usual() {

@@ -19,6 +19,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -170,6 +172,32 @@ class WarmingTest {
       warming.start(new Warming.Plan(Duration.ZERO, files, null), published::add);
       assertThat(next()).isEqualTo(Warmth.READY);
       assertThat(files).doesNotExist();
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void wordsAreCountedBeforeAnybodySearches() throws Exception {
+    try (Understudy idle = Understudy.start(folder.resolve("idle"), CONFIGURATION, null);
+        StageDoor door = new StageDoor(idle.gateway(), null);
+        ExecutorService keepers = Executors.newCachedThreadPool()) {
+      awaitServing(idle.gateway());
+      door.post("/v1/changes", ITEM.formatted(1).getBytes(UTF_8));
+      assertThat(idle.gateway().metadata().count("word-tables/").get()).isZero();
+      for (Backend node : idle.backends()) {
+        var _ =
+            keepers.submit(() -> {
+              new WordTableKeeper(node).run();
+              return true;
+            });
+      }
+      try {
+        while (idle.gateway().metadata().count("word-tables/").get() == 0) {
+          Thread.sleep(50);
+        }
+      } finally {
+        keepers.shutdownNow();
+      }
     }
   }
 
