@@ -56,6 +56,11 @@ public interface KeyValueStore extends AutoCloseable {
   /** Does not block. */
   Batch newBatch(long expectedBytes);
 
+  /** The same for a batch that mostly adds keys, as in a load. It differs only in what it costs. */
+  default Batch newBatchOfNewKeys(long expectedBytes) {
+    return newBatch(expectedBytes);
+  }
+
   /** Makes every earlier batch survive a power cut. */
   void sync();
 

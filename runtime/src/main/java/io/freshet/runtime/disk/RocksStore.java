@@ -38,11 +38,14 @@ import org.rocksdb.WriteOptions;
  * order, so a crash leaves the batches up to some point.
  */
 final class RocksStore implements KeyValueStore {
+private static final long LEAST_BYTES_OF_A_TABLE = 16 << 20;
+
   private final Path folder;
   private final RocksDB database;
   private final Consumer<RocksStore> onClose;
   private final TableScrub scrub;
   private final Tables tables;
+private final TableLoader loader;
   private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
   private final NativeGuard guard = new NativeGuard();
   private final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
@@ -54,7 +57,8 @@ final class RocksStore implements KeyValueStore {
           .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
-  RocksStore(Path folder, RocksDB database, Options options, Consumer<RocksStore> onClose) {
+  RocksStore(Path folder, RocksDB database, Options options, TableLoader loader, Consumer<RocksStore> onClose) {
+this.loader = loader;
     this.scrub = new TableScrub(database, options);
     this.tables = new Tables(folder, database, guard);
     this.folder = folder;
@@ -75,6 +79,11 @@ final class RocksStore implements KeyValueStore {
   @Override
   public Batch newBatch(long expectedBytes) {
     return new RocksBatch(new WriteBatch(Ints.saturatedCast(expectedBytes)));
+  }
+
+  @Override
+  public Batch newBatchOfNewKeys(long expectedBytes) {
+    return expectedBytes < LEAST_BYTES_OF_A_TABLE ? newBatch(expectedBytes) : new TableBatch();
   }
 
   @Override
@@ -260,6 +269,34 @@ final class RocksStore implements KeyValueStore {
             database.write(withoutLog, gathered);
             return true;
           });
+    }
+
+    @Override
+    public void close() {
+      gathered.close();
+    }
+  }
+
+  private final class TableBatch implements Batch {
+    private final GatheredWrites gathered = new GatheredWrites();
+
+    @Override
+    public void add(List<Write> writes) {
+      writes.forEach(gathered::add);
+    }
+
+    @Override
+    public void write() {
+      if (!gathered.isEmpty()) {
+        sync();
+        tables.noteLoaded();
+        use(
+            "write to",
+            () -> {
+              loader.load(gathered);
+              return true;
+            });
+      }
     }
 
     @Override

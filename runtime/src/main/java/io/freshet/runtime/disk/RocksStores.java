@@ -31,11 +31,16 @@ final class RocksStores implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
+  /** A read may ask dozens of loaded tables, so each must be wrong less often. */
+  private static final int BLOOM_BITS_PER_LOADED_KEY = 14;
+
   private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final BloomFilter filter;
   private final Options options;
+ private final BloomFilter loadedFilter;
+ private final Options loadedOptions;
   private final StoreUpkeep upkeep;
   private boolean closed;
 
@@ -48,11 +53,7 @@ final class RocksStores implements AutoCloseable {
     options =
         new Options()
             .setCreateIfMissing(true)
-            .setTableFormatConfig(
-                new BlockBasedTableConfig()
-                    .setBlockCache(cache)
-                    .setFilterPolicy(filter)
-                    .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash))
+            .setTableFormatConfig(tablesWith(filter))
             .setWriteBufferManager(writeBuffers)
             .setWriteBufferSize(64 * MIB)
             .setMaxWriteBufferNumber(3)
@@ -62,8 +63,8 @@ final class RocksStores implements AutoCloseable {
             // list.
             .setAllowConcurrentMemtableWrite(false)
             .setCompactionStyle(CompactionStyle.LEVEL)
-            .setLevel0FileNumCompactionTrigger(Tables.FLUSHES_PER_COMPACTION)
-            .setLevel0SlowdownWritesTrigger(2 * Tables.FLUSHES_PER_COMPACTION)
+            .setLevel0FileNumCompactionTrigger(CompactionPlan.USUAL.flushes())
+            .setLevel0SlowdownWritesTrigger(CompactionPlan.USUAL.tablesThatSlowWrites())
             // About what those flushes hold. The largest shard then has two more levels.
             .setMaxBytesForLevelBase(Math.clamp(4 * memoryBytes, 256 * MIB, 1024 * MIB))
             .setCompactionReadaheadSize(MIB / 2)
@@ -79,11 +80,20 @@ final class RocksStores implements AutoCloseable {
             .setMaxLogFileSize(MIB)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0);
+    loadedFilter = new BloomFilter(BLOOM_BITS_PER_LOADED_KEY);
+    loadedOptions = new Options(options).setTableFormatConfig(tablesWith(loadedFilter));
     upkeep =
         new StoreUpkeep(
             open,
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
     upkeep.start();
+  }
+
+  private BlockBasedTableConfig tablesWith(BloomFilter keys) {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setFilterPolicy(keys)
+        .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
   }
 
   /**
@@ -135,8 +145,11 @@ final class RocksStores implements AutoCloseable {
   /** It deletes the tables that the store's manifest does not name. */
   synchronized RocksStore open(Path folder) {
     RocksDB database =
-        Io.call("open the store", folder, () -> RocksDB.open(usableOptions(), folder.toString()));
-    RocksStore store = new RocksStore(folder, database, options, open::remove);
+        Io.call("open the store", folder, () -> {
+Options usable = usableOptions();
+TableLoader.removeUnfinished(folder);
+return RocksDB.open(usable, folder.toString());});
+    RocksStore store = new RocksStore(folder, database, options, new TableLoader(folder, database, loadedOptions), open::remove);
     open.add(store);
     return store;
   }
@@ -148,7 +161,9 @@ final class RocksStores implements AutoCloseable {
     open.forEach(RocksStore::close);
     options.close();
     filter.close();
-    writeBuffers.close();
+    loadedOptions.close();
+loadedFilter.close();
+writeBuffers.close();
     cache.close();
   }
 }

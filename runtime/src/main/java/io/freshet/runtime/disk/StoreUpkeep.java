@@ -59,7 +59,7 @@ final class StoreUpkeep implements AutoCloseable {
         if (cachedBytes < storedBytes) {
           store.tables().keepCached(cachedBytes / storedBytes);
         }
-        store.tables().compactAsTheDiskRequires();
+        store.tables().planCompactions();
       } catch (UncheckedIOException failure) {
         // The store has closed, or its own next check will meet the failure.
         LOG.debug("A store missed its upkeep", failure);

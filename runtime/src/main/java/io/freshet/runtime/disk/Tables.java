@@ -1,5 +1,6 @@
 package io.freshet.runtime.disk;
 
+import java.time.Duration;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -8,18 +9,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.MutableColumnFamilyOptions;
+
 import org.rocksdb.RocksDB;
 
 /** The table files of one store, as {@link StoreUpkeep}'s thread sees them. */
 final class Tables {
-  /** Keys are hashes, so each compaction of flushed tables rewrites the whole next level. */
-  static final int FLUSHES_PER_COMPACTION = 12;
-
-  /** Flushed tables take room beside what they replace, and twice while they are compacted. */
-  private static final int FLUSHES_ON_A_FILLING_DISK = 4;
-
-  private static final long ROOMY_FREE_BYTES = 5L << 30;
+  /** A load that has added no table for so long has ended. */
+  private static final Duration LOAD_MEMORY = Duration.ofSeconds(40);
 
   /** Short keys and rows come before large values, and are read far more often. */
   private static final Comparator<LiveFileMetaData> BY_FIRST_KEY =
@@ -28,7 +24,9 @@ final class Tables {
   private final Path folder;
   private final RocksDB database;
   private final NativeGuard guard;
-  private int flushesPerCompaction = FLUSHES_PER_COMPACTION;
+  private CompactionPlan plan = CompactionPlan.BEFORE_OPENING;
+  private CompactionPlan inForce = CompactionPlan.USUAL;
+  private volatile long loadsUntilNanos = System.nanoTime();
 
   Tables(Path folder, RocksDB database, NativeGuard guard) {
     this.folder = folder;
@@ -56,19 +54,29 @@ final class Tables {
         .forEach(file -> PageCache.release(file.toPath(), file.length()));
   }
 
-  void compactAsTheDiskRequires() {
-    boolean isRoomy = folder.toFile().getUsableSpace() > ROOMY_FREE_BYTES;
-    int wanted = isRoomy ? FLUSHES_PER_COMPACTION : FLUSHES_ON_A_FILLING_DISK;
-    if (wanted != flushesPerCompaction) {
-      flushesPerCompaction =
+  /** Any thread may call. */
+  void noteLoaded() {
+    loadsUntilNanos = System.nanoTime() + LOAD_MEMORY.toNanos();
+  }
+
+  synchronized void planCompactions() {
+    long newTables =
+        Long.parseLong(
+            use("count the tables of", () -> database.getProperty("rocksdb.num-files-at-level0")));
+    plan =
+        plan.next(
+            new CompactionPlan.Facts(
+                loadsUntilNanos - System.nanoTime() > 0,
+                newTables,
+                bytes(),
+                folder.toFile().getUsableSpace()));
+    if (!plan.equals(inForce)) {
+      inForce =
           use(
               "tune",
               () -> {
-                database.setOptions(
-                    MutableColumnFamilyOptions.builder()
-                        .setLevel0FileNumCompactionTrigger(wanted)
-                        .build());
-                return wanted;
+                database.setOptions(plan.asOptions());
+                return plan;
               });
     }
   }

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeLog {
   private static final int LEAST_CHUNK_BYTES = 256;
+private static final int LINE_BYTES = 64;
+private static final int TOUCHED_LINES = 4;
   private static final int INDEX_BYTES_PER_ENTRY = Integer.BYTES + Long.BYTES;
 
   /** A chunk ends here, so that its file goes soon after the store has its values. */
@@ -50,6 +52,25 @@ public final class ChangeLog {
       this.chunk = chunk;
       this.index = (int) (sequence - chunk.first);
       this.in = new ByteReader(chunk.bytes);
+    }
+
+    /** Brings some entries into the processor's cache, and returns a sum that means nothing. */
+    static long touch(List<Entry> entries) {
+      // Read in loops of their own, the cache misses overlap.
+      long sum = 0;
+      for (int i = 0; i < entries.size(); i++) {
+        Entry entry = entries.get(i);
+        sum += entry.chunk.offsets[entry.index];
+      }
+      for (int i = 0; i < entries.size(); i++) {
+        Entry entry = entries.get(i);
+        byte[] bytes = entry.chunk.bytes;
+        int from = entry.chunk.offsets[entry.index];
+        for (int line = 0; line < TOUCHED_LINES; line++) {
+          sum += bytes[Math.min(bytes.length - 1, from + line * LINE_BYTES)];
+        }
+      }
+      return sum;
     }
 
     /** The sequence of its item's change before this one; 0 if there was none. */

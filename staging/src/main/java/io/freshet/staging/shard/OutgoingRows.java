@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.UnsignedInts;
@@ -65,7 +66,11 @@ final class OutgoingRows {
     this.hashes = hashes;
   }
 
-  /** Call it before a row's first change after {@link #through}. */
+  int count() {
+return hashes.length;
+}
+
+/** Call it before a row's first change after {@link #through}. */
   void beforeChange(ItemId id, Row row) {
     if (row.sequence() > after && Integer.toUnsignedLong(id.hash()) >= copiedBelow) {
       page.sized(id.utf8()).sized(row.bytes());
@@ -117,21 +122,18 @@ final class OutgoingRows {
     }
   }
 
-  /** The rows, then their new large values, each of which is read only when its turn comes. */
+  /** The rows, then their new large values, which are read only when their turn comes. */
   private Stream<KeyValueStore.Write> writesOf(ByteReader in) {
     List<KeyValueStore.Write> rows = new ArrayList<>();
-    List<Supplier<KeyValueStore.Write>> values = new ArrayList<>();
+    OutgoingValues values = new OutgoingValues(storedValues);
     while (in.hasMore()) {
       ItemId id = ItemId.fromUtf8(in.sized());
       Row row = Row.wrap(in.sized());
       rows.add(new KeyValueStore.Write(RowKeys.row(id), row.bytes()));
       for (Cell cell : row.cellsLeftOutAfter(after)) {
-        values.add(() ->
-            new KeyValueStore.Write(
-                RowKeys.largeValue(id, cell.group()),
-                storedValues.pack(changes.entry(cell.changedAt()).largeValue(cell.group()))));
+        values.add(id, cell.group(), changes.entry(cell.changedAt()));
       }
     }
-    return Stream.concat(rows.stream(), values.stream().map(Supplier::get));
+    return Stream.concat(rows.stream(), Streams.stream(values));
   }
 }

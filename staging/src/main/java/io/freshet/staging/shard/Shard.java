@@ -87,6 +87,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private long appliedIndex;
   private long items;
   private long livingRows;
+private long livingRowsWhenTaken;
 
   /**
    * @param first the state to begin with if the store is empty
@@ -113,6 +114,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
       adopt(Configuration.decode(state.getConfiguration()));
     }
     this.livingRows = state.hasLivingRows() ? state.getLivingRows() : estimateLivingRows(state);
+this.livingRowsWhenTaken = livingRows;
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes(), env.disk(), this.cacheBytes);
     this.listed = new ListedChanges(store, state.getSequence());
     this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
@@ -621,10 +623,12 @@ public final class Shard implements StateMachine<List<ByteString>> {
         new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
     first.add(new KeyValueStore.Write(ShardFormat.STATE_KEY, state.build().toByteArray()));
     OutgoingRows outgoing = rows.takeChanged(listed, livingRows());
-    return new WriteBack.Changes(
+    boolean isLoad = 2 * (livingRows - livingRowsWhenTaken) > outgoing.count();
+livingRowsWhenTaken = livingRows;
+return new WriteBack.Changes(
         first,
         () -> splits.withoutDropped(outgoing.nextPiece()),
-        bytes,
+        bytes, isLoad,
         () -> {
           rows.markStored();
           sideKeys.markStored();

@@ -45,6 +45,7 @@ final class StoredValues {
 
   private final KeyValueStore store;
   private final int tableBytes;
+private final ByteWriter scratch = new ByteWriter(0);
 
   /** By number. One that was given up stays a while, for readers of older snapshots. */
   private final AtomicReferenceArray<@Nullable Codebook> codebooks =
@@ -69,16 +70,36 @@ final class StoredValues {
 
   /** A value that packing would not shrink stays plain, as all were up to release 0.4.0. */
   byte[] pack(Fields value) {
+    return pack(value, null);
+  }
+
+  /** The same for several, whose words are looked up together. */
+  List<byte[]> pack(List<Fields> values) {
+    List<Fields> withWords = new ArrayList<>(values);
+    withWords.removeIf(value -> !hasWords(value));
+    Fields[] coded = current.packing.words().code(withWords, /* areNew= */ true);
+    List<byte[]> packed = new ArrayList<>(values.size());
+    int next = 0;
+    for (Fields value : values) {
+      packed.add(pack(value, hasWords(value) ? coded[next++] : null));
+    }
+    return packed;
+  }
+
+  private static boolean hasWords(Fields value) {
+    return value.bytes().length <= MOST_BYTES_PACKED && value.startOfOnlyVector() < 0;
+  }
+
+  private byte[] pack(Fields value, @Nullable Fields coded) {
     byte[] plain = value.bytes();
     verify(!isPacked(plain), "a value starts with the mark of a packed one");
     if (plain.length > MOST_BYTES_PACKED) {
       return plain;
     }
-    ByteWriter out =
-        new ByteWriter(plain.length / 2).varint(PACKED | current.number << NUMBER_SHIFT);
-    current.packing.pack(value, null, out);
+    scratch.clear().varint(PACKED | current.number << NUMBER_SHIFT);
+    current.packing.pack(value, coded, scratch);
     current.packing.compressor().upkeep();
-    return out.size() < plain.length ? out.finish() : plain;
+    return scratch.size() < plain.length ? scratch.toByteArray() : plain;
   }
 
   Fields unpack(byte[] value) {

@@ -30,13 +30,13 @@ final class WriteBack {
    * @param nextPiece on the loop, gives what makes the next writes on the worker, or null at the
    *     end
    * @param bytes about the batch's size
+   * @param isLoad whether most of its rows are new
    * @param stored runs on the loop, once the store has the batch
    */
   record Changes(
       List<KeyValueStore.Write> first,
       Supplier<@Nullable Supplier<Stream<KeyValueStore.Write>>> nextPiece,
-      long bytes,
-      Runnable stored) {}
+      long bytes, boolean isLoad, Runnable stored) {}
 
   private final Loop loop;
   private final Executor worker;
@@ -98,7 +98,7 @@ final class WriteBack {
       running = next;
       next = null;
       Changes changes = source.get();
-      batch = store.newBatch(changes.bytes());
+      batch = changes.isLoad() ? store.newBatchOfNewKeys(changes.bytes()) : store.newBatch(changes.bytes());
       add(changes, changes.first()::stream);
     }
   }
