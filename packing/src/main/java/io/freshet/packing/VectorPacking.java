@@ -21,7 +21,10 @@ final class VectorPacking {
   /** Multiples of one float, which follows the scheme's numbers. */
   private static final int STEPS = SHIFTED + 2;
 
-  private static final int LARGEST_DECIMAL = 1 << 24;
+  private static final int DECIMAL_MASK = (1 << 25) - 1;
+
+  /** Adding it leaves a small number, rounded, in the lowest bits of a double. */
+  private static final double ROUNDER = 0x1.8p52;
 
   private VectorPacking() {}
 
@@ -141,8 +144,8 @@ final class VectorPacking {
 
   /** The magnitude, followed by the sign, which a zero has too. */
   private static int toDecimal(int bits, double scale) {
-    double magnitude = Math.rint(Math.abs(Float.intBitsToFloat(bits)) * scale);
-    return ((int) Math.min(magnitude, LARGEST_DECIMAL) << 1) | (bits >>> 31);
+    double magnitude = Math.abs(Float.intBitsToFloat(bits)) * scale + ROUNDER;
+    return (((int) Double.doubleToRawLongBits(magnitude) & DECIMAL_MASK) << 1) | (bits >>> 31);
   }
 
   private static int fromDecimal(int code, double scale) {

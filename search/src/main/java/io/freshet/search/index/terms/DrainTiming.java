@@ -13,6 +13,7 @@ final class DrainTiming {
   private static final int MOST_DOCS_IN_AN_IDLE_PERIOD = 250;
   private static final int LEAST_DOCS = 2000;
   private static final int MOST_PERIODS = 8;
+private static final int MOST_PERIODS_BETWEEN_FULL_OVERLAYS = 5;
 
   private boolean started;
   private long periodStartNanos;
@@ -20,11 +21,21 @@ final class DrainTiming {
   private int periods;
   private boolean quiet;
   private boolean idle;
+private int periodsSinceFull = MOST_PERIODS_BETWEEN_FULL_OVERLAYS;
 
   /** A new overlay has begun. */
   void restart() {
     started = false;
     periods = 0;
+  }
+
+  void noteFull() {
+    periodsSinceFull = 0;
+  }
+
+  /** Whether an overlay was full a short while ago, and writing has not calmed down since. */
+  boolean fillsOverlays() {
+    return !quiet && periodsSinceFull < MOST_PERIODS_BETWEEN_FULL_OVERLAYS;
   }
 
   /** Whether little was written in the last period. */
@@ -46,6 +57,7 @@ final class DrainTiming {
       quiet = docs - docsAtPeriodStart <= MOST_DOCS_IN_A_QUIET_PERIOD;
       idle = docs - docsAtPeriodStart <= MOST_DOCS_IN_AN_IDLE_PERIOD;
       periods = quiet ? periods : periods + 1;
+periodsSinceFull = Math.min(periodsSinceFull + 1, MOST_PERIODS_BETWEEN_FULL_OVERLAYS);
       due = docs >= LEAST_DOCS && (quiet || periods >= MOST_PERIODS);
     }
     started = true;

@@ -26,6 +26,11 @@ final class MergeChoice {
   /** So many that are not full may always stay, however many are. */
   private static final int LEAST_OPEN_SEGMENTS = 5;
 
+  /** In a load so many more may stay, so that most docs reach a full segment in one merge. */
+  private static final int MORE_SEGMENTS_IN_A_LOAD = 10;
+
+  private static final double MOST_REPLACED_SHARE_IN_A_LOAD = 0.05;
+
   private static final double SHARE_THAT_FILLS = 0.75;
   private static final int LEAST_MERGED = 3;
   private static final int MAX_IDLE_SEGMENTS = 2;
@@ -48,13 +53,26 @@ final class MergeChoice {
 
   private final long mostBytes;
   private final int full;
+private final int spare;
 
   /**
    * @param all the index's segments, also those that are being merged
+   * @param fillsOverlays whether documents have lately come fast enough for that
    */
-  MergeChoice(List<Segment> all) {
+  MergeChoice(List<Segment> all, boolean fillsOverlays) {
     mostBytes = Math.max(MOST_BYTES, bytesOf(all) / MOST_LARGEST_SEGMENTS);
     full = all.size() - notFull(all).size();
+    spare = fillsOverlays && areHardlyReplaced(all) ? MORE_SEGMENTS_IN_A_LOAD : 0;
+  }
+
+  private static boolean areHardlyReplaced(List<Segment> segments) {
+    return segments.stream().mapToLong(Segment::currentCount).sum()
+        >= (1 - MOST_REPLACED_SHARE_IN_A_LOAD) * segments.stream().mapToLong(Segment::maxDoc).sum();
+  }
+
+  /** How many more segments than usual may stay for now. */
+  int spareSegments() {
+    return spare;
   }
 
   int fullSegments() {
@@ -90,7 +108,7 @@ final class MergeChoice {
       }
     }
     List<Segment> open = notFull(segments);
-    if (open.size() <= Math.max(LEAST_OPEN_SEGMENTS, MAX_SEGMENTS - full)) {
+    if (open.size() <= Math.max(LEAST_OPEN_SEGMENTS, MAX_SEGMENTS - full) + spare) {
       return List.of();
     }
     // Making a full segment at once spares rewriting large ones for each few small ones.

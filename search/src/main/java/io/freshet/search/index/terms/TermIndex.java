@@ -304,6 +304,7 @@ public final class TermIndex implements Closeable {
 
   /** Starts a new overlay. The old one is written to the disk, unless it empties first. */
   void closeOverlay() {
+timing.noteFull();
     closeOverlay(yardsticks.revise());
   }
 
@@ -356,12 +357,12 @@ public final class TermIndex implements Closeable {
       }
     }
     installEnded(merges);
-    MergeChoice choice = new MergeChoice(segments);
+    MergeChoice choice = new MergeChoice(segments, timing.fillsOverlays());
     int open = segments.size() - choice.fullSegments();
     if (open > MAX_SEGMENTS && !merges.isEmpty()) {
       install(merges.removeLast());
     }
-    boolean urgent = open > SEGMENTS_THAT_CANNOT_WAIT;
+    boolean urgent = open > SEGMENTS_THAT_CANNOT_WAIT + choice.spareSegments();
     if (urgent) {
       merges.forEach(waiting -> waiting.result().hurry());
     }
