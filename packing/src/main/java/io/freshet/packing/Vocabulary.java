@@ -24,6 +24,9 @@ public final class Vocabulary {
   static final int NONE = 0;
 
   private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+  private static final int NUMBER_BITS = 24;
+  private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
+  private static final int LONGEST_IN_A_SLOT = Long.BYTES + Integer.BYTES;
 
   /** By length, the bits of a key that a word fills. */
   private static final long[] MASKS = new long[KEY_BYTES * KEY_LONGS];
@@ -48,8 +51,11 @@ public final class Vocabulary {
 
   private int size = 1;
 
-  /** Open addressing, at most half full. */
-  private int[] slots = new int[64];
+  /**
+   * Open addressing, at most half full. A slot is two longs: the first of its word's key, and the
+   * word's {@link #restOf rest} followed by its number. So a short word is found with one read.
+   */
+  private long[] slots = new long[128];
 
   /** Parts of the hashes of some recent words that have no number. */
   private final short[] metOnce;
@@ -82,7 +88,7 @@ public final class Vocabulary {
 
   public long bytes() {
     return (long) Long.BYTES * keys.length
-        + (long) Integer.BYTES * slots.length
+        + (long) Long.BYTES * slots.length
         + (long) Short.BYTES * metOnce.length;
   }
 
@@ -121,30 +127,64 @@ public final class Vocabulary {
    * @param left room for {@code count} ints
    */
   void find(long[] wanted, int[] hashes, int count, int[] numbers, int[] left) {
-    int[] table = slots;
-    long[] held = keys;
+    long[] table = slots;
+    long sum = 0;
     for (int i = 0; i < count; i++) {
       left[i] = i;
+      sum += table[2 * hashes[i] & (table.length - 1)];
     }
     for (int round = 0, open = count; open > 0; round++) {
-      for (int i = 0; i < open; i++) {
-        numbers[left[i]] = table[(hashes[left[i]] + round) & (table.length - 1)];
-      }
-      long sum = 0;
-      for (int i = 0; i < open; i++) {
-        int at = numbers[left[i]] * KEY_LONGS;
-        sum += held[at] + held[at + KEY_LONGS - 1];
-      }
-      touched = sum;
       int kept = 0;
       for (int i = 0; i < open; i++) {
         int index = left[i];
-        long bits = difference(held, numbers[index], wanted, index);
+        int slot = 2 * (hashes[index] + round) & (table.length - 1);
+        int number = (int) table[slot + 1] & NUMBER_MASK;
+        long bits =
+            (table[slot] ^ wanted[index * KEY_LONGS])
+                | ((table[slot + 1] >>> NUMBER_BITS) ^ restOf(wanted, index));
+        numbers[index] = number;
         left[kept] = index;
-        kept += (int) ((bits | -bits) >>> (Long.SIZE - 1)) & (-numbers[index] >>> 31);
+        kept += (int) ((bits | -bits) >>> (Long.SIZE - 1)) & (-number >>> 31);
       }
       open = kept;
     }
+    touched = sum + checkLongWords(wanted, hashes, count, numbers, left);
+  }
+
+  /** Another word may start alike. It returns a sum that means nothing. */
+  private long checkLongWords(long[] wanted, int[] hashes, int count, int[] numbers, int[] left) {
+    long[] held = keys;
+    int open = 0;
+    for (int i = 0; i < count; i++) {
+      left[open] = i;
+      open += (LONGEST_IN_A_SLOT - lengthOf(wanted, i)) >>> 31;
+    }
+    long sum = 0;
+    for (int i = 0; i < open; i++) {
+      int at = numbers[left[i]] * KEY_LONGS;
+      sum += held[at] + held[at + KEY_LONGS - 1];
+    }
+    for (int i = 0; i < open; i++) {
+      int index = left[i];
+      if (difference(held, numbers[index], wanted, index) != 0) {
+        numbers[index] = numberAt(slotOf(wanted, index, hashes[index]));
+      }
+    }
+    return sum;
+  }
+
+  private static int lengthOf(long[] keys, int index) {
+    return (int) (keys[index * KEY_LONGS + KEY_LONGS - 1] >>> LENGTH_SHIFT);
+  }
+
+  /** A word's length, and the four bytes after its first eight. */
+  private static long restOf(long[] keys, int index) {
+    return (long) lengthOf(keys, index) << Integer.SIZE
+        | Integer.toUnsignedLong((int) keys[index * KEY_LONGS + 1]);
+  }
+
+  private int numberAt(int slot) {
+    return (int) slots[slot + 1] & NUMBER_MASK;
   }
 
   private static long difference(long[] held, int number, long[] wanted, int index) {
@@ -158,9 +198,11 @@ public final class Vocabulary {
 
   /** The word's slot, or else the free one that it would take. */
   private int slotOf(long[] wanted, int index, int hash) {
-    int slot = hash & (slots.length - 1);
-    while (slots[slot] != NONE && difference(keys, slots[slot], wanted, index) != 0) {
-      slot = (slot + 1) & (slots.length - 1);
+    int slot = 2 * hash & (slots.length - 1);
+    while (numberAt(slot) != NONE
+        && (slots[slot] != wanted[index * KEY_LONGS]
+            || difference(keys, numberAt(slot), wanted, index) != 0)) {
+      slot = (slot + 2) & (slots.length - 1);
     }
     return slot;
   }
@@ -170,7 +212,7 @@ public final class Vocabulary {
     if (size >= mostWords) {
       return NONE;
     }
-    int number = slots[slotOf(wanted, index, hash)];
+    int number = numberAt(slotOf(wanted, index, hash));
     if (number != NONE) {
       return number;
     }
@@ -188,8 +230,8 @@ public final class Vocabulary {
       keys = Arrays.copyOf(keys, 2 * keys.length);
     }
     System.arraycopy(from, index * KEY_LONGS, keys, size * KEY_LONGS, KEY_LONGS);
-    if (2 * size >= slots.length) {
-      slots = new int[2 * slots.length];
+    if (4 * size >= slots.length) {
+      slots = new long[2 * slots.length];
       // In their order, so that the commonest words are in the first slots that are tried.
       for (int number = 1; number < size; number++) {
         place(number);
@@ -202,7 +244,9 @@ public final class Vocabulary {
   private void place(int number) {
     long[] held = keys;
     int at = number * KEY_LONGS;
-    slots[slotOf(held, number, hash(held[at], held[at + 1], held[at + 2], held[at + 3]))] = number;
+    int slot = slotOf(held, number, hash(held[at], held[at + 1], held[at + 2], held[at + 3]));
+    slots[slot] = held[at];
+    slots[slot + 1] = restOf(held, number) << NUMBER_BITS | number;
   }
 
   /** Writes {@link #KEY_BYTES} that start with the word, and returns its length. */

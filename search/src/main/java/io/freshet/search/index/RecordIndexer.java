@@ -126,14 +126,48 @@ final class RecordIndexer {
     }
     code(replacements);
     int bytes = 0;
+    List<Replacement> added = new ArrayList<>();
     for (int i = 0; i < replacements.size(); i++) {
       if (i % PREFETCHED == 0) {
         prefetch(replacements.subList(i, Math.min(replacements.size(), i + PREFETCHED)));
       }
-      replace(replacements.get(i));
-      bytes += replacements.get(i).record.row().bytes().length;
+      Replacement next = replacements.get(i);
+      if (next.held.isNew()) {
+        added.add(next);
+      } else {
+        replace(next);
+      }
+      bytes += next.record.row().bytes().length;
     }
+    add(added);
     return bytes;
+  }
+
+  /** Writes new items to one structure after another, each of which then stays in the cache. */
+  private void add(List<Replacement> items) throws IOException {
+    int[] ordinals = new int[items.size()];
+    int mostCells = 0;
+    for (int i = 0; i < ordinals.length; i++) {
+      Replacement item = items.get(i);
+      ordinals[i] = records.add(item.held, item.record, item.changed, item::coded);
+      mostCells = Math.max(mostCells, item.changed.size());
+    }
+    for (int place = 0; place < mostCells; place++) {
+      for (int i = 0; i < ordinals.length; i++) {
+        Replacement item = items.get(i);
+        if (place < item.changed.size()) {
+          fields.pending.note(ordinals[i], item.changed.get(place));
+          var _ = change(ordinals[i], item.held, item.changed.get(place), null);
+        }
+      }
+    }
+    for (int i = 0; i < ordinals.length; i++) {
+      Replacement item = items.get(i);
+      fields.indexText(ordinals[i], TextChange.ALL, group -> codedValue(item, group));
+      if (item.record.visibility() == Visibility.HIDDEN) {
+        fields.setAudienceOf(ordinals[i], item.record);
+      }
+    }
   }
 
   /** Items whose hashes are alike count as one. */
@@ -261,8 +295,8 @@ final class RecordIndexer {
       fields.remove(held.ordinal());
       return;
     }
-    int ordinal = held.isNew() ? records.add(held, record, replacement::coded) : held.ordinal();
-    TextChange text = held.isNew() ? TextChange.ALL : TextChange.NONE;
+    int ordinal = held.ordinal();
+    TextChange text = TextChange.NONE;
     for (Cell cell : replacement.changed) {
       fields.pending.note(ordinal, cell);
       text = Comparators.max(text, change(ordinal, held, cell, replacement.coded(cell.group())));
@@ -271,9 +305,7 @@ final class RecordIndexer {
       // A new document starts out visible.
       fields.indexText(ordinal, text, group -> codedValue(replacement, group));
     }
-    if (!held.isNew()) {
-      records.amend(held, record, replacement.changed, replacement::coded);
-    }
+    records.amend(held, record, replacement.changed, replacement::coded);
     if (record.visibility() == Visibility.HIDDEN || held.visibility() == Visibility.HIDDEN) {
       fields.setAudienceOf(ordinal, record);
     }

@@ -32,7 +32,11 @@ final class PackedRecord {
     out.raw(value.bytes(), value.from(), value.to());
   }
 
-  LastChange lastChange() {
+  static void writeValue(int group, ByteWriter value, ByteWriter out) {
+out.varint(group).varint(value.size()).raw(value);
+}
+
+LastChange lastChange() {
     return new LastChange(row().sequence(), entry[LogFile.HEADER_BYTES] != 0);
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.search.index.records;
 
+import io.freshet.model.Row;
 import static io.freshet.search.index.records.RecordLogs.ONLY_SLOT;
 import static java.util.Objects.requireNonNull;
 
@@ -12,7 +13,7 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.packing.Compressor;
 import io.freshet.packing.ValuePacking;
-import io.freshet.packing.ValuePacking.Packed;
+
 import io.freshet.packing.Vocabulary;
 import io.freshet.packing.WordCoder;
 import io.freshet.search.index.column.Column;
@@ -102,6 +103,7 @@ public final class RecordStore implements Closeable {
   private final WordCoder words;
   private final Compressor compressor;
   private ByteWriter entry = new ByteWriter(0);
+private ByteWriter part = new ByteWriter(0);
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -174,9 +176,10 @@ public final class RecordStore implements Closeable {
   /**
    * Stores a new item's record, which has every value, and returns its ordinal.
    *
+   * @param cells at least those of its cells that have values
    * @param coded by group, those of its values that have been coded already
    */
-  public int add(Held none, ItemRecord record, IntFunction<@Nullable Fields> coded)
+  public int add(Held none, ItemRecord record, List<Cell> cells, IntFunction<@Nullable Fields> coded)
       throws IOException {
     int ordinal = vacancies.take();
     hashes.set(ordinal, Integer.toUnsignedLong(record.id().hash()));
@@ -186,11 +189,13 @@ public final class RecordStore implements Closeable {
     ids.put(ordinal, record.id());
     ByteWriter out = emptyEntry();
     boolean hidden = record.visibility() == Visibility.HIDDEN;
-    PackedRecord.writeRow(record.row().withoutLargeValues(), hidden, out);
-    ByteWriter value = new ByteWriter(record.row().bytes().length / 4);
-    for (Cell cell : record.row().cellsWithLargeValues()) {
-      logs.packing().pack(requireNonNull(cell.fields()), coded.apply(cell.group()), value.clear());
-      PackedRecord.writeValue(cell.group(), new Packed(value.toByteArray(), 0, value.size()), out);
+    var _ = record.row().writeSome(_ -> true, part.clear());
+    PackedRecord.writeRow(Row.wrap(part.toByteArray()), hidden, out);
+    for (Cell cell : cells) {
+      if (cell.carriesLargeValue()) {
+        logs.packing().pack(requireNonNull(cell.fields()), coded.apply(cell.group()), part.clear());
+        PackedRecord.writeValue(cell.group(), part, out);
+      }
     }
     packed.put(ONLY_SLOT, ordinal, out);
     return ordinal;
@@ -199,6 +204,7 @@ public final class RecordStore implements Closeable {
   private ByteWriter emptyEntry() {
     if (entry.size() > MOST_BYTES_KEPT) {
       entry = new ByteWriter(0);
+part = new ByteWriter(0);
     }
     return entry.clear();
   }
