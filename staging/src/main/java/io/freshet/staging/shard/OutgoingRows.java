@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import java.util.function.Consumer;
 import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
@@ -37,6 +38,7 @@ final class OutgoingRows {
   private final StoredValues storedValues;
   private final @Nullable ListedChanges listed;
   private final int[] hashes;
+private final Consumer<int[]> onSorted;
   private boolean sorted;
   private int next;
 
@@ -49,6 +51,7 @@ final class OutgoingRows {
   /**
    * @param listed null if the changes are too many to be worth listing
    * @param hashes of the changed rows' ids, in any order
+   * @param onSorted is given those on the worker, before the store has any of the rows
    */
   OutgoingRows(
       RowCache cache,
@@ -56,7 +59,8 @@ final class OutgoingRows {
       StoredValues storedValues,
       @Nullable ListedChanges listed,
       long after,
-      int[] hashes) {
+      int[] hashes, Consumer<int[]> onSorted) {
+this.onSorted = onSorted;
     this.listed = listed;
     this.cache = cache;
     this.changes = log.after(after);
@@ -83,6 +87,7 @@ return hashes.length;
       sorted = true;
       return () -> {
         UnsignedInts.sort(hashes);
+onSorted.accept(hashes);
         return listed == null ? Stream.empty() : listed.add(changes, after, through);
       };
     }

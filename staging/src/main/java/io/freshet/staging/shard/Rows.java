@@ -81,7 +81,8 @@ public final class Rows {
     }
   }
 
-  private final KeyValueStore store;
+  final StoredIds storedIds;
+private final KeyValueStore store;
   private final StoredValues storedValues;
   private final ChangeLog log;
   private final RowCache cache;
@@ -107,6 +108,7 @@ public final class Rows {
       Counter readsOnLoop) {
     this.readsOnLoop = readsOnLoop;
     this.store = store;
+this.storedIds = new StoredIds(store);
     this.storedValues = storedValues;
     this.log = log;
     this.cache = cache;
@@ -128,7 +130,7 @@ public final class Rows {
     if (place != RowCache.ABSENT) {
       return new Held(id, cache.row(place), place);
     }
-    byte[] stored = readOnLoop(RowKeys.row(id));
+    byte[] stored = storedIds.mayHold(id) ? readOnLoop(RowKeys.row(id)) : null;
     return new Held(id, stored == null ? Row.EMPTY : Row.wrap(stored), place);
   }
 
@@ -288,7 +290,7 @@ public final class Rows {
     return log.appendedBytes() - logBytesWhenTaken + changedRowBytes;
   }
 
-  OutgoingRows takeChanged(ListedChanges listed, long rowsInAll) {
+  OutgoingRows takeChanged(ListedChanges listed, long rowsInAll, long budgetBytes) {
     boolean lists = ListedChanges.isWorthFollowing(log.head() - takenThrough, rowsInAll);
     OutgoingRows taken =
         new OutgoingRows(
@@ -297,7 +299,7 @@ public final class Rows {
             storedValues,
             lists ? listed : null,
             takenThrough,
-            changedHashes.build().toArray());
+            changedHashes.build().toArray(), hashes -> storedIds.addAll(hashes, budgetBytes));
     outgoing = taken;
     takenThrough = log.head();
     logBytesWhenTaken = log.appendedBytes();

@@ -622,7 +622,7 @@ this.livingRowsWhenTaken = livingRows;
     first.add(
         new KeyValueStore.Write(StateMachine.appliedIndexKey(), Longs.toByteArray(appliedIndex)));
     first.add(new KeyValueStore.Write(ShardFormat.STATE_KEY, state.build().toByteArray()));
-    OutgoingRows outgoing = rows.takeChanged(listed, livingRows());
+    OutgoingRows outgoing = rows.takeChanged(listed, livingRows(), cacheBytes.getAsLong());
     boolean isLoad = 2 * (livingRows - livingRowsWhenTaken) > outgoing.count();
 livingRowsWhenTaken = livingRows;
 return new WriteBack.Changes(
