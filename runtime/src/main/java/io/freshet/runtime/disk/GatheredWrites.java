@@ -49,7 +49,10 @@ final class GatheredWrites implements AutoCloseable {
     int bytes = HEADER_BYTES + key.length + (value == null ? 0 : value.length);
     if (filling.remaining() < bytes) {
       filling =
-          arena.allocate(Math.max(bytes, CHUNK_BYTES)).asByteBuffer().order(ByteOrder.nativeOrder());
+          arena
+              .allocate(Math.max(bytes, CHUNK_BYTES))
+              .asByteBuffer()
+              .order(ByteOrder.nativeOrder());
       chunks.add(filling);
     }
     verify(count < Integer.MAX_VALUE, "a batch has too many writes");
@@ -107,7 +110,8 @@ final class GatheredWrites implements AutoCloseable {
   private void sortAndWrite(List<Long> alike, SstFileWriter table) throws RocksDBException {
     alike.sort(Comparator.comparing(this::keyOf, Arrays::compareUnsigned));
     for (int at = 0; at < alike.size(); at++) {
-      if (at + 1 == alike.size() || !Arrays.equals(keyOf(alike.get(at)), keyOf(alike.get(at + 1)))) {
+      if (at + 1 == alike.size()
+          || !Arrays.equals(keyOf(alike.get(at)), keyOf(alike.get(at + 1)))) {
         write(alike.get(at), table);
       }
     }

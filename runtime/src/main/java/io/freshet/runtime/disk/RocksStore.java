@@ -38,14 +38,14 @@ import org.rocksdb.WriteOptions;
  * order, so a crash leaves the batches up to some point.
  */
 final class RocksStore implements KeyValueStore {
-private static final long LEAST_BYTES_OF_A_TABLE = 16 << 20;
+  private static final long LEAST_BYTES_OF_A_TABLE = 16 << 20;
 
   private final Path folder;
   private final RocksDB database;
   private final Consumer<RocksStore> onClose;
   private final TableScrub scrub;
   private final Tables tables;
-private final TableLoader loader;
+  private final TableLoader loader;
   private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
   private final NativeGuard guard = new NativeGuard();
   private final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
@@ -57,8 +57,13 @@ private final TableLoader loader;
           .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
-  RocksStore(Path folder, RocksDB database, Options options, TableLoader loader, Consumer<RocksStore> onClose) {
-this.loader = loader;
+  RocksStore(
+      Path folder,
+      RocksDB database,
+      Options options,
+      TableLoader loader,
+      Consumer<RocksStore> onClose) {
+    this.loader = loader;
     this.scrub = new TableScrub(database, options);
     this.tables = new Tables(folder, database, guard);
     this.folder = folder;

@@ -39,8 +39,8 @@ final class RocksStores implements AutoCloseable {
   private final WriteBufferManager writeBuffers;
   private final BloomFilter filter;
   private final Options options;
- private final BloomFilter loadedFilter;
- private final Options loadedOptions;
+  private final BloomFilter loadedFilter;
+  private final Options loadedOptions;
   private final StoreUpkeep upkeep;
   private boolean closed;
 
@@ -145,11 +145,21 @@ final class RocksStores implements AutoCloseable {
   /** It deletes the tables that the store's manifest does not name. */
   synchronized RocksStore open(Path folder) {
     RocksDB database =
-        Io.call("open the store", folder, () -> {
-Options usable = usableOptions();
-TableLoader.removeUnfinished(folder);
-return RocksDB.open(usable, folder.toString());});
-    RocksStore store = new RocksStore(folder, database, options, new TableLoader(folder, database, loadedOptions), open::remove);
+        Io.call(
+            "open the store",
+            folder,
+            () -> {
+              Options usable = usableOptions();
+              TableLoader.removeUnfinished(folder);
+              return RocksDB.open(usable, folder.toString());
+            });
+    RocksStore store =
+        new RocksStore(
+            folder,
+            database,
+            options,
+            new TableLoader(folder, database, loadedOptions),
+            open::remove);
     open.add(store);
     return store;
   }
@@ -162,8 +172,8 @@ return RocksDB.open(usable, folder.toString());});
     options.close();
     filter.close();
     loadedOptions.close();
-loadedFilter.close();
-writeBuffers.close();
+    loadedFilter.close();
+    writeBuffers.close();
     cache.close();
   }
 }

@@ -1,15 +1,14 @@
 package io.freshet.runtime.disk;
 
-import java.time.Duration;
 import java.io.File;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.rocksdb.LiveFileMetaData;
-
 import org.rocksdb.RocksDB;
 
 /** The table files of one store, as {@link StoreUpkeep}'s thread sees them. */

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeLog {
   private static final int LEAST_CHUNK_BYTES = 256;
-private static final int LINE_BYTES = 64;
-private static final int TOUCHED_LINES = 4;
+  private static final int LINE_BYTES = 64;
+  private static final int TOUCHED_LINES = 4;
   private static final int INDEX_BYTES_PER_ENTRY = Integer.BYTES + Long.BYTES;
 
   /** A chunk ends here, so that its file goes soon after the store has its values. */

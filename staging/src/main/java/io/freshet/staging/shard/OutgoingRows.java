@@ -1,9 +1,8 @@
 package io.freshet.staging.shard;
 
-import java.util.function.Consumer;
-import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.UnsignedInts;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
@@ -16,6 +15,7 @@ import io.freshet.runtime.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ final class OutgoingRows {
   private final StoredValues storedValues;
   private final @Nullable ListedChanges listed;
   private final int[] hashes;
-private final Consumer<int[]> onSorted;
+  private final Consumer<int[]> onSorted;
   private boolean sorted;
   private int next;
 
@@ -59,8 +59,9 @@ private final Consumer<int[]> onSorted;
       StoredValues storedValues,
       @Nullable ListedChanges listed,
       long after,
-      int[] hashes, Consumer<int[]> onSorted) {
-this.onSorted = onSorted;
+      int[] hashes,
+      Consumer<int[]> onSorted) {
+    this.onSorted = onSorted;
     this.listed = listed;
     this.cache = cache;
     this.changes = log.after(after);
@@ -71,10 +72,10 @@ this.onSorted = onSorted;
   }
 
   int count() {
-return hashes.length;
-}
+    return hashes.length;
+  }
 
-/** Call it before a row's first change after {@link #through}. */
+  /** Call it before a row's first change after {@link #through}. */
   void beforeChange(ItemId id, Row row) {
     if (row.sequence() > after && Integer.toUnsignedLong(id.hash()) >= copiedBelow) {
       page.sized(id.utf8()).sized(row.bytes());
@@ -87,7 +88,7 @@ return hashes.length;
       sorted = true;
       return () -> {
         UnsignedInts.sort(hashes);
-onSorted.accept(hashes);
+        onSorted.accept(hashes);
         return listed == null ? Stream.empty() : listed.add(changes, after, through);
       };
     }

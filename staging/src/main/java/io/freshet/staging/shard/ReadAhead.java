@@ -101,7 +101,7 @@ final class ReadAhead {
   private List<Lack> lacksOf(List<Need> needs) {
     Map<ItemId, Lack> lacks = new LinkedHashMap<>();
     Lack last = null;
-ItemId lastNew = null;
+    ItemId lastNew = null;
     for (List<Need> some : Lists.partition(needs, Rows.WARMED_AT_ONCE)) {
       rows.warm(some, Need::id);
       for (Need need : some) {
@@ -109,10 +109,10 @@ ItemId lastNew = null;
           last.needs.add(need);
         } else if (!need.id().equals(lastNew) && rows.lacks(need)) {
           if (rows.storedIds.mayHold(need.id())) {
-          last = lacks.computeIfAbsent(need.id(), id -> new Lack(id, rows.cached(id)));
-          last.needs.add(need);
+            last = lacks.computeIfAbsent(need.id(), id -> new Lack(id, rows.cached(id)));
+            last.needs.add(need);
           } else {
-          lastNew = need.id();
+            lastNew = need.id();
           }
         }
       }

@@ -82,7 +82,7 @@ public final class Rows {
   }
 
   final StoredIds storedIds;
-private final KeyValueStore store;
+  private final KeyValueStore store;
   private final StoredValues storedValues;
   private final ChangeLog log;
   private final RowCache cache;
@@ -108,7 +108,7 @@ private final KeyValueStore store;
       Counter readsOnLoop) {
     this.readsOnLoop = readsOnLoop;
     this.store = store;
-this.storedIds = new StoredIds(store);
+    this.storedIds = new StoredIds(store);
     this.storedValues = storedValues;
     this.log = log;
     this.cache = cache;
@@ -299,7 +299,8 @@ this.storedIds = new StoredIds(store);
             storedValues,
             lists ? listed : null,
             takenThrough,
-            changedHashes.build().toArray(), hashes -> storedIds.addAll(hashes, budgetBytes));
+            changedHashes.build().toArray(),
+            hashes -> storedIds.addAll(hashes, budgetBytes));
     outgoing = taken;
     takenThrough = log.head();
     logBytesWhenTaken = log.appendedBytes();

@@ -87,7 +87,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private long appliedIndex;
   private long items;
   private long livingRows;
-private long livingRowsWhenTaken;
+  private long livingRowsWhenTaken;
 
   /**
    * @param first the state to begin with if the store is empty
@@ -114,7 +114,7 @@ private long livingRowsWhenTaken;
       adopt(Configuration.decode(state.getConfiguration()));
     }
     this.livingRows = state.hasLivingRows() ? state.getLivingRows() : estimateLivingRows(state);
-this.livingRowsWhenTaken = livingRows;
+    this.livingRowsWhenTaken = livingRows;
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes(), env.disk(), this.cacheBytes);
     this.listed = new ListedChanges(store, state.getSequence());
     this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
@@ -624,11 +624,12 @@ this.livingRowsWhenTaken = livingRows;
     first.add(new KeyValueStore.Write(ShardFormat.STATE_KEY, state.build().toByteArray()));
     OutgoingRows outgoing = rows.takeChanged(listed, livingRows(), cacheBytes.getAsLong());
     boolean isLoad = 2 * (livingRows - livingRowsWhenTaken) > outgoing.count();
-livingRowsWhenTaken = livingRows;
-return new WriteBack.Changes(
+    livingRowsWhenTaken = livingRows;
+    return new WriteBack.Changes(
         first,
         () -> splits.withoutDropped(outgoing.nextPiece()),
-        bytes, isLoad,
+        bytes,
+        isLoad,
         () -> {
           rows.markStored();
           sideKeys.markStored();

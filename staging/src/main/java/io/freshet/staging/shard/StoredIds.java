@@ -51,7 +51,9 @@ final class StoredIds {
       return;
     }
     if (held.length == 0) {
-      held = new long[Math.clamp(Long.highestOneBit(budgetBytes / BUDGET_BYTES_PER_WORD), 1, MOST_WORDS)];
+      held =
+          new long
+              [Math.clamp(Long.highestOneBit(budgetBytes / BUDGET_BYTES_PER_WORD), 1, MOST_WORDS)];
     }
     for (int hash : hashes) {
       int at = hash & (held.length - 1);

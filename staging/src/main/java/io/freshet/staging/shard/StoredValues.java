@@ -45,7 +45,7 @@ final class StoredValues {
 
   private final KeyValueStore store;
   private final int tableBytes;
-private final ByteWriter scratch = new ByteWriter(0);
+  private final ByteWriter scratch = new ByteWriter(0);
 
   /** By number. One that was given up stays a while, for readers of older snapshots. */
   private final AtomicReferenceArray<@Nullable Codebook> codebooks =

@@ -36,7 +36,9 @@ final class WriteBack {
   record Changes(
       List<KeyValueStore.Write> first,
       Supplier<@Nullable Supplier<Stream<KeyValueStore.Write>>> nextPiece,
-      long bytes, boolean isLoad, Runnable stored) {}
+      long bytes,
+      boolean isLoad,
+      Runnable stored) {}
 
   private final Loop loop;
   private final Executor worker;
@@ -98,7 +100,10 @@ final class WriteBack {
       running = next;
       next = null;
       Changes changes = source.get();
-      batch = changes.isLoad() ? store.newBatchOfNewKeys(changes.bytes()) : store.newBatch(changes.bytes());
+      batch =
+          changes.isLoad()
+              ? store.newBatchOfNewKeys(changes.bytes())
+              : store.newBatch(changes.bytes());
       add(changes, changes.first()::stream);
     }
   }

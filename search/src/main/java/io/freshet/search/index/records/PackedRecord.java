@@ -33,10 +33,10 @@ final class PackedRecord {
   }
 
   static void writeValue(int group, ByteWriter value, ByteWriter out) {
-out.varint(group).varint(value.size()).raw(value);
-}
+    out.varint(group).varint(value.size()).raw(value);
+  }
 
-LastChange lastChange() {
+  LastChange lastChange() {
     return new LastChange(row().sequence(), entry[LogFile.HEADER_BYTES] != 0);
   }
 

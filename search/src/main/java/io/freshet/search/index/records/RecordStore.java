@@ -1,6 +1,5 @@
 package io.freshet.search.index.records;
 
-import io.freshet.model.Row;
 import static io.freshet.search.index.records.RecordLogs.ONLY_SLOT;
 import static java.util.Objects.requireNonNull;
 
@@ -11,9 +10,9 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Row;
 import io.freshet.packing.Compressor;
 import io.freshet.packing.ValuePacking;
-
 import io.freshet.packing.Vocabulary;
 import io.freshet.packing.WordCoder;
 import io.freshet.search.index.column.Column;
@@ -103,7 +102,7 @@ public final class RecordStore implements Closeable {
   private final WordCoder words;
   private final Compressor compressor;
   private ByteWriter entry = new ByteWriter(0);
-private ByteWriter part = new ByteWriter(0);
+  private ByteWriter part = new ByteWriter(0);
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -179,7 +178,8 @@ private ByteWriter part = new ByteWriter(0);
    * @param cells at least those of its cells that have values
    * @param coded by group, those of its values that have been coded already
    */
-  public int add(Held none, ItemRecord record, List<Cell> cells, IntFunction<@Nullable Fields> coded)
+  public int add(
+      Held none, ItemRecord record, List<Cell> cells, IntFunction<@Nullable Fields> coded)
       throws IOException {
     int ordinal = vacancies.take();
     hashes.set(ordinal, Integer.toUnsignedLong(record.id().hash()));
@@ -204,7 +204,7 @@ private ByteWriter part = new ByteWriter(0);
   private ByteWriter emptyEntry() {
     if (entry.size() > MOST_BYTES_KEPT) {
       entry = new ByteWriter(0);
-part = new ByteWriter(0);
+      part = new ByteWriter(0);
     }
     return entry.clear();
   }

@@ -13,7 +13,7 @@ final class DrainTiming {
   private static final int MOST_DOCS_IN_AN_IDLE_PERIOD = 250;
   private static final int LEAST_DOCS = 2000;
   private static final int MOST_PERIODS = 8;
-private static final int MOST_PERIODS_BETWEEN_FULL_OVERLAYS = 5;
+  private static final int MOST_PERIODS_BETWEEN_FULL_OVERLAYS = 5;
 
   private boolean started;
   private long periodStartNanos;
@@ -21,7 +21,7 @@ private static final int MOST_PERIODS_BETWEEN_FULL_OVERLAYS = 5;
   private int periods;
   private boolean quiet;
   private boolean idle;
-private int periodsSinceFull = MOST_PERIODS_BETWEEN_FULL_OVERLAYS;
+  private int periodsSinceFull = MOST_PERIODS_BETWEEN_FULL_OVERLAYS;
 
   /** A new overlay has begun. */
   void restart() {
@@ -57,7 +57,7 @@ private int periodsSinceFull = MOST_PERIODS_BETWEEN_FULL_OVERLAYS;
       quiet = docs - docsAtPeriodStart <= MOST_DOCS_IN_A_QUIET_PERIOD;
       idle = docs - docsAtPeriodStart <= MOST_DOCS_IN_AN_IDLE_PERIOD;
       periods = quiet ? periods : periods + 1;
-periodsSinceFull = Math.min(periodsSinceFull + 1, MOST_PERIODS_BETWEEN_FULL_OVERLAYS);
+      periodsSinceFull = Math.min(periodsSinceFull + 1, MOST_PERIODS_BETWEEN_FULL_OVERLAYS);
       due = docs >= LEAST_DOCS && (quiet || periods >= MOST_PERIODS);
     }
     started = true;

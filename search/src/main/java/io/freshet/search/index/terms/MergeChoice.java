@@ -53,7 +53,7 @@ final class MergeChoice {
 
   private final long mostBytes;
   private final int full;
-private final int spare;
+  private final int spare;
 
   /**
    * @param all the index's segments, also those that are being merged

@@ -304,7 +304,7 @@ public final class TermIndex implements Closeable {
 
   /** Starts a new overlay. The old one is written to the disk, unless it empties first. */
   void closeOverlay() {
-timing.noteFull();
+    timing.noteFull();
     closeOverlay(yardsticks.revise());
   }
 
