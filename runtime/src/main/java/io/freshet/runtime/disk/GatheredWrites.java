@@ -75,8 +75,8 @@ final class GatheredWrites implements AutoCloseable {
     return prefix;
   }
 
-  boolean isEmpty() {
-    return count == 0;
+  int count() {
+    return count;
   }
 
   /** Gives a table the last write of each key, in the order of the keys. It may be called again. */

@@ -73,6 +73,7 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    tables.noteRead();
     return this.<byte @Nullable []>use("read", () -> database.get(key));
   }
 
@@ -292,9 +293,9 @@ final class RocksStore implements KeyValueStore {
 
     @Override
     public void write() {
-      if (!gathered.isEmpty()) {
+      if (gathered.count() > 0) {
         sync();
-        tables.noteLoaded();
+        tables.noteLoaded(gathered.count());
         use(
             "write to",
             () -> {

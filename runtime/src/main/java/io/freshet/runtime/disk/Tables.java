@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 
@@ -20,6 +21,10 @@ final class Tables {
   private static final Comparator<LiveFileMetaData> BY_FIRST_KEY =
       Comparator.comparing(LiveFileMetaData::smallestKey, Arrays::compareUnsigned);
 
+  /** A read asks every table that waits, which costs what waiting saves for so many keys. */
+  private static final int LOADED_KEYS_PER_READ = 20;
+
+  private final LongAdder reads = new LongAdder();
   private final Path folder;
   private final RocksDB database;
   private final NativeGuard guard;
@@ -54,8 +59,14 @@ final class Tables {
   }
 
   /** Any thread may call. */
-  void noteLoaded() {
-    loadsUntilNanos = System.nanoTime() + LOAD_MEMORY.toNanos();
+  void noteRead() {
+    reads.increment();
+  }
+
+  /** Any thread may call. */
+  void noteLoaded(int keys) {
+    boolean isWorthWaiting = reads.sumThenReset() * LOADED_KEYS_PER_READ <= keys;
+    loadsUntilNanos = System.nanoTime() + (isWorthWaiting ? LOAD_MEMORY.toNanos() : 0);
   }
 
   synchronized void planCompactions() {

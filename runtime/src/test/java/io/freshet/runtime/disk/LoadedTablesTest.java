@@ -123,6 +123,20 @@ class LoadedTablesTest {
   }
 
   @Test
+  @Timeout(120)
+  void tablesDoNotWaitWhileTheStoreIsReadForEachKey() throws Exception {
+    RocksStore store = stores.open(folder);
+    for (int table = 0; table < 20; table++) {
+      assertThat(store.get(bytes("new"))).isNull();
+      load(store, put("m", "loaded"));
+      store.tables().planCompactions();
+    }
+    while (tableFiles().size() >= 20) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
   void tablesStopWaitingWhenTheLoadEndsOrTheyAreTooManyOrTheDiskFills() {
     CompactionPlan loading = next(CompactionPlan.USUAL, true, 100, 20);
     assertThat(loading.waits()).isTrue();
