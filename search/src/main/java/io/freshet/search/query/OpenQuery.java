@@ -152,7 +152,8 @@ final class OpenQuery<T> {
     hasBegun = true;
     beganNanos = loop.nanoTime();
     obstacle = () -> late("the awaited write has not reached all its items");
-    return awaited.get().thenAcceptAsync(this::awaitCut, loop);
+    CompletableFuture<Fence> fence = awaited.get();
+return fence.isDone() ? fence.thenAccept(this::awaitCut) : fence.thenAcceptAsync(this::awaitCut, loop);
   }
 
   private void awaitCut(Fence fence) {

@@ -84,6 +84,7 @@ public final class QueryCoordinator {
   private final NodeId self;
   private final ClusterView cluster;
   private final CutReader cuts;
+private final SharedReads reads;
   private final Tokens tokens;
   private final ReplicaChooser replicas;
   private final SearchRun.Means means;
@@ -131,7 +132,7 @@ public final class QueryCoordinator {
     this.self = environment.self();
     this.cluster = cluster;
     StepTimes times = new StepTimes(environment);
-    SharedReads reads = new SharedReads(loop, cuts);
+    this.reads = new SharedReads(loop, cuts);
     this.cuts = new CutReader(loop, cuts, reads, times);
     this.replicas = new ReplicaChooser(environment);
     ViewLeases leases = new ViewLeases(replicas);
@@ -207,7 +208,7 @@ public final class QueryCoordinator {
                       .thenCompose(_ ->
                           longPages.awaitTurn(
                               request, memory, query.result().thenApply(Answer::page)))
-                      .thenCompose(_ -> route(request, Kind.of(body), shards, query, memory)));
+                      .thenCompose(_ -> route(request, body, shards, query, memory)));
       return Futures.cancelling(answer, answer.thenApply(found -> found.toResult(query)));
     });
   }
@@ -336,13 +337,12 @@ public final class QueryCoordinator {
 
   /** Lets the hub answer a wide search, or else has it batched here. */
   private CompletableFuture<Boolean> route(
-      SearchRequest request,
-      int kind,
+      SearchRequest request, JsonNode body,
       BiFunction<Search, ClusterMap, BitSet> shards,
       OpenQuery<Answer> query,
       Reservation memory) {
     ClusterMap map = requireNonNull(cluster.map());
-    if (!isWide(shards.apply(request.search(), map), map)) {
+    if (!replicas.isWide(map) || shards.apply(request.search(), map).cardinality() < map.shards().size()) {
       return completedFuture(true);
     }
     query.batch(replicas.width(map));
@@ -350,6 +350,7 @@ public final class QueryCoordinator {
       return completedFuture(true);
     }
     query.handOver();
+int kind = Kind.of(body);
     CompletableFuture<Optional<Page>> offer =
         hub.offer(map, HandedSearches.write(request, kind, query.remaining()));
     query.result().whenCompleteAsync((_, _) -> offer.cancel(false), loop);
@@ -365,10 +366,6 @@ public final class QueryCoordinator {
       query.result().complete(new Answer(request, page.get()));
       return completedFuture(true);
     });
-  }
-
-  private boolean isWide(BitSet shards, ClusterMap map) {
-    return replicas.isWide(map) && shards.cardinality() == map.shards().size();
   }
 
   /** Whatever goes wrong, the gateway is only told to turn elsewhere. */
@@ -617,8 +614,7 @@ public final class QueryCoordinator {
       return failedFuture(
           new OverloadedException("this gateway has " + MAX_OPEN_QUERIES + " queries open"));
     }
-    loop.execute(() ->
-        query.start(
+    reads.arrive(() -> query.start(
             turn.get(), () -> tokens.settle(waitFor, query.remaining()), open::decrementAndGet));
     return query.result();
   }

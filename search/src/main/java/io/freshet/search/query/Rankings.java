@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -132,7 +133,13 @@ final class Rankings {
   /** Most items are turned away by one comparison with the worst of those kept. */
   private static List<RankedItem> merge(
       List<QueryReply> replies, Function<QueryReply, List<RankedItem>> ranking, int depth) {
-    Iterable<RankedItem> all = Iterables.concat(Lists.transform(replies, ranking::apply));
+    if (replies.size() == 1 && replies.getFirst().getCollapseLimit() == 0) {
+List<RankedItem> only = ranking.apply(replies.getFirst());
+if (only.size() <= depth && Comparators.isInOrder(only, BY_KEY)) {
+return only;
+}
+}
+Iterable<RankedItem> all = Iterables.concat(Lists.transform(replies, ranking::apply));
     int limit = replies.stream().mapToInt(QueryReply::getCollapseLimit).max().orElse(0);
     if (limit == 0) {
       return Ordering.from(BY_KEY).leastOf(all, depth);

@@ -160,7 +160,9 @@ final class SearchBatches {
       Attempt attempt = new Attempt(first.map(), first.cut(), deadline, failures, calls, mayDetour);
       CompletableFuture<Gathered> asked =
           members.getFirst().search() == null ? fetch(attempt, shards) : rank(attempt, shards);
-      reads.rankingUntil(members.size(), asked);
+      if (!replicas.isWide(attempt.map())) {
+reads.rankingUntil(members.size(), asked);
+}
       asked
           .thenAccept(this::deal)
           .exceptionally(failure -> {

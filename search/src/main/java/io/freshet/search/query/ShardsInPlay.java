@@ -41,12 +41,15 @@ final class ShardsInPlay {
 
   /** Some ids that include every match; none if the filter gives no such bound. */
   private static List<ByteString> requiredIds(Filter filter) {
-    return filter.hasIds()
-        ? filter.getIds().getIdsList()
-        : filter.getAll().getFiltersList().stream()
-            .map(ShardsInPlay::requiredIds)
-            .filter(ids -> !ids.isEmpty())
-            .findFirst()
-            .orElse(List.of());
+    if (filter.hasIds()) {
+return filter.getIds().getIdsList();
+}
+for (Filter part : filter.getAll().getFiltersList()) {
+List<ByteString> ids = requiredIds(part);
+if (!ids.isEmpty()) {
+return ids;
+}
+}
+return List.of();
   }
 }

@@ -1,5 +1,7 @@
 package io.freshet.search.query;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Queue;
 import io.freshet.control.Cuts;
 import io.freshet.model.Cut;
 import io.freshet.runtime.Futures;
@@ -9,34 +11,47 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers queries for one read of the cut while earlier searches keep the replicas busy. A read
- * begins once as many wait as are being ranked. So a lone query waits for nothing, and batches grow
- * only with the load. On the loop only.
+ * Gathers queries for one read of the cut. A read begins once as many wait as are being ranked, and
+ * as the {@link Crowd} promises. So a lone query waits for nothing, and batches grow only with the
+ * load. On the loop only, but for {@link #arrive}.
  */
 final class SharedReads {
   private static final Duration LONGEST_WAIT = Duration.ofMillis(10);
 
   private final Loop loop;
   private final Cuts cuts;
+  private final Crowd crowd;
+  private final Queue<Runnable> arrivals = new LinkedBlockingQueue<>();
   private CompletableFuture<Cut> next = new CompletableFuture<>();
   private Loop.@Nullable Timer patience;
   private int waiting;
   private int reading;
   private int ranking;
+  private boolean isTakingIn;
+
+  /** So many arrivals could not begin a read, and a timer will take them in at the latest. */
+  private volatile int unhurried;
 
   SharedReads(Loop loop, Cuts cuts) {
     this.loop = loop;
     this.cuts = cuts;
+this.crowd = new Crowd(loop.nanoTime());
+  }
+
+  /** Begins a query on the loop, which is woken only if that could hasten it. Any thread may call. */
+  void arrive(Runnable start) {
+    arrivals.add(start);
+    if (arrivals.size() > unhurried) {
+      loop.execute(this::beginIfDue);
+    }
   }
 
   /** A read that begins after this call. */
   CompletableFuture<Cut> join() {
     CompletableFuture<Cut> read = next;
     waiting++;
+    crowd.joined(waiting + reading + ranking, loop.nanoTime());
     beginIfDue();
-    if (waiting > 0 && patience == null) {
-      patience = loop.schedule(LONGEST_WAIT, this::begin);
-    }
     return read;
   }
 
@@ -50,16 +65,43 @@ final class SharedReads {
   }
 
   private void beginIfDue() {
-    if (waiting > 0 && reading == 0 && waiting >= ranking) {
-      begin();
+    if (isTakingIn) {
+      return;
     }
+    takeIn();
+    if (waiting == 0) {
+      return;
+    }
+    int lacking = Math.max(ranking, crowd.worthAwaiting()) - waiting;
+    if (reading == 0 && lacking <= 0) {
+      begin();
+      return;
+    }
+    if (patience == null) {
+      patience = loop.schedule(LONGEST_WAIT, () -> {
+        takeIn();
+        begin();
+      });
+    }
+    unhurried = reading > 0 ? Integer.MAX_VALUE : lacking - 1;
+  }
+
+  private void takeIn() {
+    // First, so that whatever this misses wakes the loop.
+    unhurried = 0;
+    isTakingIn = true;
+    for (int left = arrivals.size(); left > 0; left--) {
+      arrivals.remove().run();
+    }
+    isTakingIn = false;
   }
 
   private void begin() {
+    int members = waiting;
     CompletableFuture<Cut> read = next;
     next = new CompletableFuture<>();
     waiting = 0;
-    reading++;
+    reading += members;
     if (patience != null) {
       patience.cancel();
       patience = null;
@@ -72,7 +114,7 @@ final class SharedReads {
                   : read.completeExceptionally(Futures.cause(failure));
           // By then its searches have formed their batch, and count as being ranked.
           loop.execute(() -> {
-            reading--;
+            reading -= members;
             beginIfDue();
           });
         });

@@ -52,10 +52,10 @@ class NarrowBatchTest {
   }
 
   @Test
-  void theFirstGoesAtOnceAndTheRestRankAndFetchInOneCall() {
+  void theyRankAndFetchInOneCall() {
     start(3);
     answers(begin(Collections.nCopies(20, json(SORTED))));
-    assertThat(calls).isEqualTo(2);
+    assertThat(calls).isOne();
   }
 
   @ParameterizedTest
@@ -73,6 +73,25 @@ class NarrowBatchTest {
       cluster.nodes.get(shard).dropViews(shard, _ -> true);
     }
     assertThat(answers(begin(requests))).isEqualTo(alone);
+  }
+
+  @Test
+  void aSteadyStreamIsGatheredAndALoneClientWaitsForNothing() {
+    start(3);
+    List<CompletableFuture<SearchResult>> results = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      calls = i == 500 ? 0 : calls;
+results.addAll(begin(List.of(json(SORTED))));
+      cluster.world.runFor(Duration.ofNanos(500_000));
+    }
+    answers(results);
+    assertThat(calls).as("for the last 500").isLessThan(100);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    Duration began = cluster.world.now();
+    for (int i = 0; i < 100; i++) {
+      cluster.search(SORTED);
+    }
+    assertThat(cluster.world.now().minus(began)).isLessThan(Duration.ofMillis(100 * 5));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.freshet.search.query.request;
 
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -17,7 +18,8 @@ import tools.jackson.databind.JsonNode;
 
 /** A piece of the request's JSON that knows its place, so that every refusal can name it. */
 record Input(JsonNode json, String place) {
-  private static final FieldSpec TEXT = plain(FieldType.TEXT);
+  private static final CharMatcher PLAIN = CharMatcher.inRange('\0', '~');
+private static final FieldSpec TEXT = plain(FieldType.TEXT);
   private static final FieldSpec LONG = plain(FieldType.LONG);
   private static final FieldSpec DOUBLE = plain(FieldType.DOUBLE);
   private static final FieldSpec BOOLEAN = plain(FieldType.BOOLEAN);
@@ -37,7 +39,8 @@ record Input(JsonNode json, String place) {
 
   /** Checks that this is an object with only these keys. */
   Input withKeys(List<String> known) {
-    for (String key : members().keySet()) {
+    requireObject();
+for (String key : json.propertyNames()) {
       if (!known.contains(key)) {
         throw refuse(Names.unknown("key", key, known));
       }
@@ -63,10 +66,12 @@ record Input(JsonNode json, String place) {
     return (Boolean) value(BOOLEAN);
   }
 
-  Map<String, Input> members() {
-    if (!json.isObject()) {
-      throw refuse("expected a JSON object");
-    }
+  private void requireObject() {
+if (!json.isObject()) { throw refuse("expected a JSON object"); }
+}
+
+Map<String, Input> members() {
+requireObject();
     Map<String, Input> members = new LinkedHashMap<>();
     json.properties().forEach(at -> members.put(at.getKey(), child(at.getKey(), at.getValue())));
     return members;
@@ -139,7 +144,7 @@ record Input(JsonNode json, String place) {
 
   private Input child(String key, JsonNode member) {
     String step =
-        key.length() <= 128 && key.chars().allMatch(c -> c < 127) ? key : Names.quote(key);
+        key.length() <= 128 && PLAIN.matchesAllOf(key) ? key : Names.quote(key);
     return new Input(member, place.isEmpty() ? step : place + "." + step);
   }
 
