@@ -14,10 +14,10 @@ final class CutReader {
   private static final Duration POLL_PERIOD = Duration.ofMillis(5);
 
   /**
-   * A batch costs its hub two round trips for each node that it asks, or about 0.4 ms. With so long
-   * between batches, packets take about two thirds of a core of a busy hub.
+   * A batch costs each node that it asks two round trips, or about 0.8 ms of both machines' CPU.
+   * With so long between batches, a busy hub's packets take under half a core of a small fleet.
    */
-  private static final double PERIOD_NANOS_A_NODE = 600_000;
+  private static final double PERIOD_NANOS_A_NODE = 2_000_000;
 
   private static final long LEAST_FULL_PERIOD_NANOS = Duration.ofMillis(10).toNanos();
   private static final long LONGEST_PERIOD_NANOS = Duration.ofMillis(25).toNanos();

@@ -153,7 +153,9 @@ final class OpenQuery<T> {
     beganNanos = loop.nanoTime();
     obstacle = () -> late("the awaited write has not reached all its items");
     CompletableFuture<Fence> fence = awaited.get();
-return fence.isDone() ? fence.thenAccept(this::awaitCut) : fence.thenAcceptAsync(this::awaitCut, loop);
+    return fence.isDone()
+        ? fence.thenAccept(this::awaitCut)
+        : fence.thenAcceptAsync(this::awaitCut, loop);
   }
 
   private void awaitCut(Fence fence) {

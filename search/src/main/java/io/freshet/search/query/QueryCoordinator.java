@@ -84,7 +84,7 @@ public final class QueryCoordinator {
   private final NodeId self;
   private final ClusterView cluster;
   private final CutReader cuts;
-private final SharedReads reads;
+  private final SharedReads reads;
   private final Tokens tokens;
   private final ReplicaChooser replicas;
   private final SearchRun.Means means;
@@ -190,6 +190,8 @@ private final SharedReads reads;
           early == null && ShardsInPlay.namedItems(request.search()).isEmpty()
               ? admission.admit(body)
               : early;
+      // This measures the search, which is better done here than on the loop.
+      boolean isBrief = ticket != null && ticket.isBrief() && SearchBatches.suits(request);
       OpenQuery<Answer> query =
           new OpenQuery<>(
               environment,
@@ -198,7 +200,7 @@ private final SharedReads reads;
               request.timeout(),
               attempt ->
                   answer(
-                      forIndexOf(attempt, request, body, sight), attempt, shards, memory, ticket));
+                      forIndexOf(attempt, request, body, sight), attempt, shards, memory, isBrief));
       CompletableFuture<Answer> answer =
           start(
               query,
@@ -337,12 +339,14 @@ private final SharedReads reads;
 
   /** Lets the hub answer a wide search, or else has it batched here. */
   private CompletableFuture<Boolean> route(
-      SearchRequest request, JsonNode body,
+      SearchRequest request,
+      JsonNode body,
       BiFunction<Search, ClusterMap, BitSet> shards,
       OpenQuery<Answer> query,
       Reservation memory) {
     ClusterMap map = requireNonNull(cluster.map());
-    if (!replicas.isWide(map) || shards.apply(request.search(), map).cardinality() < map.shards().size()) {
+    if (!replicas.isWide(map)
+        || shards.apply(request.search(), map).cardinality() < map.shards().size()) {
       return completedFuture(true);
     }
     query.batch(replicas.width(map));
@@ -350,7 +354,7 @@ private final SharedReads reads;
       return completedFuture(true);
     }
     query.handOver();
-int kind = Kind.of(body);
+    int kind = Kind.of(body);
     CompletableFuture<Optional<Page>> offer =
         hub.offer(map, HandedSearches.write(request, kind, query.remaining()));
     query.result().whenCompleteAsync((_, _) -> offer.cancel(false), loop);
@@ -432,7 +436,7 @@ int kind = Kind.of(body);
       Attempt attempt,
       BiFunction<Search, ClusterMap, BitSet> shards,
       Reservation memory) {
-    return answer(request, attempt, shards, memory, null);
+    return answer(request, attempt, shards, memory, /* isBrief= */ false);
   }
 
   private CompletableFuture<Answer> answer(
@@ -440,15 +444,12 @@ int kind = Kind.of(body);
       Attempt attempt,
       BiFunction<Search, ClusterMap, BitSet> shards,
       Reservation memory,
-      @Nullable Ticket ticket) {
+      boolean isBrief) {
     BitSet asked = shards.apply(request.search(), attempt.map());
-    boolean worthBatching = replicas.isWide(attempt.map()) || (ticket != null && ticket.isBrief());
+    boolean worthBatching =
+        isBrief || (replicas.isWide(attempt.map()) && SearchBatches.suits(request));
     SearchBatches shared =
-        worthBatching
-                && asked.cardinality() == attempt.map().shards().size()
-                && SearchBatches.suits(request)
-            ? batches
-            : null;
+        worthBatching && asked.cardinality() == attempt.map().shards().size() ? batches : null;
     DueItems due = dueAt(attempt);
     long began = loop.nanoTime();
     CompletableFuture<Search> prepared = statistics.complete(request.search(), attempt);
@@ -614,7 +615,8 @@ int kind = Kind.of(body);
       return failedFuture(
           new OverloadedException("this gateway has " + MAX_OPEN_QUERIES + " queries open"));
     }
-    reads.arrive(() -> query.start(
+    reads.arrive(() ->
+        query.start(
             turn.get(), () -> tokens.settle(waitFor, query.remaining()), open::decrementAndGet));
     return query.result();
   }

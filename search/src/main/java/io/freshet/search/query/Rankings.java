@@ -134,12 +134,12 @@ final class Rankings {
   private static List<RankedItem> merge(
       List<QueryReply> replies, Function<QueryReply, List<RankedItem>> ranking, int depth) {
     if (replies.size() == 1 && replies.getFirst().getCollapseLimit() == 0) {
-List<RankedItem> only = ranking.apply(replies.getFirst());
-if (only.size() <= depth && Comparators.isInOrder(only, BY_KEY)) {
-return only;
-}
-}
-Iterable<RankedItem> all = Iterables.concat(Lists.transform(replies, ranking::apply));
+      List<RankedItem> only = ranking.apply(replies.getFirst());
+      if (only.size() <= depth && Comparators.isInOrder(only, BY_KEY)) {
+        return only;
+      }
+    }
+    Iterable<RankedItem> all = Iterables.concat(Lists.transform(replies, ranking::apply));
     int limit = replies.stream().mapToInt(QueryReply::getCollapseLimit).max().orElse(0);
     if (limit == 0) {
       return Ordering.from(BY_KEY).leastOf(all, depth);

@@ -161,8 +161,8 @@ final class SearchBatches {
       CompletableFuture<Gathered> asked =
           members.getFirst().search() == null ? fetch(attempt, shards) : rank(attempt, shards);
       if (!replicas.isWide(attempt.map())) {
-reads.rankingUntil(members.size(), asked);
-}
+        reads.rankingUntil(members.size(), asked);
+      }
       asked
           .thenAccept(this::deal)
           .exceptionally(failure -> {

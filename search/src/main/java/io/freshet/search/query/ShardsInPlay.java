@@ -42,14 +42,14 @@ final class ShardsInPlay {
   /** Some ids that include every match; none if the filter gives no such bound. */
   private static List<ByteString> requiredIds(Filter filter) {
     if (filter.hasIds()) {
-return filter.getIds().getIdsList();
-}
-for (Filter part : filter.getAll().getFiltersList()) {
-List<ByteString> ids = requiredIds(part);
-if (!ids.isEmpty()) {
-return ids;
-}
-}
-return List.of();
+      return filter.getIds().getIdsList();
+    }
+    for (Filter part : filter.getAll().getFiltersList()) {
+      List<ByteString> ids = requiredIds(part);
+      if (!ids.isEmpty()) {
+        return ids;
+      }
+    }
+    return List.of();
   }
 }

@@ -1,13 +1,13 @@
 package io.freshet.search.query;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.Queue;
 import io.freshet.control.Cuts;
 import io.freshet.model.Cut;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import java.time.Duration;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +35,12 @@ final class SharedReads {
   SharedReads(Loop loop, Cuts cuts) {
     this.loop = loop;
     this.cuts = cuts;
-this.crowd = new Crowd(loop.nanoTime());
+    this.crowd = new Crowd(loop.nanoTime());
   }
 
-  /** Begins a query on the loop, which is woken only if that could hasten it. Any thread may call. */
+  /**
+   * Begins a query on the loop, which is woken only if that could hasten it. Any thread may call.
+   */
   void arrive(Runnable start) {
     arrivals.add(start);
     if (arrivals.size() > unhurried) {
@@ -78,10 +80,13 @@ this.crowd = new Crowd(loop.nanoTime());
       return;
     }
     if (patience == null) {
-      patience = loop.schedule(LONGEST_WAIT, () -> {
-        takeIn();
-        begin();
-      });
+      patience =
+          loop.schedule(
+              LONGEST_WAIT,
+              () -> {
+                takeIn();
+                begin();
+              });
     }
     unhurried = reading > 0 ? Integer.MAX_VALUE : lacking - 1;
   }

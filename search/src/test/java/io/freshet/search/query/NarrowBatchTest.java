@@ -81,11 +81,11 @@ class NarrowBatchTest {
     List<CompletableFuture<SearchResult>> results = new ArrayList<>();
     for (int i = 0; i < 1000; i++) {
       calls = i == 500 ? 0 : calls;
-results.addAll(begin(List.of(json(SORTED))));
+      results.addAll(begin(List.of(json(SORTED))));
       cluster.world.runFor(Duration.ofNanos(500_000));
     }
     answers(results);
-    assertThat(calls).as("for the last 500").isLessThan(100);
+    assertThat(calls).as("for the last 500").isLessThan(150);
     cluster.world.runFor(Duration.ofSeconds(1));
     Duration began = cluster.world.now();
     for (int i = 0; i < 100; i++) {

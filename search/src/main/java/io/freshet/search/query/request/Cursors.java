@@ -31,7 +31,7 @@ public final class Cursors {
     PageCursor cursor =
         PageCursor.newBuilder()
             .setFormat(FORMAT)
-            .setOrderHash(orderHash(search))
+            .setOrderHash(search.getOrderHash())
             .setKey(last.getKey())
             .setId(last.getId())
             .setStatistics(search.getStatistics())
@@ -93,7 +93,7 @@ public final class Cursors {
   }
 
   /** Covers what gives a hit its key. The filter does not, so it may change between pages. */
-  private static int orderHash(Search search) {
+  static int orderHash(Search search) {
     Search.Builder order =
         Search.newBuilder()
             .setWords(withoutIdleSettings(search))

@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 /** A piece of the request's JSON that knows its place, so that every refusal can name it. */
 record Input(JsonNode json, String place) {
   private static final CharMatcher PLAIN = CharMatcher.inRange('\0', '~');
-private static final FieldSpec TEXT = plain(FieldType.TEXT);
+  private static final FieldSpec TEXT = plain(FieldType.TEXT);
   private static final FieldSpec LONG = plain(FieldType.LONG);
   private static final FieldSpec DOUBLE = plain(FieldType.DOUBLE);
   private static final FieldSpec BOOLEAN = plain(FieldType.BOOLEAN);
@@ -40,7 +40,7 @@ private static final FieldSpec TEXT = plain(FieldType.TEXT);
   /** Checks that this is an object with only these keys. */
   Input withKeys(List<String> known) {
     requireObject();
-for (String key : json.propertyNames()) {
+    for (String key : json.propertyNames()) {
       if (!known.contains(key)) {
         throw refuse(Names.unknown("key", key, known));
       }
@@ -67,11 +67,13 @@ for (String key : json.propertyNames()) {
   }
 
   private void requireObject() {
-if (!json.isObject()) { throw refuse("expected a JSON object"); }
-}
+    if (!json.isObject()) {
+      throw refuse("expected a JSON object");
+    }
+  }
 
-Map<String, Input> members() {
-requireObject();
+  Map<String, Input> members() {
+    requireObject();
     Map<String, Input> members = new LinkedHashMap<>();
     json.properties().forEach(at -> members.put(at.getKey(), child(at.getKey(), at.getValue())));
     return members;
@@ -143,8 +145,7 @@ requireObject();
   }
 
   private Input child(String key, JsonNode member) {
-    String step =
-        key.length() <= 128 && PLAIN.matchesAllOf(key) ? key : Names.quote(key);
+    String step = key.length() <= 128 && PLAIN.matchesAllOf(key) ? key : Names.quote(key);
     return new Input(member, place.isEmpty() ? step : place + "." + step);
   }
 

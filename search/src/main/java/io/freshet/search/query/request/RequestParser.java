@@ -147,6 +147,9 @@ public final class RequestParser {
         body.optional("timeout_ms")
             .map(at -> Duration.ofMillis(at.integer(1, Limits.TIMEOUT_MILLIS)))
             .orElse(waitFor.isPresent() ? DEFAULT_WAITING_TIMEOUT : DEFAULT_TIMEOUT);
+    if (!search.hasVector()) {
+      search.setOrderHash(Cursors.orderHash(search.build()));
+    }
     return new SearchRequest(
         configuration,
         search.build(),
