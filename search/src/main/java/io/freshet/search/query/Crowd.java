@@ -4,26 +4,28 @@ import java.time.Duration;
 
 /**
  * Tells how many queries are worth gathering for one batch: as many as have lately come in a few
- * milliseconds. Clients that each wait for an answer send no more meanwhile, so it is at most half
- * of those that were open together.
+ * milliseconds. Clients that each wait for an answer send no more meanwhile, so it is at most one
+ * batch's share of those that were open together.
  */
 final class Crowd {
   private static final long GATHERING_NANOS = Duration.ofMillis(5).toNanos();
   private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
 
+  private final int batchesAtOnce;
   private long sinceNanos;
   private int came;
   private int mostOpen;
   private int worthAwaiting;
 
-  Crowd(long nowNanos) {
+  Crowd(int batchesAtOnce, long nowNanos) {
+    this.batchesAtOnce = batchesAtOnce;
     sinceNanos = nowNanos;
   }
 
   void joined(int open, long nowNanos) {
     long passed = nowNanos - sinceNanos;
     if (passed >= PERIOD_NANOS) {
-      worthAwaiting = (int) Math.min(mostOpen / 2, came * GATHERING_NANOS / passed);
+      worthAwaiting = (int) Math.min(mostOpen / batchesAtOnce, came * GATHERING_NANOS / passed);
       sinceNanos = nowNanos;
       came = 0;
       mostOpen = 0;

@@ -132,7 +132,7 @@ public final class QueryCoordinator {
     this.self = environment.self();
     this.cluster = cluster;
     StepTimes times = new StepTimes(environment);
-    this.reads = new SharedReads(loop, cuts);
+    this.reads = new SharedReads(loop, cuts, environment.workers().cores());
     this.cuts = new CutReader(loop, cuts, reads, times);
     this.replicas = new ReplicaChooser(environment);
     ViewLeases leases = new ViewLeases(replicas);

@@ -11,9 +11,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers queries for one read of the cut. A read begins once as many wait as are being ranked, and
- * as the {@link Crowd} promises. So a lone query waits for nothing, and batches grow only with the
- * load. On the loop only, but for {@link #arrive}.
+ * Gathers queries for one read of the cut. A read begins once those that wait are a fair share of
+ * those being ranked, and as many as the {@link Crowd} promises. So a lone query waits for nothing,
+ * and batches grow only with the load. On the loop only, but for {@link #arrive}.
  */
 final class SharedReads {
   private static final Duration LONGEST_WAIT = Duration.ofMillis(10);
@@ -21,6 +21,10 @@ final class SharedReads {
   private final Loop loop;
   private final Cuts cuts;
   private final Crowd crowd;
+
+  /** A batch is in one stage at a time, so with fewer some cores would idle. */
+  private final int batchesAtOnce;
+
   private final Queue<Runnable> arrivals = new LinkedBlockingQueue<>();
   private CompletableFuture<Cut> next = new CompletableFuture<>();
   private Loop.@Nullable Timer patience;
@@ -32,10 +36,11 @@ final class SharedReads {
   /** So many arrivals could not begin a read, and a timer will take them in at the latest. */
   private volatile int unhurried;
 
-  SharedReads(Loop loop, Cuts cuts) {
+  SharedReads(Loop loop, Cuts cuts, int cores) {
+    this.batchesAtOnce = Math.max(2, cores);
     this.loop = loop;
     this.cuts = cuts;
-    this.crowd = new Crowd(loop.nanoTime());
+    this.crowd = new Crowd(batchesAtOnce, loop.nanoTime());
   }
 
   /**
@@ -74,7 +79,7 @@ final class SharedReads {
     if (waiting == 0) {
       return;
     }
-    int lacking = Math.max(ranking, crowd.worthAwaiting()) - waiting;
+    int lacking = Math.max(ranking / (batchesAtOnce - 1), crowd.worthAwaiting()) - waiting;
     if (reading == 0 && lacking <= 0) {
       begin();
       return;
