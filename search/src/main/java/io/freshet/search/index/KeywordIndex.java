@@ -1,5 +1,7 @@
 package io.freshet.search.index;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.freshet.search.index.column.Columns;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -41,13 +43,15 @@ final class KeywordIndex {
    * The field at one moment.
    *
    * @param common the values, by their bit in a mask
+   * @param changed null until a facet has asked for it
    */
   record View(
       Column masks,
       ImmutableList<String> common,
       List<SegmentView> rare,
       Column rareLocations,
-      Tables tables) {}
+      Tables tables,
+      @Nullable ChangedItems changed) {}
 
   /** Keeps the field's table between queries, unless the heap is short. Any thread may call. */
   static final class Tables {
@@ -55,6 +59,9 @@ final class KeywordIndex {
 
     private final Map<Object, Long> bytesBySegment =
         Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** Whether a facet has asked for {@link View#changed} since the writer last made one. */
+    final AtomicBoolean wantsChanges = new AtomicBoolean();
 
     /** What a segment on the disk adds to the table. It is measured once. */
     long bytesFor(Object segment, LongSupplier measure) {
@@ -78,6 +85,7 @@ final class KeywordIndex {
 
   final TermIndex rare;
   final Column masks;
+  private final Columns columns;
   private final Overlays overlays;
   private final Tables tables = new Tables();
   private final Map<BytesRef, Integer> bits = new HashMap<>();
@@ -86,9 +94,11 @@ final class KeywordIndex {
   private final IntsRefBuilder rareValues = new IntsRefBuilder();
 
   private ImmutableList<String> common = ImmutableList.of();
+  private @Nullable ChangedItems changed;
 
   KeywordIndex(Workspace space, Overlays overlays, String name) {
     this.overlays = overlays;
+    columns = space.columns();
     masks = space.columns().column(name);
     rare = new TermIndex(space, "keywords-" + name);
   }
@@ -102,6 +112,9 @@ final class KeywordIndex {
   }
 
   void set(int ordinal, Fields.Strings keywords) throws IOException {
+    if (changed != null) {
+      changed.mark(ordinal);
+    }
     rareValues.clear();
     BytesRef keyword = new BytesRef(keywords.bytes());
     long rareBytes = 0;
@@ -139,7 +152,10 @@ final class KeywordIndex {
   }
 
   View view() {
-    return new View(masks, common, rare.view(), rare.locations(), tables);
+    if (changed == null || changed.isWorn()) {
+      changed = tables.wantsChanges.getAndSet(false) ? new ChangedItems(columns.items()) : null;
+    }
+    return new View(masks, common, rare.view(), rare.locations(), tables, changed);
   }
 
   void checkpoint(ByteWriter out) {

@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -65,6 +66,16 @@ public final class KeywordReader {
     return commonNumbers[place];
   }
 
+  /** Readers whose keys are equal give the same numbers for each item that has not changed. */
+  public record Era(Object key, ChangedItems changed) {}
+
+  /** Null if the field's changes are not noted. They will be for later views. */
+  public @Nullable Era era() {
+    keywords.tables().wantsChanges.set(true);
+    ChangedItems changed = keywords.changed();
+    return changed == null ? null : new Era(List.of(table.identity, changed.identity()), changed);
+  }
+
   /** Reads the distinct values of the first so many items, for {@link #end} and {@link #number}. */
   public void read(int[] ordinals, int count) {
     if (count > ends.length) {
@@ -89,11 +100,11 @@ public final class KeywordReader {
   }
 
   /**
-   * By number, how many of these items have each value. It passes over all the field's docs in
+   * Adds these items' values to counts by number, and returns those, which may have grown. It passes over all the field's docs in
    * order, which for many items is far quicker than to {@link #read} each.
    */
-  public int[] countAll(BitSet ordinals, Runnable checkTime) {
-    int[] counts = {};
+  public int[] countAll(BitSet ordinals, int[] before, Runnable checkTime) {
+    int[] counts = before;
     int[] wanted = new int[DocSet.WINDOW];
     // The last word is empty, and stands for all that would follow it.
     long[] words = Arrays.copyOf(ordinals.toLongArray(), ordinals.length() / Long.SIZE + 2);

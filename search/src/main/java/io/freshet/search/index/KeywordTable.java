@@ -25,6 +25,9 @@ final class KeywordTable {
 
   private static final int SPARE_VALUES = 1024;
 
+  /** Names it in a cache, without keeping it. */
+  final Object identity = new Object();
+
   private final BytesRefHash values = new BytesRefHash();
   private final Map<Integer, Lists> bySegment = new HashMap<>();
   private long[] leads = {};

@@ -1,5 +1,8 @@
 package io.freshet.search.vector;
 
+import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One search's progress through a run, a sorted log or a block. It visits a cluster only once. */
@@ -30,6 +33,9 @@ final class Part {
   private final int inSections;
   private final float costOfASlot;
   private int swept;
+
+  /** What a sweep has left of the sections' copies; null if it reads the run itself. */
+  private @Nullable Iterator<SectionSketches.Piece> copied;
 
   Part(
       int number,
@@ -140,6 +146,33 @@ final class Part {
     return all;
   }
 
+  /** Adds a cluster's slots of all sections. That is no visit. */
+  void addEverySlot(int cluster, long[] sketches, Pool into) {
+    int end = extents.starts()[cluster + 1];
+    for (int from = extents.starts()[cluster]; from < end; from += LONGEST_READ) {
+      int count = readAll(from, end, LONGEST_READ, shard.picked, sketches);
+      keepHopeful(cluster, Float.NEGATIVE_INFINITY, sketches, 0, count, into);
+    }
+  }
+
+  /** Has the sweep read copies of the wanted sections, if the shelf has them all. */
+  void sweepCopies(SectionSketches.Shelf shelf, long bytesOfAll) {
+    SlotSections own = sections;
+    if (own == null || shard.accepted() != null) {
+      return;
+    }
+    List<SectionSketches.Piece> pieces = new ArrayList<>();
+    boolean hasAll = true;
+    for (long left = wantedSections & SlotSections.ALL; left != 0; left &= left - 1) {
+      int section = Long.numberOfTrailingZeros(left);
+      SectionSketches copy =
+          shelf.take(List.of(own.identity, section), bytesOfAll, () -> new SectionSketches((Run) slots, own, section));
+      hasAll &= copy != null;
+      pieces.addAll(copy == null ? List.of() : copy.pieces);
+    }
+    copied = hasAll ? pieces.iterator() : null;
+  }
+
   /**
    * Goes on through the clusters that are left, as they lie. Where few could be skipped, that
    * spares each its own waits for memory.
@@ -147,6 +180,10 @@ final class Part {
    * @return how many slots it read; 0 at the end
    */
   int sweep(float wanted, long[] sketches, Pool hopeful) {
+    if (copied != null && copied.hasNext()) {
+      probe.keepHopeful(copied.next(), wanted, shard.levels(), done, number, hopeful);
+      return SectionSketches.SLOTS_OF_A_PIECE;
+    }
     int count = read(swept, slots.size(), LONGEST_READ, shard.picked, sketches);
     swept = count < LONGEST_READ ? slots.size() : shard.picked[count - 1] + 1;
     for (int from = 0, to = 0; from < count; from = to) {
@@ -168,15 +205,19 @@ final class Part {
   /** Reads the first wanted slots in [from, to), and says how many there were. */
   private int read(int from, int to, int most, int[] picked, long[] sketches) {
     if (sections == null) {
-      int count = Math.min(most, to - from);
-      slots.sketches(from, count, sketches, 0);
-      for (int i = 0; i < count; i++) {
-        picked[i] = from + i;
-      }
-      return count;
+      return readAll(from, to, most, picked, sketches);
     }
-    int count = sections.pick(wantedSections, from, to, most, picked);
+    int count = copied == null ? sections.pick(wantedSections, from, to, most, picked) : sections.pickStraysBeside(wantedSections, from, to, most, picked);
     ((Run) slots).sketches(picked, count, sketches);
+    return count;
+  }
+
+  private int readAll(int from, int to, int most, int[] picked, long[] sketches) {
+    int count = Math.min(most, to - from);
+    slots.sketches(from, count, sketches, 0);
+    for (int i = 0; i < count; i++) {
+      picked[i] = from + i;
+    }
     return count;
   }
 

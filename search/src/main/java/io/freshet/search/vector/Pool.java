@@ -74,11 +74,15 @@ final class Pool {
 
   /** The same for the entries that are within a margin of the best one. */
   void moveBestWithin(float margin, Pool band) {
+    moveFrom(best() - margin, band);
+  }
+
+  float best() {
     float best = Float.NEGATIVE_INFINITY;
     for (int i = 0; i < size; i++) {
       best = Math.max(best, cosines[i]);
     }
-    moveFrom(best - margin, band);
+    return best;
   }
 
   private void moveFrom(float least, Pool band) {

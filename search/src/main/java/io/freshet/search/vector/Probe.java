@@ -114,7 +114,7 @@ final class Probe {
 
   private static void addDisagreeing(
       long[] bits, long signs, long ones, long twos, long fours, int[] levels) {
-    for (int i = 0; i < levels.length; i++) {
+    for (int i = 0; i < bits.length; i++) {
       levels[i] += weigh(bits[i] ^ signs, ones, twos, fours);
     }
   }
@@ -197,6 +197,35 @@ final class Probe {
     }
     long numbers = sketches[at + signs.length];
     return base + Sketch.offset(numbers) + Sketch.factor(numbers) * (agreeing - 2 * step * levels);
+  }
+
+  /**
+   * Adds those slots whose {@link #highest} reaches a cosine.
+   *
+   * @param levels room for a piece
+   */
+  void keepHopeful(SectionSketches.Piece piece, float wanted, int[] levels, boolean[] done, int part, Pool hopeful) {
+    int slots = piece.slots().length;
+    Arrays.fill(levels, 0, slots, 0);
+    for (int word = 0; word < signs.length; word++) {
+      addDisagreeing(piece.signs()[word], signs[word], ones[word], twos[word], fours[word], levels);
+    }
+    char[] clusters = piece.clusters();
+    float[] offsets = piece.offsets();
+    float[] factors = piece.factors();
+    float[] lengths = centres.lengths();
+    float twoSteps = 2 * step;
+    // This is for the farthest of centres. With it, most need not be compared by their codes.
+    float mostAgreeing = agreeing(-1, 1, isSure ? SURE_DEVIATIONS : DEVIATIONS);
+    for (int i = 0; i < slots; i++) {
+      int cluster = clusters[i];
+      float own = offsets[i] - factors[i] * twoSteps * levels[i];
+      if (cosines[cluster] * lengths[cluster] + own + factors[i] * mostAgreeing >= wanted && !done[cluster]) {
+        float highest = base(cluster) + own + factors[i] * agreeing(cluster);
+        hopeful.reserve(1);
+        hopeful.addIf(highest >= wanted, highest, part, piece.slots()[i]);
+      }
+    }
   }
 
   private int disagreeing(long bits, int word) {

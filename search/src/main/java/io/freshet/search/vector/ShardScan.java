@@ -30,6 +30,7 @@ final class ShardScan {
 
   private int nextAccepted;
   private float[] margins = {};
+  private int[] levels = {};
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
   private long touched;
@@ -70,6 +71,12 @@ final class ShardScan {
   float[] margins(int clusters) {
     margins = margins.length < clusters ? new float[clusters] : margins;
     return margins;
+  }
+
+  /** Room for a number for each slot of a {@link SectionSketches.Piece}. */
+  int[] levels() {
+    levels = levels.length == 0 ? new int[SectionSketches.SLOTS_OF_A_PIECE] : levels;
+    return levels;
   }
 
   long @Nullable [] accepted() {

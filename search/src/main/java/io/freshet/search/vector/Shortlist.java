@@ -57,9 +57,13 @@ final class Shortlist {
   void noteCompared(float cosine) {
     if (nearest != null && cosine > floor) {
       nearest.offer(cosine);
-      floor = nearest.size() < reach ? floor : nearest.peek();
-      raiseTo(floor);
+      raiseFloorTo(nearest.size() < reach ? floor : nearest.peek());
     }
+  }
+
+  void raiseFloorTo(float cosine) {
+    floor = cosine;
+    raiseTo(floor);
   }
 
   float floor() {

@@ -22,6 +22,9 @@ final class SlotSections {
   /** It is made anew once one slot in so many has changed its section. */
   private static final int SLOTS_PER_MOVE = 32;
 
+  /** Names it in a cache, without keeping it. */
+  final Object identity = new Object();
+
   private final Run run;
   private final long[] words;
   private final int[] sizes = new int[Long.SIZE];
@@ -105,9 +108,26 @@ final class SlotSections {
    * @return how many; fewer than {@code most} only if there are no more
    */
   int pick(long sections, int from, int to, int most, int[] into) {
+    return pick(sections, -1, -1, from, to, most, into);
+  }
+
+  /** The same for those whose items were in these sections at first, which never changes. */
+  int pickFirstIn(long sections, int from, int[] into) {
+    return pick(sections, -1, 0, from, run.size(), into.length, into);
+  }
+
+  /** The same for all the others: the strays that were not in these sections at first. */
+  int pickStraysBeside(long sections, int from, int to, int most, int[] into) {
+    return strays == 0 ? 0 : pick(sections, 0, -1, from, to, most, into);
+  }
+
+  private int pick(long sections, long takesFirst, long takesOthers, int from, int to, int most, int[] into) {
     int count = 0;
     for (int base = from & -Long.SIZE; base < to; base += Long.SIZE) {
-      long wanted = wanted(sections, base / Long.SIZE * WORDS) & (-1L << Math.max(0, from - base));
+      int at = base / Long.SIZE * WORDS;
+      long others = words[at + SECTION_BITS] & takesOthers;
+      long first = (others | takesFirst) == 0 ? 0 : firstIn(sections, at);
+      long wanted = ((first & takesFirst) | (others & ~first)) & (-1L << Math.max(0, from - base));
       for (; wanted != 0; wanted &= wanted - 1) {
         int slot = base + Long.numberOfTrailingZeros(wanted);
         if (slot >= to || count == most) {
@@ -119,8 +139,8 @@ final class SlotSections {
     return count;
   }
 
-  private long wanted(long sections, int at) {
-    long wanted = words[at + SECTION_BITS];
+  private long firstIn(long sections, int at) {
+    long wanted = 0;
     for (long left = sections & ALL; left != 0; left &= left - 1) {
       int section = Long.numberOfTrailingZeros(left);
       long differing = 0;

@@ -1,5 +1,7 @@
 package io.freshet.search.vector;
 
+import java.util.function.LongToDoubleFunction;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -31,6 +33,12 @@ public final class VectorScan {
 
   /** Finding more of the nearest slots would save nothing. */
   private static final int MOST_REACH = 4096;
+
+  /** With more wanted slots in the nearest clusters, those are all but sure to give a floor. */
+  private static final int MOST_TOO_FEW_FOR_A_FLOOR = 16;
+
+  /** With this margin, a second floor hardly adds to the chance that one is too high. */
+  private static final double MARGIN_OF_A_SECOND_FLOOR = 1.5;
 
   /** The search begins with about so many centres. */
   private static final int NEAREST_CENTRES = 24;
@@ -93,6 +101,8 @@ public final class VectorScan {
   private int round = FIRST_ROUND;
   private int unsettled;
   private boolean missesNone;
+  private SectionSketches.Shelf shelf = SectionSketches.Shelf.NONE;
+  private double reachInAnySection = Double.POSITIVE_INFINITY;
 
   /**
    * @param vector not all zeros; it is compared only with vectors of its own length
@@ -132,11 +142,6 @@ public final class VectorScan {
     }
   }
 
-  /** How many slots it chooses from. Some hold vectors that have been replaced. */
-  public long size() {
-    return inSections;
-  }
-
   /**
    * Has it skip only what is all but certain to be too far, so that its result depends neither on
    * the clusters nor on how many are wanted. Call it before any view is added.
@@ -145,11 +150,24 @@ public final class VectorScan {
     missesNone = true;
   }
 
-  /** Lets it ignore all but so many of the nearest slots, accepted or not. Not with boosts. */
-  public void stayWithin(double slots) {
+  /**
+   * Lets it ignore all but the nearest slots, accepted or not. Not with boosts.
+   *
+   * @param reachAmong how many of so many slots those are
+   */
+  public void stayWithin(LongToDoubleFunction reachAmong) {
+    double slots = reachAmong.applyAsDouble(inSections);
     if (slots <= MOST_REACH && !missesNone && !isExhaustive()) {
       shortlist.stayWithin((int) Math.ceil(slots));
+      if (inSections < size) {
+        reachInAnySection = Math.ceil(MARGIN_OF_A_SECOND_FLOOR * reachAmong.applyAsDouble(size));
+      }
     }
+  }
+
+  /** Lets it keep copies of the sections that it must read whole. */
+  public void keepCopiesOn(SectionSketches.Shelf kept) {
+    shelf = kept;
   }
 
   /** Lets it ignore the vectors that have a lower score. */
@@ -174,6 +192,7 @@ public final class VectorScan {
         new Funnel(parts, shortlist, Math.min(1, (mostAccepted + 1.0) / inSections), !few);
     if (size > FEW_SLOTS && !isFilterTooNarrow(funnel)) {
       offerNearest();
+      findFloorInAnySection();
       visitClusters(funnel, () -> isFilterTooNarrow(funnel));
       clusters.clear();
     }
@@ -219,6 +238,40 @@ public final class VectorScan {
     }
   }
 
+  /**
+   * A small shard has too few near slots in the wanted sections to give a floor, and without one
+   * would read all their slots. Those of the other sections show as well how near is near enough.
+   */
+  private void findFloorInAnySection() {
+    float least = clusters.best() - FIRST_MARGIN;
+    int slots = 0;
+    for (int i = 0; i < clusters.size(); i++) {
+      Extents extents = parts.get(clusters.part(i)).slots.extents();
+      slots += clusters.cosine(i) < least ? 0 : extents.size(clusters.number(i));
+    }
+    if (slots < reachInAnySection || slots * inSections > MOST_TOO_FEW_FOR_A_FLOOR * size) {
+      return;
+    }
+    Pool near = new Pool();
+    for (int i = 0; i < clusters.size(); i++) {
+      if (clusters.cosine(i) >= least) {
+        parts.get(clusters.part(i)).addEverySlot(clusters.number(i), sketches, near);
+      }
+    }
+    int reach = (int) reachInAnySection;
+    Pool nearest = new Pool();
+    near.moveBest(2 * reach, nearest);
+    float[] cosines = new float[nearest.size()];
+    byte[] components = new byte[kind.width()];
+    for (int i = 0; i < cosines.length; i++) {
+      cosines[i] = target.cosine(parts.get(nearest.part(i)).slots.code(nearest.number(i), components));
+    }
+    Arrays.sort(cosines);
+    if (cosines.length >= reach) {
+      shortlist.raiseFloorTo(cosines[cosines.length - reach]);
+    }
+  }
+
   /** Returns about what visiting them costs, in slots. It stops once a sweep would cost less. */
   private long offerRest(Funnel funnel) {
     long cost = 0;
@@ -247,6 +300,7 @@ public final class VectorScan {
 
   private void sweep(Funnel funnel) throws IOException {
     for (Part part : parts) {
+      part.sweepCopies(shelf, size * SectionSketches.bytesOfASlot(kind.width()));
       int read;
       do {
         read = part.sweep(funnel.threshold(), sketches, funnel.hopeful);

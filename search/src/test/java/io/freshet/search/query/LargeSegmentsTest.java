@@ -168,6 +168,26 @@ class LargeSegmentsTest {
         List.of("{}", "{'catalog.category':'c1'}", "{'counts.views':{'lte':9000}}")) {
       cluster.commit(
           Stream.generate(() -> written("i" + RANDOM.nextInt(ITEMS))).limit(50).toList());
+      checkFacet(filter);
+    }
+  }
+
+  /** Keywords are listed by doc once they have been counted often, and an item keeps its doc. */
+  @Test
+  void aFacetFollowsTagsThatChangeAlone() {
+    for (int changes : new int[] {1, 1, 1, 400, 400, 2500, 1, 400}) {
+      cluster.commit(Stream.generate(() -> retagged("i" + RANDOM.nextInt(ITEMS))).limit(changes).toList());
+      checkFacet("{}");
+    }
+  }
+
+  private static ItemRecord retagged(String id) {
+    List<String> tags = IntStream.rangeClosed(0, RANDOM.nextInt(12)).mapToObj(tag -> "t" + tag).toList();
+    VALUES.get(id).put("tags.tags", tags);
+    return cluster.record(id, VALUES.get(id));
+  }
+
+  private static void checkFacet(String filter) {
       JsonNode request =
           TestCluster.json(
               "{'limit':0,'facets':{'tags.tags':{'size':100}},'filter':" + filter + "}");
@@ -185,7 +205,6 @@ class LargeSegmentsTest {
       buckets.forEach(bucket ->
           assertThat(tags)
               .containsEntry(bucket.get("value").asString(), bucket.get("count").asLong()));
-    }
   }
 
   private static JsonNode request(int number) {

@@ -1,5 +1,8 @@
 package io.freshet.search.vector;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -140,7 +143,7 @@ class VectorIndexTest {
       float[] target = shape.draw(random);
       VectorScan scan = new VectorScan(FIELD, target, 20, Boosting.NONE);
       scan.add(0, index.view(columns.snapshot()), SlotSections.ALL, new Only(ITEMS, filter));
-      scan.stayWithin(4 * oneIn);
+      scan.stayWithin(_ -> 4 * oneIn);
       List<Integer> found = scan.bestFirst().stream().map(VectorScan.Candidate::ordinal).toList();
       assertThat(found).doesNotHaveDuplicates().allMatch(filter::test);
       assertThat(scan.floor()).isFinite();
@@ -236,6 +239,67 @@ class VectorIndexTest {
           .hasSizeLessThan(ITEMS / 4)
           .containsAll(view.getValue());
     }
+  }
+
+  @Test
+  void copiesOfSectionsGiveWhatTheRunsGiveWhileItemsChangeSections() throws IOException {
+    Column masks = columns.column("category");
+    IntStream.range(0, ITEMS).forEach(item -> masks.set(item, 1L << item % 16));
+    churn(Shape.UNSTRUCTURED, ITEMS, 30_000);
+    Map<Object, SectionSketches> copies = new HashMap<>();
+    for (int round = 0; round < 20; round++) {
+      long wanted = 1L | 1L << round % 3;
+      float[] target = model.get(Iterables.get(model.keySet(), 7 * round));
+      for (int near : nearest(model.keySet().stream(), target).stream().limit(5).toList()) {
+        masks.set(near, 1L << round % 3);
+        index.noteChanged(masks, near);
+      }
+      index.upkeep(Duration.ofMinutes(round + 1).toNanos());
+      index.divideBy(masks);
+      List<Set<Integer>> found = new ArrayList<>();
+      for (SectionSketches.Shelf shelf :
+          List.of(SectionSketches.Shelf.NONE, (key, _, copy) -> copies.computeIfAbsent(key, _ -> copy.get()))) {
+        VectorScan scan = new VectorScan(FIELD, target, 20, Boosting.NONE);
+        scan.keepCopiesOn(shelf);
+        scan.missNone();
+        scan.add(0, index.view(columns.snapshot()), wanted, new Only(ITEMS, _ -> true));
+        List<Integer> best = scan.bestFirst().stream().limit(20).map(VectorScan.Candidate::ordinal).toList();
+        assertThat(best).hasSize(20).doesNotHaveDuplicates();
+        found.add(Set.copyOf(best));
+      }
+      assertThat(found.getLast()).isEqualTo(found.getFirst());
+    }
+    assertThat(copies).isNotEmpty();
+  }
+
+  @Test
+  void aFloorFromOtherSectionsHidesNothingAboveIt() throws IOException {
+    Column masks = columns.column("category");
+    IntStream.range(0, ITEMS).forEach(item -> masks.set(item, 1L << item % 60));
+    churn(Shape.CLUSTERED, ITEMS, 30_000);
+    index.upkeep(Duration.ofMinutes(1).toNanos());
+    index.upkeep(Duration.ofMinutes(2).toNanos());
+    index.divideBy(masks);
+    int above = 0;
+    int recalled = 0;
+    for (int section = 0; section < 60; section++) {
+      long wanted = 1L << section;
+      IntPredicate filter = item -> masks.get(item) == wanted;
+      float[] target = Shape.CLUSTERED.draw(random);
+      VectorScan scan = new VectorScan(FIELD, target, 20, Boosting.NONE);
+      scan.add(0, index.view(columns.snapshot()), wanted, new Only(ITEMS, filter));
+      // The section's own slots cannot give a floor.
+      scan.stayWithin(slots -> slots < ITEMS / 4 ? slots + 1 : 80);
+      List<Integer> found = scan.bestFirst().stream().map(VectorScan.Candidate::ordinal).toList();
+      for (int near : nearest(model.keySet().stream().filter(filter::test), target)) {
+        if (Float.isFinite(scan.floor()) && VectorUtil.cosine(model.get(near), target) > scan.floor()) {
+          above++;
+          recalled += found.contains(near) ? 1 : 0;
+        }
+      }
+    }
+    assertThat(above).isGreaterThan(30);
+    assertThat((double) recalled / above).isGreaterThanOrEqualTo(0.95);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.freshet.testbed.queries;
 
+import io.freshet.testbed.workload.Dice;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.assembly.RecordBuilder;
@@ -62,6 +63,10 @@ final class ChangingIndexes implements AutoCloseable {
   enum Load {
     /** Every group, and two changes for each item. */
     FULL("", 2),
+    /** Every group, and a change for every tenth item. */
+    DENSE("-dense", 0.1),
+    /** The same with vectors that have no topics, so that no cluster can be skipped. */
+    NOISE("-noise", 0.1),
     /** No vectors, and a change for every tenth item. */
     QUICK("-quick", 0.1);
 
@@ -160,7 +165,7 @@ final class ChangingIndexes implements AutoCloseable {
   private ItemRecord loaded(int item) {
     Row row = Row.EMPTY;
     for (Group group : Group.ALL) {
-      if (load == Load.FULL || group != Group.EMBEDDING) {
+      if (load != Load.QUICK || group != Group.EMBEDDING) {
         row = row.with(cell(Write.put(item, group, ChangeStream.FIRST_VERSION), item + 1L));
       }
     }
@@ -169,6 +174,12 @@ final class ChangingIndexes implements AutoCloseable {
 
   private Cell cell(Write write, long changedAt) {
     List<Object> values = catalogue.values(write.item(), write.group(), write.version());
+    if (load == Load.NOISE && values.getFirst() instanceof float[] vector) {
+      Dice dice = new Dice(catalogue.seed(), write.item(), write.version());
+      for (int i = 0; i < vector.length; i++) {
+        vector[i] = dice.nextFloat() - 0.5f;
+      }
+    }
     Fields fields = Fields.of(text == null ? values.toArray() : text.replaceText(write, values));
     return new Cell(
         write.group().id(), changedAt, Version.of(write.version()), null, false, 0, fields);

@@ -65,7 +65,7 @@ public final class QueryBenchCommand implements Subcommand {
   @Option(
       names = "--load",
       description =
-          "FULL, or QUICK for an index with no vectors and a twentieth of the changes. Default: ${DEFAULT-VALUE}.")
+          "FULL; DENSE, with a twentieth of the changes; NOISE, the same with vectors that have no topics; or QUICK, the same with no vectors. Default: ${DEFAULT-VALUE}.")
   private ChangingIndexes.Load load = ChangingIndexes.Load.FULL;
 
   @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")

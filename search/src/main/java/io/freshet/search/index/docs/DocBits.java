@@ -89,7 +89,7 @@ public final class DocBits extends DocSet {
     int count = 0;
     for (int page = 0; page < Math.min(pages.length, other.pages.length); page++) {
       if (sizes[page] > 0 && other.sizes[page] > 0) {
-        count += countShared(pages[page], other.pages[page]);
+        count += other.pages[page] == FULL ? sizes[page] : countShared(pages[page], other.pages[page]);
       }
     }
     return count;
@@ -105,11 +105,16 @@ public final class DocBits extends DocSet {
 
   /** In rising order. */
   public void forEach(IntConsumer each) {
-    for (int base = 0; base < pages.length << WINDOW_BITS; base += Long.SIZE) {
-      if (sizes[base >>> WINDOW_BITS] == 0) {
-        base += WINDOW - Long.SIZE;
-        continue;
+    for (int page = 0; page < pages.length; page++) {
+      if (sizes[page] > 0) {
+        forEachIn(page << WINDOW_BITS, each);
       }
+    }
+  }
+
+  /** The same for the window that starts at a doc. */
+  public void forEachIn(int window, IntConsumer each) {
+    for (int base = window; base < window + WINDOW; base += Long.SIZE) {
       for (long word = word(base); word != 0; word &= word - 1) {
         each.accept(base + Long.numberOfTrailingZeros(word));
       }
@@ -183,6 +188,16 @@ public final class DocBits extends DocSet {
         sizes[doc >>> WINDOW_BITS] += more;
         size += more;
       }
+    }
+
+    /** Sets the docs of a window's bits, and says how many of them are new. */
+    public int addWindow(int base, long[] window) {
+      long[] page = ownPage(base >>> WINDOW_BITS);
+      or(page, window);
+      int more = countShared(page, page) - sizes[base >>> WINDOW_BITS];
+      sizes[base >>> WINDOW_BITS] += more;
+      size += more;
+      return more;
     }
 
     private long[] ownPage(int number) {

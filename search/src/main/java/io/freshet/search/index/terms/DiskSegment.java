@@ -216,6 +216,9 @@ final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored 
     private long place;
     private long next;
 
+    /** The one at which the last seek began to step. */
+    private int sample;
+
     /** Reads a term's key, and returns the next term's place. */
     private long readKey(long at) {
       int longs = Keys.size((int) longAt(at));
@@ -226,19 +229,45 @@ final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored 
       return at + longs + 1;
     }
 
+    private long placeOfSample(int number) {
+      return file.get(LONG, samples + (long) Long.BYTES * number);
+    }
+
+    private int compareAt(long at, long[] wanted) {
+      readKey(at);
+      return Keys.compare(key, 0, wanted, 0);
+    }
+
+    private boolean isAtOrBefore(int number, long[] wanted) {
+      return compareAt(placeOfSample(number), wanted) <= 0;
+    }
+
     @Override
     void moveBefore(long[] wanted) {
-      next = 0;
-      for (int low = 0, high = Math.ceilDiv(termCount, TERMS_PER_SAMPLE); low < high; ) {
+      // An automaton seeks many times, each a little further on.
+      int count = Math.ceilDiv(termCount, TERMS_PER_SAMPLE);
+      int low = 0;
+      int high = count;
+      if (sample > 0 && isAtOrBefore(sample, wanted)) {
+        low = sample;
+        int step = 1;
+        for (; low + step < count && isAtOrBefore(low + step, wanted); step *= 2) {
+          low += step;
+        }
+        high = Math.min(count, low + step);
+      }
+      while (high - low > 1) {
         int middle = (low + high) >>> 1;
-        long sampled = file.get(LONG, samples + (long) Long.BYTES * middle);
-        readKey(sampled);
-        if (Keys.compare(key, 0, wanted, 0) <= 0) {
-          next = sampled;
-          low = middle + 1;
+        if (isAtOrBefore(middle, wanted)) {
+          low = middle;
         } else {
           high = middle;
         }
+      }
+      sample = low;
+      next = low == 0 ? 0 : placeOfSample(low);
+      if (place > next && compareAt(place, wanted) <= 0) {
+        next = place;
       }
       while (next < end) {
         long after = readKey(next);

@@ -12,7 +12,7 @@ public final class Term {
     this(new BytesRef(text));
   }
 
-  Term(BytesRef text) {
+  public Term(BytesRef text) {
     this.key = Keys.of(text);
   }
 

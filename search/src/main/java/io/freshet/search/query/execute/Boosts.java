@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import static java.util.Objects.requireNonNull;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.docs.DocSet;
@@ -29,6 +30,10 @@ final class Boosts {
    */
   private record Factor(
       float value, Condition passes, IdentityHashMap<SearchView, List<DocSet>> passing) {
+    DocSet in(Segment segment) {
+      return requireNonNull(passing.get(segment.view())).get(segment.leaf());
+    }
+
     void apply(SearchView view, long[] places, float[] products) {
       List<DocSet> leaves = passing.getOrDefault(view, List.of());
       for (int i = 0; i < places.length; i++) {
@@ -120,6 +125,34 @@ final class Boosts {
     if (!factors.isEmpty() && count > 0) {
       long[] places = view.places(Arrays.copyOf(ordinals, count));
       factors.forEach(factor -> factor.apply(view, places, products));
+    }
+  }
+
+  /** As {@link #read}, for docs of a segment, whose ordinals it also gives. */
+  void read(Segment segment, int[] docs, int count, int[] ordinals, float[] products) {
+    segment.ordinals(docs, count, ordinals);
+    readSums(segment.view(), ordinals, count, products);
+    applyFactors(segment, docs, count, products);
+  }
+
+  /** Whether it has filters, and all are cheap to ask about a segment's docs. */
+  boolean hasListedFilters(Segment segment) {
+    return !factors.isEmpty() && factors.stream().allMatch(factor -> factor.in(segment).isListed());
+  }
+
+  /** Each doc's own ceiling, by the filters that it passes. */
+  void ceilings(Segment segment, int[] docs, int count, float[] ceilings) {
+    Arrays.fill(ceilings, 0, count, sumOfWeights);
+    applyFactors(segment, docs, count, ceilings);
+  }
+
+  private void applyFactors(Segment segment, int[] docs, int count, float[] products) {
+    for (int next = 0; next < factors.size(); next++) {
+      Factor factor = factors.get(next);
+      DocSet passing = factor.in(segment);
+      for (int i = 0; i < count; i++) {
+        products[i] *= passing.contains(docs[i]) ? factor.value : 1;
+      }
     }
   }
 

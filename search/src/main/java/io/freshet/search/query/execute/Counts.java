@@ -28,6 +28,7 @@ public final class Counts {
 
   private final List<Facet> facets;
   private final ShardSet shards;
+  private final SegmentCache cache;
 
   /** By the number of the segment. They are kept only for facets. */
   private final List<DocBits.Builder> matches = new ArrayList<>();
@@ -35,7 +36,8 @@ public final class Counts {
   private long total;
   private long answeredBytes;
 
-  Counts(List<Facet> facets, ShardSet shards) {
+  Counts(List<Facet> facets, ShardSet shards, SegmentCache cache) {
+    this.cache = cache;
     this.facets = facets;
     this.shards = shards;
     shards.segments().forEach(_ -> matches.add(new DocBits.Builder()));
@@ -58,11 +60,12 @@ public final class Counts {
 
       @Override
       public boolean takeWhole(long[] window, int base) {
-        for (long word : window) {
-          total += Long.bitCount(word);
-        }
-        for (int i = 0; i < window.length && !facets.isEmpty(); i++) {
-          kept.add(base + Long.SIZE * i, window[i]);
+        if (facets.isEmpty()) {
+          for (long word : window) {
+            total += Long.bitCount(word);
+          }
+        } else {
+          total += kept.addWindow(base, window);
         }
         return true;
       }
@@ -95,7 +98,7 @@ public final class Counts {
             facet.getDepth(), bytes -> shards.memory().rankingHolds(answeredBytes + bytes));
     FieldRef field = Segment.ref(facet.getField());
     return shards.views().values().stream().allMatch(view -> shards.mayUseTable(view, field))
-        ? new KeywordTally(facet, shards.deadline(), frequent)
+        ? new KeywordTally(facet, cache, shards.deadline(), frequent)
         : new KeywordWalk(facet, shards, frequent);
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.docs.DocSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -14,9 +15,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.LongHeap;
 
 /**
@@ -26,12 +25,16 @@ final class KeywordTally implements Counts.Tally {
   /** With fewer matches, reading each one's keywords costs less than passing over all. */
   private static final int MOST_ITEMS_PER_MATCH_IN_A_PASS = 32;
 
+  private record Window(Object era, int base) {}
+
   private final Facet facet;
+  private final SegmentCache cache;
   private final Deadline deadline;
   private final FrequentKeywords frequent;
   private final Map<Integer, ShardCounts> shards = new LinkedHashMap<>();
 
-  KeywordTally(Facet facet, Deadline deadline, FrequentKeywords frequent) {
+  KeywordTally(Facet facet, SegmentCache cache, Deadline deadline, FrequentKeywords frequent) {
+    this.cache = cache;
     this.frequent = frequent;
     this.deadline = deadline;
     this.facet = facet;
@@ -42,11 +45,8 @@ final class KeywordTally implements Counts.Tally {
     final long[] countsOfFew;
     final BitTally byBits;
 
-    /** The ordinals of the matches that were not counted by bits. */
+    /** The ordinals of the matches whose keywords are still to be read. */
     final BitSet matches = new BitSet();
-
-    /** The numbers that were counted. */
-    final IntsRefBuilder seen = new IntsRefBuilder();
 
     int[] counts = {};
 
@@ -61,53 +61,81 @@ final class KeywordTally implements Counts.Tally {
     }
 
     void add(Segment segment, DocBits docs) {
-      if (countsOfFew.length == 0 || !byBits.count(segment, docs)) {
-        docs.forEach(doc -> matches.set(segment.ordinal(doc)));
+      if (countsOfFew.length > 0 && byBits.count(segment, docs)) {
+        return;
+      }
+      KeywordReader.Era era = segment.contents().dictionary().identity() == null ? null : keywords.era();
+      int[] sizes = docs.sizesByWindow();
+      for (int window = 0; window < sizes.length; window++) {
+        int base = window * DocSet.WINDOW;
+        if (sizes[window] > 0 && (era == null || !countListed(segment, docs, base, era))) {
+          docs.forEachIn(base, doc -> matches.set(segment.ordinal(doc)));
+        }
+      }
+    }
+
+    private boolean countListed(Segment segment, DocBits docs, int base, KeywordReader.Era era) {
+      double share = (double) docs.sizesByWindow()[base / DocSet.WINDOW] / Math.min(DocSet.WINDOW, segment.maxDoc() - base);
+      WindowKeywords listed =
+          cache.onceItPays(
+              requireNonNull(segment.contents().dictionary().identity()),
+              new Window(era.key(), base),
+              share,
+              () -> new WindowKeywords(segment, base, keywords, deadline),
+              WindowKeywords::bytes);
+      if (listed == null) {
+        return false;
+      }
+      makeRoomFor(listed.numberLimit);
+      listed.count(segment, docs, era.changed(), counts, matches);
+      return true;
+    }
+
+    private void makeRoomFor(int numberLimit) {
+      if (counts.length < numberLimit) {
+        counts = Arrays.copyOf(counts, Math.max(numberLimit, keywords.numberLimit()));
       }
     }
 
     void finish() throws IOException {
       if ((long) matches.cardinality() * MOST_ITEMS_PER_MATCH_IN_A_PASS > matches.length()) {
-        counts = keywords.countAll(matches, deadline::check);
-        IntStream.range(0, counts.length)
-            .filter(number -> counts[number] > 0)
-            .forEach(seen::append);
+        counts = keywords.countAll(matches, counts, deadline::check);
       } else {
         Ordinals.inBatches(matches, this::count);
       }
       for (int place = 0; place < countsOfFew.length; place++) {
-        if (countsOfFew[place] > 0) {
-          count(keywords.numberOfFew(place), (int) countsOfFew[place]);
-        }
+        counts[keywords.numberOfFew(place)] += (int) countsOfFew[place];
       }
-    }
-
-    private void count(int number, int times) {
-      if (counts[number] == 0) {
-        seen.append(number);
-      }
-      counts[number] += times;
     }
 
     private void count(int[] ordinals) {
       deadline.check();
       keywords.read(ordinals, ordinals.length);
       int values = ordinals.length == 0 ? 0 : keywords.end(ordinals.length - 1);
-      if (counts.length < keywords.numberLimit()) {
-        counts = Arrays.copyOf(counts, keywords.numberLimit());
-      }
+      makeRoomFor(keywords.numberLimit());
       for (int i = 0; i < values; i++) {
-        count(keywords.number(i), 1);
+        counts[keywords.number(i)]++;
       }
+    }
+
+    /** The first number from this one on that has at least a count, or the end. */
+    int nextWith(long least, int from) {
+      int number = from;
+      while (number < counts.length && counts[number] < least) {
+        number++;
+      }
+      return number;
     }
 
     /** What so many of its keywords reach, or all of them. */
     long countOfTheFirst(int keywords) {
       LongHeap highest = new LongHeap(keywords);
-      for (int i = 0; i < seen.length(); i++) {
-        highest.insertWithOverflow(counts[seen.intAt(i)]);
+      long least = 1;
+      for (int at = nextWith(least, 0); at < counts.length; at = nextWith(least, at + 1)) {
+        highest.insertWithOverflow(counts[at]);
+        least = highest.size() < keywords ? 1 : highest.top() + 1;
       }
-      return highest.size() == 0 ? 0 : highest.top();
+      return highest.size() == 0 ? 1 : highest.top();
     }
 
     /** Gives a keyword's count, and leaves 0 in its place. */
@@ -143,22 +171,23 @@ final class KeywordTally implements Counts.Tally {
     shards.values().stream()
         .findFirst()
         .ifPresent(first -> offer(first, first.countOfTheFirst(facet.getDepth() + 1)));
-    shards.values().forEach(shard -> offer(shard, 0));
+    shards.values().forEach(shard -> offer(shard, 1));
     return frequent.result();
   }
 
   private void offer(ShardCounts shard, long leastInShard) {
-    for (int i = 0; i < shard.seen.length(); i++) {
-      if (i % MatchCollector.BATCH == 0) {
+    for (int number = 0, offered = 0; ; number++, offered++) {
+      if (offered % MatchCollector.BATCH == 0) {
         deadline.check();
       }
-      int number = shard.seen.intAt(i);
-      long count = shard.counts[number];
       // A keyword that reaches a total has at least an equal share of it in some shard.
-      if (count >= leastInShard && count * shards.size() >= frequent.least()) {
-        BytesRef keyword = shard.keywords.value(number);
-        frequent.offer(keyword, takeTotal(keyword));
+      long share = Math.ceilDiv(frequent.least(), shards.size());
+      number = shard.nextWith(Math.max(leastInShard, share), number);
+      if (number == shard.counts.length) {
+        return;
       }
+      BytesRef keyword = shard.keywords.value(number);
+      frequent.offer(keyword, takeTotal(keyword));
     }
   }
 

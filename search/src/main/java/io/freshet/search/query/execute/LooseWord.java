@@ -1,5 +1,9 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.terms.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.TermCursor;
@@ -23,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** The completions and near spellings of a word, without the word itself. For one thread. */
 final class LooseWord {
   private static final int TERMS_BETWEEN_CHECKS = 256;
+  private static final int TOO_MANY_TO_REMEMBER = 1024;
+  private static final long BYTES_PER_SPELLING = 56;
 
   private record Question(BytesRef word, boolean prefix, int typos) {}
 
@@ -95,15 +101,47 @@ final class LooseWord {
     Segment segment = reader.segment;
     UnaryOperator<Postings> narrower = reader.narrower();
     Spellings.Builder found = new Spellings.Builder(segment.maxDoc(), query.memory);
-    forEach(
+    forEachSpelling(
         segment,
-        query.deadline,
-        cursor -> {
-          Postings term = cursor.postings();
+        query,
+        (_, term) -> {
           reader.spend((int) term.size());
           found.add(term, narrower.apply(term));
         });
     return found.build();
+  }
+
+  /** As {@link #forEach}, but it remembers a few near spellings, which are dear to walk to. */
+  void forEachSpelling(Segment segment, WordQuery query, BiConsumer<BytesRef, Postings> each) {
+    List<BytesRef> few =
+        question.prefix ? null : query.cache.answer(segment, question, () -> firstFew(segment, query.deadline), this::bytes);
+    if (few == null || few.size() == TOO_MANY_TO_REMEMBER) {
+      forEach(segment, query.deadline, cursor -> each.accept(cursor.term(), cursor.postings()));
+      return;
+    }
+    for (BytesRef spelling : few) {
+      Postings term = segment.contents().dictionary().find(new Term(spelling));
+      if (term != null) {
+        each.accept(spelling, term);
+      }
+    }
+  }
+
+  private List<BytesRef> firstFew(Segment segment, Deadline deadline) {
+    List<BytesRef> few = new ArrayList<>();
+    forEach(
+        segment,
+        deadline,
+        cursor -> {
+          if (few.size() < TOO_MANY_TO_REMEMBER) {
+            few.add(BytesRef.deepCopyOf(cursor.term()));
+          }
+        });
+    return few;
+  }
+
+  private long bytes(List<BytesRef> spellings) {
+    return (BYTES_PER_SPELLING + question.word.length) * spellings.size();
   }
 
   /** Walks those that a segment has. There may be millions. */
@@ -116,9 +154,11 @@ final class LooseWord {
         visit(cursor, ++seen, deadline, each);
       }
     }
+    if (question.typos == 0) {
+      return;
+    }
     try {
-      TermsEnum accepted =
-          question.typos == 0 ? TermsEnum.EMPTY : new AutomatonTermsEnum(cursor, near());
+      TermsEnum accepted = new AutomatonTermsEnum(cursor, near());
       for (BytesRef term = accepted.next(); term != null; term = accepted.next()) {
         if (!completes(term)) {
           visit(cursor, ++seen, deadline, each);

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.vector.SectionSketches;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -35,9 +36,13 @@ final class Neighbours {
   /** With this margin, a node is asked again in about one search in three hundred. */
   private static final double DEVIATIONS = 3;
 
+  /** What reading a section where it lies costs, as a share of copying it. */
+  private static final double SWEEP_PER_COPY = 0.4;
+
   private final Search search;
   private final ShardSet shards;
   private final Conditions conditions;
+  private final SegmentCache cache;
   private final Deadline deadline;
   private final FieldRef field;
   private final float[] target;
@@ -52,7 +57,8 @@ final class Neighbours {
   /** Of all that were offered, where an explanation or a second stage needs them. */
   private final Table<Integer, Integer, Float> cosines = HashBasedTable.create();
 
-  Neighbours(Search search, ShardSet shards, Conditions conditions) {
+  Neighbours(Search search, ShardSet shards, Conditions conditions, SegmentCache cache) {
+    this.cache = cache;
     this.search = search;
     this.conditions = conditions;
     this.shards = shards;
@@ -89,6 +95,7 @@ final class Neighbours {
   /** Offers the best of these items, and returns the cosine below which it has not looked. */
   private float rank(Matcher filter, Boosting boosting) throws IOException {
     VectorScan scan = new VectorScan(field, target, wanted, boosting);
+    scan.keepCopiesOn(this::copyOnceItPays);
     if (isFused) {
       // One missed neighbour would shift every later rank, so that pages repeat and skip items.
       scan.missNone();
@@ -108,10 +115,18 @@ final class Neighbours {
     if (near.hasBar()) {
       scan.startFrom(near.getBar());
     } else if (boosts == null && near.getShown() > 0 && filter.isListed(shards.segments())) {
-      scan.stayWithin(reach(filter.estimate(shards.segments()) / scan.size()));
+      double accepted = filter.estimate(shards.segments());
+      scan.stayWithin(slots -> reach(accepted / slots));
     }
     offer(scan.bestFirst(), boosting);
     return scan.floor();
+  }
+
+  private @Nullable SectionSketches copyOnceItPays(Object key, long bytesOfAll, Supplier<SectionSketches> copy) {
+    deadline.check();
+    return cache.hasRoomFor(bytesOfAll / 2)
+        ? cache.onceItPays(key, field, SWEEP_PER_COPY, copy, SectionSketches::bytes)
+        : null;
   }
 
   private void offer(List<Candidate> candidates, Boosting boosting) {

@@ -52,7 +52,7 @@ public final class NodeSearch {
     }
     int hitsMicros = lap();
     if (search.getDepth() > 0 && search.getVector().getValuesCount() > 0) {
-      new Neighbours(search, shards, conditions).addTo(reply);
+      new Neighbours(search, shards, conditions, words.cache).addTo(reply);
     }
     int vectorMicros = lap();
     if (search.getCount() || search.getFacetsCount() > 0) {
@@ -85,14 +85,14 @@ public final class NodeSearch {
   /** A facet that ignores a part of the filter needs a pass of its own. */
   private void addCounts(QueryReply.Builder reply) throws IOException {
     List<Facet> facets = search.getFacetsList();
-    Counts shared = new Counts(facets.stream().filter(facet -> !facet.hasOwn()).toList(), shards);
+    Counts shared = new Counts(facets.stream().filter(facet -> !facet.hasOwn()).toList(), shards, words.cache);
     if (search.getCount() || !facets.stream().allMatch(Facet::hasOwn)) {
       count(Facet.getDefaultInstance(), shared);
     }
     shared.addTo(reply);
     for (int place = 0; place < facets.size(); place++) {
       if (facets.get(place).hasOwn()) {
-        Counts own = new Counts(List.of(facets.get(place)), shards);
+        Counts own = new Counts(List.of(facets.get(place)), shards, words.cache);
         count(facets.get(place), own);
         QueryReply.Builder alone = QueryReply.newBuilder();
         own.addTo(alone);

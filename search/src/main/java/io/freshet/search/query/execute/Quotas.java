@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import java.util.IdentityHashMap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
@@ -24,6 +25,7 @@ final class Quotas {
   private final Collapse collapse;
   private final ShardSet shards;
   private final Map<Integer, IntFunction<List<ByteString>>> readers = new HashMap<>();
+  private final IdentityHashMap<TopHits.Candidate, ByteString> known = new IdentityHashMap<>();
   private final Multiset<ByteString> spent = HashMultiset.create();
 
   Quotas(Collapse collapse, ShardSet shards) {
@@ -33,6 +35,19 @@ final class Quotas {
 
   /** Of a list, the lowest. Null if the hit has none. */
   @Nullable ByteString valueOf(TopHits.Candidate hit) {
+    ByteString value = known.containsKey(hit) ? known.get(hit) : read(hit);
+    if (value != null) {
+      known.put(hit, value);
+    }
+    return value;
+  }
+
+  /** What {@link #valueOf} gave for a hit that has lost its place. */
+  @Nullable ByteString forget(TopHits.Candidate hit) {
+    return known.remove(hit);
+  }
+
+  private @Nullable ByteString read(TopHits.Candidate hit) {
     List<ByteString> values =
         readers.computeIfAbsent(hit.shard(), _ -> readerOf(hit.view())).apply(hit.ordinal());
     return values.isEmpty()

@@ -86,8 +86,10 @@ final class ScoreCollector implements MatchCollector {
       words.addWholeFieldBounds(docs, count, batch.bounds());
     }
     float[] factors = batch.scores();
-    segment.ordinals(docs, count, batch.ordinals());
-    boosts.read(segment.view(), batch.ordinals(), count, factors);
+    if (boosts.hasListedFilters(segment)) {
+      count = keepByOwnCeilings(docs, count);
+    }
+    boosts.read(segment, docs, count, batch.ordinals(), factors);
     float bar = contenders.bar();
     for (int i = 0; i < count; i++) {
       float bound = batch.bounds()[i] * factors[i];
@@ -96,6 +98,22 @@ final class ScoreCollector implements MatchCollector {
       }
     }
     contenders.settleIfEnough();
+  }
+
+  /** Most docs pass no filter that boosts, and so lose before any column is read. */
+  private int keepByOwnCeilings(int[] docs, int count) {
+    float[] ceilings = batch.scores();
+    float[] own = batch.bounds();
+    boosts.ceilings(segment, docs, count, ceilings);
+    float bar = contenders.bar();
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      float bound = own[i];
+      docs[kept] = docs[i];
+      own[kept] = bound;
+      kept += bound * ceilings[i] >= bar ? 1 : 0;
+    }
+    return kept;
   }
 
   long touch(int doc, int reads) {

@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.util.concurrent.AtomicDouble;
+import org.jspecify.annotations.Nullable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -23,6 +25,8 @@ public final class SegmentCache {
 
   private record Entry(Object answer, int bytes) {}
 
+  private record Spent(AtomicDouble share) {}
+
   private final Cache<Key, Entry> entries;
 
   private final Cache<Object, Long> edges =
@@ -32,7 +36,7 @@ public final class SegmentCache {
           .executor(Runnable::run)
           .build();
 
-  /** Takes at most a twenty-fifth of this heap. */
+  /** Takes at most its share of this heap. */
   public SegmentCache(long heapBytes) {
     entries =
         Caffeine.newBuilder()
@@ -69,8 +73,34 @@ public final class SegmentCache {
       return (A) known.answer();
     }
     A answer = ask.get();
-    entries.put(
-        key, new Entry(answer, Ints.saturatedCast(BYTES_PER_ENTRY + bytes.applyAsLong(answer))));
+    put(key, answer, bytes.applyAsLong(answer));
     return answer;
+  }
+
+  /**
+   * An answer that a search can do without. It is worked out once doing without has cost as much as
+   * that does, so even one that never stays at most doubles the cost.
+   *
+   * @param subject stands for something that never changes
+   * @param share of the answer's cost, what doing without it costs this search
+   */
+  @SuppressWarnings("unchecked")
+  <A> @Nullable A onceItPays(Object subject, Object question, double share, Supplier<A> ask, ToLongFunction<A> bytes) {
+    Key key = new Key(subject, question);
+    Object known = entries.get(key, _ -> new Entry(new Spent(new AtomicDouble()), BYTES_PER_ENTRY)).answer();
+    if (!(known instanceof Spent spent)) {
+      return (A) known;
+    }
+    if (spent.share.addAndGet(share) < 1) {
+      return null;
+    }
+    spent.share.set(0);
+    A answer = ask.get();
+    put(key, answer, bytes.applyAsLong(answer));
+    return answer;
+  }
+
+  private void put(Key key, Object answer, long bytes) {
+    entries.put(key, new Entry(answer, Ints.saturatedCast(BYTES_PER_ENTRY + bytes)));
   }
 }

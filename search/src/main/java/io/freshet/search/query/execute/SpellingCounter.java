@@ -52,7 +52,7 @@ final class SpellingCounter {
       throws IOException {
     Set<String> spellings = new TreeSet<>();
     for (Segment segment : shard) {
-      near.forEach(segment, shards.deadline(), term -> spellings.add(term.term().utf8ToString()));
+      near.forEachSpelling(segment, words, (term, _) -> spellings.add(term.utf8ToString()));
     }
     List<SpellingCount> counts = new ArrayList<>();
     for (String spelling : spellings) {

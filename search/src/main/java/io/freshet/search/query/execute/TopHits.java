@@ -112,7 +112,7 @@ final class TopHits {
     if (worstFirst.size() > depth) {
       Candidate worst = worstFirst.remove();
       keyBytes -= worst.key().length;
-      ByteString value = quotas == null ? null : quotas.valueOf(worst);
+      ByteString value = quotas == null ? null : quotas.forget(worst);
       if (value != null && byValue.remove(value, worst)) {
         keyBytes -= value.size();
       }
@@ -141,6 +141,7 @@ final class TopHits {
     }
     Candidate worst = Collections.max(alike, ORDER);
     alike.remove(worst);
+    limits.forget(worst);
     if (worst.equals(hit)) {
       return false;
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks matches by their words and boosts. The few docs that may have the query as a whole field go
- * first. Then each segment's tiers do, for as long as they promise to spare it a pass over all
+ * first. Then the segments' tiers do, one of each in turn, for as long as they promise to spare a pass over all
  * matches.
  */
 @SuppressWarnings("ReferenceEquality")
@@ -65,8 +65,21 @@ final class WordRanking {
       rankWholeFields(segment, words.in(segment));
     }
     contenders.settle();
+    List<Pass> passes = new ArrayList<>(segments.size());
     for (Segment segment : segments) {
-      rankOthers(segment, words.in(segment));
+      addPass(segment, words.in(segment), passes);
+    }
+    for (boolean goesOn = true; goesOn; contenders.settle()) {
+      goesOn = false;
+      for (Pass pass : passes) {
+        goesOn |= pass.rankNextTier();
+      }
+    }
+    for (Pass pass : passes) {
+      while (pass.rankNextTier()) {
+        contenders.settle();
+      }
+      pass.rankTheRest();
     }
     contenders.settle();
   }
@@ -105,51 +118,70 @@ final class WordRanking {
     return known;
   }
 
-  private void rankOthers(Segment segment, SegmentWords found) throws IOException {
+  private void addPass(Segment segment, SegmentWords found, List<Pass> passes) {
     if (found.wanted() == DocSets.NONE) {
       return;
     }
     ScoreCollector collector =
         new ScoreCollector(segment, found, contenders, boosts, /* takesWholeFields= */ false);
-    if (!collector.isHopeful() || matcher.matches(segment) == DocSets.NONE) {
-      return;
-    }
-    matchesIn(segment).weak.forEach(collector::requireLast);
-    Intersection docs = matchesIn(segment).strong;
-    rankTiers(docs, collector);
-    if (collector.isHopeful()) {
-      if (words.least < words.wanted.size() && docs.estimate() > LEAST_MATCHES_WORTH_NARROWING) {
-        List<DocSet> narrower = new ArrayList<>(docs.listed);
-        narrower.add(docs.costly);
-        narrower.add(collector.bounds().reaching(collector.needed()));
-        docs = new Intersection(segment, DocSets.all(narrower));
-      }
-      matcher.search(docs, collector);
+    if (collector.isHopeful() && matcher.matches(segment) != DocSets.NONE) {
+      matchesIn(segment).weak.forEach(collector::requireLast);
+      passes.add(new Pass(segment, collector));
     }
   }
 
-  private void rankTiers(Intersection docs, ScoreCollector collector) throws IOException {
-    double cost = docs.cost() + ENTRIES_PER_MATCH * docs.estimate();
-    if (cost < LEAST_COST_WITH_TIERS) {
-      return;
+  /** The ranking of one segment's docs that do not have the query as a whole field. */
+  private final class Pass {
+    private final Segment segment;
+    private final ScoreCollector collector;
+    private final Intersection docs;
+    private final boolean usesTiers;
+
+    /** In entries of a tier, of which too only the open windows are read. */
+    private final double wholeCost;
+
+    private long spent;
+
+    Pass(Segment segment, ScoreCollector collector) {
+      this.segment = segment;
+      this.collector = collector;
+      docs = matchesIn(segment).strong;
+      double cost = docs.cost() + ENTRIES_PER_MATCH * docs.estimate();
+      wholeCost = cost / docs.openShare();
+      usesTiers = cost >= LEAST_COST_WITH_TIERS;
+      if (usesTiers) {
+        collector.bounds().readTiers();
+      }
     }
-    // Of a tier too, only the open windows are read.
-    double wholePass = cost / docs.openShare();
-    WordBounds bounds = collector.bounds();
-    bounds.readTiers();
-    long spent = 0;
-    while (collector.isHopeful()) {
-      WordBounds.Word word = bounds.nextTier();
+
+    /** False if no tier is worth it at the present bar. */
+    boolean rankNextTier() throws IOException {
+      WordBounds bounds = collector.bounds();
+      WordBounds.Word word = usesTiers && collector.isHopeful() ? bounds.nextTier() : null;
       if (word == null
-          || (spent + word.nextTierSize() > SHARE_FOR_A_START * wholePass
-              && bounds.entriesToFallBelow(LIKELY_RISE * collector.needed()) > wholePass)) {
-        return;
+          || (spent + word.nextTierSize() > SHARE_FOR_A_START * wholeCost
+              && bounds.entriesToFallBelow(LIKELY_RISE * collector.needed()) > wholeCost)) {
+        return false;
       }
       ListPostings tier = word.startTier();
       matcher.searchAlong(tier, word.all, docs, collector);
       word.endTier();
       spent += tier.size();
-      contenders.settle();
+      return true;
+    }
+
+    void rankTheRest() throws IOException {
+      if (!collector.isHopeful()) {
+        return;
+      }
+      Intersection left = docs;
+      if (words.least < words.wanted.size() && docs.estimate() > LEAST_MATCHES_WORTH_NARROWING) {
+        List<DocSet> narrower = new ArrayList<>(docs.listed);
+        narrower.add(docs.costly);
+        narrower.add(collector.bounds().reaching(collector.needed()));
+        left = new Intersection(segment, DocSets.all(narrower));
+      }
+      matcher.search(left, collector);
     }
   }
 }
