@@ -12,6 +12,8 @@ final class Part {
 
   static final int LONGEST_READ = 256;
 
+  private static final int CENTRES_AT_ONCE = 32;
+
   /** Reaching a cluster in memory costs as much as scanning so many slots. */
   private static final int SLOTS_PER_VISIT = 96;
 
@@ -97,15 +99,21 @@ final class Part {
     float[] margins = shard.margins(highest.length);
     Clusters.margins(highest, loosest, sines, wanted, slack, margins);
     long cost = 0;
-    for (int cluster = 0; cluster < highest.length && cost <= mostCost; cluster++) {
-      if (margins[cluster] >= 0
-          && !done[cluster]
-          && extents.size(cluster) > 0
-          && mayHold(cluster, loosest[cluster], wanted)) {
-        clusters.add(probe.cosine(cluster), number, cluster);
-        boolean whole =
-            slots instanceof Block || mayHold(cluster, all.table().lengths()[cluster], wanted);
-        cost += SLOTS_PER_VISIT + (whole ? costOf(extents.size(cluster)) : 0);
+    int[] left = shard.picked;
+    for (int next = 0; next < highest.length && cost <= mostCost; ) {
+      int count = 0;
+      for (; next < highest.length && count < CENTRES_AT_ONCE; next++) {
+        left[count] = next;
+        count += ~Float.floatToRawIntBits(margins[next] + 0f) >>> (Integer.SIZE - 1);
+      }
+      probe.touch(left, count);
+      for (int i = 0; i < count; i++) {
+        int cluster = left[i];
+        if (!done[cluster] && extents.size(cluster) > 0 && Clusters.mayHold(probe.cosine(cluster), loosest[cluster], wanted, slack)) {
+          clusters.add(probe.cosine(cluster), number, cluster);
+          boolean whole = slots instanceof Block || mayHold(cluster, all.table().lengths()[cluster], wanted);
+          cost += SLOTS_PER_VISIT + (whole ? costOf(extents.size(cluster)) : 0);
+        }
       }
     }
     return cost;
@@ -163,7 +171,7 @@ final class Part {
     }
     List<SectionSketches.Piece> pieces = new ArrayList<>();
     boolean hasAll = true;
-    for (long left = wantedSections & SlotSections.ALL; left != 0; left &= left - 1) {
+    for (long left = wantedSections; left != 0; left &= left - 1) {
       int section = Long.numberOfTrailingZeros(left);
       SectionSketches copy =
           shelf.take(List.of(own.identity, section), bytesOfAll, () -> new SectionSketches((Run) slots, own, section));

@@ -47,6 +47,9 @@ final class Probe {
   private int allLevels;
   private float roundingVariance;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+  private int touched;
+
   /**
    * @param isSure whether it skips only what is all but certain to be too far
    */
@@ -148,8 +151,18 @@ final class Probe {
       }
       listed = Arrays.copyOf(found.ints(), found.length());
       listedFrom = least;
+      touch(listed, listed.length);
     }
     return listed;
+  }
+
+  /** Has the cache misses of comparing the first so many of these centres overlap. */
+  void touch(int[] clusters, int length) {
+    int sum = 0;
+    for (int i = 0; i < length; i++) {
+      sum += centres.touch(clusters[i], scratch.length);
+    }
+    touched = sum;
   }
 
   /** The target's cosine with a cluster's centre. */
@@ -220,7 +233,8 @@ final class Probe {
     for (int i = 0; i < slots; i++) {
       int cluster = clusters[i];
       float own = offsets[i] - factors[i] * twoSteps * levels[i];
-      if (cosines[cluster] * lengths[cluster] + own + factors[i] * mostAgreeing >= wanted && !done[cluster]) {
+      float most = agreeing[cluster] == 0 ? mostAgreeing : agreeing[cluster];
+      if (cosines[cluster] * lengths[cluster] + own + factors[i] * most >= wanted && !done[cluster]) {
         float highest = base(cluster) + own + factors[i] * agreeing(cluster);
         hopeful.reserve(1);
         hopeful.addIf(highest >= wanted, highest, part, piece.slots()[i]);

@@ -5,14 +5,16 @@ import io.freshet.search.index.column.Column;
 /**
  * The section of each slot's item in one {@link Run}, so that a search whose filter passes few
  * sections reads only their slots. A section is the only bit that is set in the item's mask. A slot
- * is a <em>stray</em>, which every search reads, if its item has no section or has changed it.
+ * is a <em>stray</em>, which every search reads, if its item has several values or a rare one, or has got another.
  *
  * <p>The writer fills it before any view has it. From then on slots only become strays, so it
  * leaves out no wanted slot of any view.
  */
 final class SlotSections {
-  /** The sections that an item can have. The highest bit stands for many values. */
-  static final long ALL = Long.MAX_VALUE;
+  static final long ALL = -1;
+
+  /** Of the items that have no value. Only a search whose highest bit is set can want them. */
+  private static final int VACANT = Long.SIZE - 1;
 
   private static final int SECTION_BITS = 6;
 
@@ -67,11 +69,12 @@ final class SlotSections {
   }
 
   private void note(int slot, long mask) {
-    if (Long.bitCount(mask) != 1 || (mask & ALL) == 0) {
+    // The highest bit of a mask stands for many values.
+    if (Long.bitCount(mask) > 1 || mask < 0) {
       addStray(slot);
       return;
     }
-    int section = Long.numberOfTrailingZeros(mask);
+    int section = mask == 0 ? VACANT : Long.numberOfTrailingZeros(mask);
     sizes[section]++;
     for (int bit = 0; bit < SECTION_BITS; bit++) {
       words[slot / Long.SIZE * WORDS + bit] |= (section >>> bit & 1L) << slot;
@@ -96,7 +99,7 @@ final class SlotSections {
   /** About how many slots a search of these sections reads. */
   int count(long sections) {
     int count = strays;
-    for (long left = sections & ALL; left != 0; left &= left - 1) {
+    for (long left = sections; left != 0; left &= left - 1) {
       count += sizes[Long.numberOfTrailingZeros(left)];
     }
     return count;
@@ -141,7 +144,7 @@ final class SlotSections {
 
   private long firstIn(long sections, int at) {
     long wanted = 0;
-    for (long left = sections & ALL; left != 0; left &= left - 1) {
+    for (long left = sections; left != 0; left &= left - 1) {
       int section = Long.numberOfTrailingZeros(left);
       long differing = 0;
       for (int bit = 0; bit < SECTION_BITS; bit++) {

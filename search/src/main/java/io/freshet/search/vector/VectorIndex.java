@@ -149,7 +149,7 @@ public final class VectorIndex implements Closeable {
 
   /** Must hear of every change in a column that it may be {@link #divideBy divided by}. */
   public void noteChanged(Column masks, int ordinal) {
-    if (sections.follow(masks)) {
+    if (sections.follow(masks) && masks.get(ordinal) != 0) {
       stores.forEach((kind, store) -> {
         long location = locations(kind.field()).get(ordinal);
         if (location != Location.NONE

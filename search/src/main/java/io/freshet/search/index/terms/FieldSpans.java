@@ -20,6 +20,9 @@ public final class FieldSpans {
   /** For each doc and field, its first position and the one after its last. */
   private final int[] spans;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+  private int touched;
+
   public FieldSpans(SegmentView segment, ImmutableIntArray keys, Runnable checkTime) {
     yardstick = segment.dictionary().yardstick();
     fields = keys.stream().mapToObj(yardstick::of).toArray(Yardstick.Field[]::new);
@@ -64,6 +67,7 @@ public final class FieldSpans {
     for (int first = 0, doc = -1; first < term.count; ) {
       checkTime.run();
       int read = term.read(first, doc, entries);
+      touch(entries, read);
       for (int i = 0; i < read; i++) {
         doc = entries[i] >>> CODE_BITS;
         if (lists == null) {
@@ -79,6 +83,15 @@ public final class FieldSpans {
       first += read;
     }
     return kept;
+  }
+
+  /** A loop of its own, so that its cache misses overlap. */
+  private void touch(int[] entries, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += spans[2 * (entries[i] >>> CODE_BITS) * fields.length];
+    }
+    touched = sum;
   }
 
   private double weight(int doc, IntsRefBuilder gaps) {

@@ -78,6 +78,10 @@ final class HeapPostings extends ListPostings {
 
   @Override
   public void codes(int[] docs, int length, int[] codes) {
+    if (length > count) {
+      mergeCodes(docs, length, codes);
+      return;
+    }
     for (int i = 0; i < length; i++) {
       int index = indexOf(docs[i]);
       codes[i] = index < 0 ? 0 : entries.entry(index) & CODE_MASK;

@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.IntsRef;
 
@@ -50,6 +51,24 @@ public abstract sealed class ListPostings extends Postings permits HeapPostings,
       int length = Math.min(entries.length, end - first);
       copy(first, first + length, entries, 0);
       each.accept(entries, length);
+    }
+  }
+
+  /** As {@link #codes}, by passing over its entries from the first of the docs to the last. */
+  final void mergeCodes(int[] docs, int length, int[] codes) {
+    Arrays.fill(codes, 0, length, 0);
+    int[] entries = WINDOW_ENTRIES.get().ints;
+    int first = seek(docs[0]);
+    int end = seekOnward(docs[length - 1] + 1);
+    for (int at = 0; first < end; first += entries.length) {
+      int read = Math.min(entries.length, end - first);
+      copy(first, first + read, entries, 0);
+      for (int i = 0; i < read; ) {
+        int order = docs[at] - (entries[i] >>> CODE_BITS);
+        codes[at] |= entries[i] & CODE_MASK & ~((order | -order) >> (Integer.SIZE - 1));
+        at += order >>> (Integer.SIZE - 1);
+        i += ~order >>> (Integer.SIZE - 1);
+      }
     }
   }
 

@@ -22,6 +22,11 @@ final class PackedPostings extends ListPostings {
   /** Reading ahead for fewer docs gains nothing. */
   private static final int LEAST_TOUCHED = 4;
 
+  /** Searching for a doc costs as much as passing over so many entries. */
+  private static final int ENTRIES_PER_SEARCH = 3;
+
+  private static final int LEAST_MERGED = 16;
+
   /** How a list is packed. It follows from what the dictionary says of it. */
   private record Shape(int lowBits, int codeBits, int indexBits, int buckets) {
     static Shape of(int count, int maxDoc, int ceiling) {
@@ -210,6 +215,10 @@ final class PackedPostings extends ListPostings {
 
   @Override
   public void codes(int[] docs, int length, int[] codes) {
+    if (length >= LEAST_MERGED && (long) count * (docs[length - 1] - docs[0]) < (long) ENTRIES_PER_SEARCH * length * maxDoc) {
+      mergeCodes(docs, length, codes);
+      return;
+    }
     touch(docs, 0, length);
     for (int i = 0; i < length; i++) {
       int index = search(docs[i]);

@@ -29,6 +29,7 @@ abstract class Occurrences {
   static final class Reader {
     private static final int POSITIONS_BETWEEN_CHECKS = 4096;
     private static final int LEAST_DOCS_NARROWED = 64;
+    private static final int POSTINGS_NARROWED_PER_TEST = 16;
 
     private record InFields(Term text, ImmutableIntArray fields) {}
 
@@ -65,11 +66,21 @@ abstract class Occurrences {
         return null;
       }
       ImmutableIntArray fields = query.fields.searched();
-      return query.cache.answer(
-          segment,
+      return query.cache.onceItPays(
+          requireNonNull(segment.contents().dictionary().identity()),
           new InFields(text, fields),
+          query.testsFewMatches ? 0 : 1,
           () -> spans(fields).narrow(term, query.deadline::check),
           BestOfTerms::bytes);
+    }
+
+    /** So many docs were tested for want of {@link #narrow}. */
+    void noteTested(Term text, Postings term, int docs) {
+      Object identity = segment.contents().dictionary().identity();
+      if (identity != null) {
+        query.cache.didWithout(
+            identity, new InFields(text, query.fields.searched()), (double) POSTINGS_NARROWED_PER_TEST * docs / term.size());
+      }
     }
 
     /** For many terms, whose docs in the searched fields are needed only for a moment. */
@@ -169,9 +180,12 @@ abstract class Occurrences {
   }
 
   static final class Word extends Occurrences {
+    private static final int LEAST_TESTS_NOTED = 16;
+
     private final Reader reader;
     final Postings term;
     private final boolean isNarrowed;
+    private int tested;
 
     Word(Reader reader, Postings term, @Nullable WeightedDocs narrowed, WordQuery.Form form) {
       super(reader, narrowed == null ? term : narrowed, form);
@@ -187,6 +201,9 @@ abstract class Occurrences {
 
     @Override
     long weight(int doc) {
+      if (!isNarrowed && ++tested >= LEAST_TESTS_NOTED && Integer.bitCount(tested) == 1) {
+        reader.noteTested(form.terms()[0], term, tested / 2);
+      }
       return reader.weigh(term, doc);
     }
   }

@@ -97,7 +97,7 @@ final class ScoreCollector implements MatchCollector {
         contenders.add(this, docs[i], factors[i], bound);
       }
     }
-    contenders.settleIfEnough();
+    contenders.raiseBarIfEnough();
   }
 
   /** Most docs pass no filter that boosts, and so lose before any column is read. */
@@ -117,19 +117,23 @@ final class ScoreCollector implements MatchCollector {
   }
 
   long touch(int doc, int reads) {
-    return words.touch(doc, reads)
-        + (reads == 1 ? segment.view().hashes().get(segment.ordinal(doc)) : 0);
+    return words.touch(doc, reads);
   }
 
-  void score(int doc, float boost, TopHits top) {
+  int hashOf(int doc) {
+    return (int) segment.view().hashes().get(segment.ordinal(doc));
+  }
+
+  /** Says whether it scored enough to be offered. */
+  boolean score(int doc, float boost, TopHits top) {
     double whole = words.wholeFieldScore(doc);
     if (whole > 0 == takesWholeFields) {
       float score = (float) words.score(doc, whole) * boost;
       if (score >= top.worstScore() && !(score > top.bestScore())) {
-        int ordinal = segment.ordinal(doc);
-        int hash = (int) segment.view().hashes().get(ordinal);
-        top.offerScored(score, hash, segment.shard(), segment.view(), ordinal);
+        top.offerScored(score, hashOf(doc), segment.shard(), segment.view(), segment.ordinal(doc));
+        return true;
       }
     }
+    return false;
   }
 }

@@ -100,6 +100,13 @@ public final class SegmentCache {
     return answer;
   }
 
+  /** Adds a cost that was not known when {@link #onceItPays} was asked. */
+  void didWithout(Object subject, Object question, double share) {
+    if (entries.getIfPresent(new Key(subject, question)) instanceof Entry(Spent spent, _)) {
+      spent.share.addAndGet(share);
+    }
+  }
+
   private void put(Key key, Object answer, long bytes) {
     entries.put(key, new Entry(answer, Ints.saturatedCast(BYTES_PER_ENTRY + bytes)));
   }

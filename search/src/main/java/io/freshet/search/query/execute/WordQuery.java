@@ -75,6 +75,9 @@ final class WordQuery {
   /** Whether the cache can say where the searched fields lie in every doc. */
   final boolean spansFit;
 
+  /** Whether it only ranks by score, so that bounds rule out most docs before any is tested. */
+  final boolean testsFewMatches;
+
   /** For each clause, its forms. */
   final List<List<Form>> wanted = new ArrayList<>();
 
@@ -107,6 +110,7 @@ final class WordQuery {
       spans += FieldSpans.bytes(segment.maxDoc(), words.getFieldsCount());
     }
     spansFit = cache.hasRoomFor(spans);
+    testsFewMatches = search.getSortCount() + search.getFacetsCount() == 0 && !search.getCount() && !search.hasProofread();
     this.cache = cache;
     deadline = shards.deadline();
     memory = shards.memory();

@@ -64,12 +64,12 @@ final class WordRanking {
     for (Segment segment : segments) {
       rankWholeFields(segment, words.in(segment));
     }
-    contenders.settle();
+    contenders.raiseBar();
     List<Pass> passes = new ArrayList<>(segments.size());
     for (Segment segment : segments) {
       addPass(segment, words.in(segment), passes);
     }
-    for (boolean goesOn = true; goesOn; contenders.settle()) {
+    for (boolean goesOn = true; goesOn; contenders.raiseBar()) {
       goesOn = false;
       for (Pass pass : passes) {
         goesOn |= pass.rankNextTier();
@@ -77,7 +77,7 @@ final class WordRanking {
     }
     for (Pass pass : passes) {
       while (pass.rankNextTier()) {
-        contenders.settle();
+        contenders.raiseBar();
       }
       pass.rankTheRest();
     }
