@@ -1,7 +1,5 @@
 package io.freshet.search.index;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.freshet.search.index.column.Columns;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -9,6 +7,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.terms.Audience;
 import io.freshet.search.index.terms.Overlays;
 import io.freshet.search.index.terms.SegmentView;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;

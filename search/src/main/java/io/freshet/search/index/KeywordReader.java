@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -14,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one keyword field of one view, a batch of items at a time, for one thread. It gives values
@@ -100,8 +100,9 @@ public final class KeywordReader {
   }
 
   /**
-   * Adds these items' values to counts by number, and returns those, which may have grown. It passes over all the field's docs in
-   * order, which for many items is far quicker than to {@link #read} each.
+   * Adds these items' values to counts by number, and returns those, which may have grown. It
+   * passes over all the field's docs in order, which for many items is far quicker than to {@link
+   * #read} each.
    */
   public int[] countAll(BitSet ordinals, int[] before, Runnable checkTime) {
     int[] counts = before;

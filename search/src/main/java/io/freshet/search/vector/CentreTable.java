@@ -45,7 +45,9 @@ record CentreTable(
 
   /** Starts to bring a centre's code into the cache, and returns a number that means nothing. */
   int touch(int centre, int width) {
-    return components[centre * width] + components[centre * width + width / 2] + components[(centre + 1) * width - 1];
+    return components[centre * width]
+        + components[centre * width + width / 2]
+        + components[(centre + 1) * width - 1];
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.freshet.search.vector;
 
-import java.util.Iterator;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -109,9 +109,12 @@ final class Part {
       probe.touch(left, count);
       for (int i = 0; i < count; i++) {
         int cluster = left[i];
-        if (!done[cluster] && extents.size(cluster) > 0 && Clusters.mayHold(probe.cosine(cluster), loosest[cluster], wanted, slack)) {
+        if (!done[cluster]
+            && extents.size(cluster) > 0
+            && Clusters.mayHold(probe.cosine(cluster), loosest[cluster], wanted, slack)) {
           clusters.add(probe.cosine(cluster), number, cluster);
-          boolean whole = slots instanceof Block || mayHold(cluster, all.table().lengths()[cluster], wanted);
+          boolean whole =
+              slots instanceof Block || mayHold(cluster, all.table().lengths()[cluster], wanted);
           cost += SLOTS_PER_VISIT + (whole ? costOf(extents.size(cluster)) : 0);
         }
       }
@@ -174,7 +177,10 @@ final class Part {
     for (long left = wantedSections; left != 0; left &= left - 1) {
       int section = Long.numberOfTrailingZeros(left);
       SectionSketches copy =
-          shelf.take(List.of(own.identity, section), bytesOfAll, () -> new SectionSketches((Run) slots, own, section));
+          shelf.take(
+              List.of(own.identity, section),
+              bytesOfAll,
+              () -> new SectionSketches((Run) slots, own, section));
       hasAll &= copy != null;
       pieces.addAll(copy == null ? List.of() : copy.pieces);
     }
@@ -215,7 +221,10 @@ final class Part {
     if (sections == null) {
       return readAll(from, to, most, picked, sketches);
     }
-    int count = copied == null ? sections.pick(wantedSections, from, to, most, picked) : sections.pickStraysBeside(wantedSections, from, to, most, picked);
+    int count =
+        copied == null
+            ? sections.pick(wantedSections, from, to, most, picked)
+            : sections.pickStraysBeside(wantedSections, from, to, most, picked);
     ((Run) slots).sketches(picked, count, sketches);
     return count;
   }

@@ -217,7 +217,13 @@ final class Probe {
    *
    * @param levels room for a piece
    */
-  void keepHopeful(SectionSketches.Piece piece, float wanted, int[] levels, boolean[] done, int part, Pool hopeful) {
+  void keepHopeful(
+      SectionSketches.Piece piece,
+      float wanted,
+      int[] levels,
+      boolean[] done,
+      int part,
+      Pool hopeful) {
     int slots = piece.slots().length;
     Arrays.fill(levels, 0, slots, 0);
     for (int word = 0; word < signs.length; word++) {
@@ -234,7 +240,8 @@ final class Probe {
       int cluster = clusters[i];
       float own = offsets[i] - factors[i] * twoSteps * levels[i];
       float most = agreeing[cluster] == 0 ? mostAgreeing : agreeing[cluster];
-      if (cosines[cluster] * lengths[cluster] + own + factors[i] * most >= wanted && !done[cluster]) {
+      if (cosines[cluster] * lengths[cluster] + own + factors[i] * most >= wanted
+          && !done[cluster]) {
         float highest = base(cluster) + own + factors[i] * agreeing(cluster);
         hopeful.reserve(1);
         hopeful.addIf(highest >= wanted, highest, part, piece.slots()[i]);

@@ -50,7 +50,12 @@ public final class SectionSketches {
   private static Piece pieceOf(int[] slots, int count, long[] sketches, int width) {
     int signs = width / Long.SIZE;
     Piece piece =
-        new Piece(new int[count], new char[count], new long[signs][count], new float[count], new float[count]);
+        new Piece(
+            new int[count],
+            new char[count],
+            new long[signs][count],
+            new float[count],
+            new float[count]);
     for (int i = 0, at = 0; i < count; i++, at += Sketch.words(width)) {
       piece.slots[i] = slots[i];
       for (int word = 0; word < signs; word++) {

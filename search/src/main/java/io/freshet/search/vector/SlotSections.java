@@ -5,7 +5,8 @@ import io.freshet.search.index.column.Column;
 /**
  * The section of each slot's item in one {@link Run}, so that a search whose filter passes few
  * sections reads only their slots. A section is the only bit that is set in the item's mask. A slot
- * is a <em>stray</em>, which every search reads, if its item has several values or a rare one, or has got another.
+ * is a <em>stray</em>, which every search reads, if its item has several values or a rare one, or
+ * has got another.
  *
  * <p>The writer fills it before any view has it. From then on slots only become strays, so it
  * leaves out no wanted slot of any view.
@@ -124,7 +125,8 @@ final class SlotSections {
     return strays == 0 ? 0 : pick(sections, 0, -1, from, to, most, into);
   }
 
-  private int pick(long sections, long takesFirst, long takesOthers, int from, int to, int most, int[] into) {
+  private int pick(
+      long sections, long takesFirst, long takesOthers, int from, int to, int most, int[] into) {
     int count = 0;
     for (int base = from & -Long.SIZE; base < to; base += Long.SIZE) {
       int at = base / Long.SIZE * WORDS;

@@ -1,18 +1,18 @@
 package io.freshet.search.vector;
 
-import java.util.function.LongToDoubleFunction;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.freshet.model.config.FieldRef;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.LongToDoubleFunction;
 import org.apache.lucene.util.hnsw.FloatHeap;
 
 /**
@@ -264,7 +264,8 @@ public final class VectorScan {
     float[] cosines = new float[nearest.size()];
     byte[] components = new byte[kind.width()];
     for (int i = 0; i < cosines.length; i++) {
-      cosines[i] = target.cosine(parts.get(nearest.part(i)).slots.code(nearest.number(i), components));
+      cosines[i] =
+          target.cosine(parts.get(nearest.part(i)).slots.code(nearest.number(i), components));
     }
     Arrays.sort(cosines);
     if (cosines.length >= reach) {

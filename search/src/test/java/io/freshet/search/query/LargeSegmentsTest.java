@@ -176,35 +176,36 @@ class LargeSegmentsTest {
   @Test
   void aFacetFollowsTagsThatChangeAlone() {
     for (int changes : new int[] {1, 1, 1, 400, 400, 2500, 1, 400}) {
-      cluster.commit(Stream.generate(() -> retagged("i" + RANDOM.nextInt(ITEMS))).limit(changes).toList());
+      cluster.commit(
+          Stream.generate(() -> retagged("i" + RANDOM.nextInt(ITEMS))).limit(changes).toList());
       checkFacet("{}");
     }
   }
 
   private static ItemRecord retagged(String id) {
-    List<String> tags = IntStream.rangeClosed(0, RANDOM.nextInt(12)).mapToObj(tag -> "t" + tag).toList();
+    List<String> tags =
+        IntStream.rangeClosed(0, RANDOM.nextInt(12)).mapToObj(tag -> "t" + tag).toList();
     VALUES.get(id).put("tags.tags", tags);
     return cluster.record(id, VALUES.get(id));
   }
 
   private static void checkFacet(String filter) {
-      JsonNode request =
-          TestCluster.json(
-              "{'limit':0,'facets':{'tags.tags':{'size':100}},'filter':" + filter + "}");
-      Map<Object, Long> tags =
-          cluster.records.values().stream()
-              .filter(new BruteForce(request)::matches)
-              .flatMap(item -> BruteForce.values(item, "tags.tags").stream())
-              .collect(Collectors.groupingBy(tag -> tag, Collectors.counting()));
+    JsonNode request =
+        TestCluster.json("{'limit':0,'facets':{'tags.tags':{'size':100}},'filter':" + filter + "}");
+    Map<Object, Long> tags =
+        cluster.records.values().stream()
+            .filter(new BruteForce(request)::matches)
+            .flatMap(item -> BruteForce.values(item, "tags.tags").stream())
+            .collect(Collectors.groupingBy(tag -> tag, Collectors.counting()));
 
-      JsonNode buckets = cluster.search(cluster.gateway(), request).at("/facets/tags.tags/buckets");
+    JsonNode buckets = cluster.search(cluster.gateway(), request).at("/facets/tags.tags/buckets");
 
-      assertThat(buckets.valueStream().map(bucket -> bucket.get("count").asLong()))
-          .containsExactlyElementsOf(
-              tags.values().stream().sorted(Comparator.reverseOrder()).limit(100).toList());
-      buckets.forEach(bucket ->
-          assertThat(tags)
-              .containsEntry(bucket.get("value").asString(), bucket.get("count").asLong()));
+    assertThat(buckets.valueStream().map(bucket -> bucket.get("count").asLong()))
+        .containsExactlyElementsOf(
+            tags.values().stream().sorted(Comparator.reverseOrder()).limit(100).toList());
+    buckets.forEach(bucket ->
+        assertThat(tags)
+            .containsEntry(bucket.get("value").asString(), bucket.get("count").asLong()));
   }
 
   private static JsonNode request(int number) {

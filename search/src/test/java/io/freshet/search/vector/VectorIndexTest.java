@@ -1,11 +1,9 @@
 package io.freshet.search.vector;
 
-import com.google.common.collect.Iterables;
-import java.util.ArrayList;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Columns;
@@ -20,11 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -258,12 +258,15 @@ class VectorIndexTest {
       index.divideBy(masks);
       List<Set<Integer>> found = new ArrayList<>();
       for (SectionSketches.Shelf shelf :
-          List.of(SectionSketches.Shelf.NONE, (key, _, copy) -> copies.computeIfAbsent(key, _ -> copy.get()))) {
+          List.of(
+              SectionSketches.Shelf.NONE,
+              (key, _, copy) -> copies.computeIfAbsent(key, _ -> copy.get()))) {
         VectorScan scan = new VectorScan(FIELD, target, 20, Boosting.NONE);
         scan.keepCopiesOn(shelf);
         scan.missNone();
         scan.add(0, index.view(columns.snapshot()), wanted, new Only(ITEMS, _ -> true));
-        List<Integer> best = scan.bestFirst().stream().limit(20).map(VectorScan.Candidate::ordinal).toList();
+        List<Integer> best =
+            scan.bestFirst().stream().limit(20).map(VectorScan.Candidate::ordinal).toList();
         assertThat(best).hasSize(20).doesNotHaveDuplicates();
         found.add(Set.copyOf(best));
       }
@@ -292,7 +295,8 @@ class VectorIndexTest {
       scan.stayWithin(slots -> slots < ITEMS / 4 ? slots + 1 : 80);
       List<Integer> found = scan.bestFirst().stream().map(VectorScan.Candidate::ordinal).toList();
       for (int near : nearest(model.keySet().stream().filter(filter::test), target)) {
-        if (Float.isFinite(scan.floor()) && VectorUtil.cosine(model.get(near), target) > scan.floor()) {
+        if (Float.isFinite(scan.floor())
+            && VectorUtil.cosine(model.get(near), target) > scan.floor()) {
           above++;
           recalled += found.contains(near) ? 1 : 0;
         }

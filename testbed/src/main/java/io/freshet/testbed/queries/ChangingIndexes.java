@@ -1,6 +1,5 @@
 package io.freshet.testbed.queries;
 
-import io.freshet.testbed.workload.Dice;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.assembly.RecordBuilder;
@@ -18,6 +17,7 @@ import io.freshet.search.ShardIndex;
 import io.freshet.search.index.ShardIndexes;
 import io.freshet.testbed.workload.Catalogue;
 import io.freshet.testbed.workload.ChangeStream;
+import io.freshet.testbed.workload.Dice;
 import io.freshet.testbed.workload.Group;
 import io.freshet.testbed.workload.Items;
 import io.freshet.testbed.workload.Mix;

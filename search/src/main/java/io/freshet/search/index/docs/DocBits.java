@@ -89,7 +89,8 @@ public final class DocBits extends DocSet {
     int count = 0;
     for (int page = 0; page < Math.min(pages.length, other.pages.length); page++) {
       if (sizes[page] > 0 && other.sizes[page] > 0) {
-        count += other.pages[page] == FULL ? sizes[page] : countShared(pages[page], other.pages[page]);
+        count +=
+            other.pages[page] == FULL ? sizes[page] : countShared(pages[page], other.pages[page]);
       }
     }
     return count;

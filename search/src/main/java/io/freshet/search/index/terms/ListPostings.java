@@ -63,11 +63,11 @@ public abstract sealed class ListPostings extends Postings permits HeapPostings,
     for (int at = 0; first < end; first += entries.length) {
       int read = Math.min(entries.length, end - first);
       copy(first, first + read, entries, 0);
-      for (int i = 0; i < read; ) {
+      for (int i = 0; i < read && at < length; ) {
         int order = docs[at] - (entries[i] >>> CODE_BITS);
         codes[at] |= entries[i] & CODE_MASK & ~((order | -order) >> (Integer.SIZE - 1));
-        at += order >>> (Integer.SIZE - 1);
-        i += ~order >>> (Integer.SIZE - 1);
+        at += (order - 1) >>> (Integer.SIZE - 1);
+        i += -order >>> (Integer.SIZE - 1);
       }
     }
   }

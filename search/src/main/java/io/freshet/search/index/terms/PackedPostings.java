@@ -215,7 +215,9 @@ final class PackedPostings extends ListPostings {
 
   @Override
   public void codes(int[] docs, int length, int[] codes) {
-    if (length >= LEAST_MERGED && (long) count * (docs[length - 1] - docs[0]) < (long) ENTRIES_PER_SEARCH * length * maxDoc) {
+    if (length >= LEAST_MERGED
+        && (long) count * (docs[length - 1] - docs[0])
+            < (long) ENTRIES_PER_SEARCH * length * maxDoc) {
       mergeCodes(docs, length, codes);
       return;
     }

@@ -1,6 +1,7 @@
 package io.freshet.search.query.execute;
 
 import static java.util.Objects.requireNonNull;
+
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.docs.DocSet;

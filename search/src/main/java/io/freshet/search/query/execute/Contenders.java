@@ -117,7 +117,9 @@ final class Contenders {
     long sum = 0;
     for (int reads = 1; reads <= 2; reads++) {
       for (Contender one : next) {
-        sum += one.from.touch(one.doc, reads) + (reads == 1 && manyGetIn ? one.from.hashOf(one.doc) : 0);
+        sum +=
+            one.from.touch(one.doc, reads)
+                + (reads == 1 && manyGetIn ? one.from.hashOf(one.doc) : 0);
       }
     }
     touched = sum;

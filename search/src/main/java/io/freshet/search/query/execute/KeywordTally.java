@@ -1,12 +1,12 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.docs.DocSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.KeywordReader;
 import io.freshet.search.index.docs.DocBits;
+import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import java.io.IOException;
@@ -64,7 +64,8 @@ final class KeywordTally implements Counts.Tally {
       if (countsOfFew.length > 0 && byBits.count(segment, docs)) {
         return;
       }
-      KeywordReader.Era era = segment.contents().dictionary().identity() == null ? null : keywords.era();
+      KeywordReader.Era era =
+          segment.contents().dictionary().identity() == null ? null : keywords.era();
       int[] sizes = docs.sizesByWindow();
       for (int window = 0; window < sizes.length; window++) {
         int base = window * DocSet.WINDOW;
@@ -75,7 +76,9 @@ final class KeywordTally implements Counts.Tally {
     }
 
     private boolean countListed(Segment segment, DocBits docs, int base, KeywordReader.Era era) {
-      double share = (double) docs.sizesByWindow()[base / DocSet.WINDOW] / Math.min(DocSet.WINDOW, segment.maxDoc() - base);
+      double share =
+          (double) docs.sizesByWindow()[base / DocSet.WINDOW]
+              / Math.min(DocSet.WINDOW, segment.maxDoc() - base);
       WindowKeywords listed =
           cache.onceItPays(
               requireNonNull(segment.contents().dictionary().identity()),

@@ -1,16 +1,16 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.terms.Term;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.BiConsumer;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.terms.Postings;
+import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.TermCursor;
 import io.freshet.search.query.request.Forms;
 import io.freshet.search.query.wire.Clause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.index.AutomatonTermsEnum;
@@ -114,7 +114,10 @@ final class LooseWord {
   /** As {@link #forEach}, but it remembers a few near spellings, which are dear to walk to. */
   void forEachSpelling(Segment segment, WordQuery query, BiConsumer<BytesRef, Postings> each) {
     List<BytesRef> few =
-        question.prefix ? null : query.cache.answer(segment, question, () -> firstFew(segment, query.deadline), this::bytes);
+        question.prefix
+            ? null
+            : query.cache.answer(
+                segment, question, () -> firstFew(segment, query.deadline), this::bytes);
     if (few == null || few.size() == TOO_MANY_TO_REMEMBER) {
       forEach(segment, query.deadline, cursor -> each.accept(cursor.term(), cursor.postings()));
       return;

@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.vector.SectionSketches;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -16,6 +15,7 @@ import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.vector.Boosting;
+import io.freshet.search.vector.SectionSketches;
 import io.freshet.search.vector.VectorScan;
 import io.freshet.search.vector.VectorScan.Candidate;
 import java.io.IOException;
@@ -122,7 +122,8 @@ final class Neighbours {
     return scan.floor();
   }
 
-  private @Nullable SectionSketches copyOnceItPays(Object key, long bytesOfAll, Supplier<SectionSketches> copy) {
+  private @Nullable SectionSketches copyOnceItPays(
+      Object key, long bytesOfAll, Supplier<SectionSketches> copy) {
     deadline.check();
     return cache.hasRoomFor(bytesOfAll / 2)
         ? cache.onceItPays(key, field, SWEEP_PER_COPY, copy, SectionSketches::bytes)

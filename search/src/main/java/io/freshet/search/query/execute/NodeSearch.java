@@ -85,7 +85,8 @@ public final class NodeSearch {
   /** A facet that ignores a part of the filter needs a pass of its own. */
   private void addCounts(QueryReply.Builder reply) throws IOException {
     List<Facet> facets = search.getFacetsList();
-    Counts shared = new Counts(facets.stream().filter(facet -> !facet.hasOwn()).toList(), shards, words.cache);
+    Counts shared =
+        new Counts(facets.stream().filter(facet -> !facet.hasOwn()).toList(), shards, words.cache);
     if (search.getCount() || !facets.stream().allMatch(Facet::hasOwn)) {
       count(Facet.getDefaultInstance(), shared);
     }

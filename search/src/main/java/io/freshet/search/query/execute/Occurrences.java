@@ -79,7 +79,9 @@ abstract class Occurrences {
       Object identity = segment.contents().dictionary().identity();
       if (identity != null) {
         query.cache.didWithout(
-            identity, new InFields(text, query.fields.searched()), (double) POSTINGS_NARROWED_PER_TEST * docs / term.size());
+            identity,
+            new InFields(text, query.fields.searched()),
+            (double) POSTINGS_NARROWED_PER_TEST * docs / term.size());
       }
     }
 

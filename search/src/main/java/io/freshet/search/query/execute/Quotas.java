@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import java.util.IdentityHashMap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
@@ -14,6 +13,7 @@ import io.freshet.search.query.wire.Collapse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;

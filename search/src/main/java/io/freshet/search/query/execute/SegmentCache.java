@@ -1,15 +1,15 @@
 package io.freshet.search.query.execute;
 
-import com.google.common.util.concurrent.AtomicDouble;
-import org.jspecify.annotations.Nullable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.AtomicDouble;
 import io.freshet.runtime.memory.HeapShare;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers what was costly to read from a segment, such as a prefix's completions. Any thread may
@@ -85,9 +85,11 @@ public final class SegmentCache {
    * @param share of the answer's cost, what doing without it costs this search
    */
   @SuppressWarnings("unchecked")
-  <A> @Nullable A onceItPays(Object subject, Object question, double share, Supplier<A> ask, ToLongFunction<A> bytes) {
+  <A> @Nullable A onceItPays(
+      Object subject, Object question, double share, Supplier<A> ask, ToLongFunction<A> bytes) {
     Key key = new Key(subject, question);
-    Object known = entries.get(key, _ -> new Entry(new Spent(new AtomicDouble()), BYTES_PER_ENTRY)).answer();
+    Object known =
+        entries.get(key, _ -> new Entry(new Spent(new AtomicDouble()), BYTES_PER_ENTRY)).answer();
     if (!(known instanceof Spent spent)) {
       return (A) known;
     }

@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import java.util.Arrays;
 import static io.freshet.search.index.docs.DocSet.WINDOW;
 import static io.freshet.search.query.execute.MatchCollector.BATCH;
 
@@ -10,6 +9,7 @@ import io.freshet.search.index.docs.DocBits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.apache.lucene.util.IntsRefBuilder;
 
@@ -80,7 +80,8 @@ final class WindowKeywords {
    *
    * @param uncounted gets the ordinals of those that have changed
    */
-  void count(Segment segment, DocBits matches, ChangedItems changed, int[] counts, BitSet uncounted) {
+  void count(
+      Segment segment, DocBits matches, ChangedItems changed, int[] counts, BitSet uncounted) {
     int[] ordinals = segment.contents().ordinals();
     byte[] gathered = new byte[GATHERED_BYTES];
     int used = 0;

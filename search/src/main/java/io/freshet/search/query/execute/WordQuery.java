@@ -110,7 +110,10 @@ final class WordQuery {
       spans += FieldSpans.bytes(segment.maxDoc(), words.getFieldsCount());
     }
     spansFit = cache.hasRoomFor(spans);
-    testsFewMatches = search.getSortCount() + search.getFacetsCount() == 0 && !search.getCount() && !search.hasProofread();
+    testsFewMatches =
+        search.getSortCount() + search.getFacetsCount() == 0
+            && !search.getCount()
+            && !search.hasProofread();
     this.cache = cache;
     deadline = shards.deadline();
     memory = shards.memory();

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks matches by their words and boosts. The few docs that may have the query as a whole field go
- * first. Then the segments' tiers do, one of each in turn, for as long as they promise to spare a pass over all
- * matches.
+ * first. Then the segments' tiers do, one of each in turn, for as long as they promise to spare a
+ * pass over all matches.
  */
 @SuppressWarnings("ReferenceEquality")
 final class WordRanking {
