@@ -1,5 +1,7 @@
 package io.freshet.staging.client;
 
+import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -23,11 +25,16 @@ import org.jspecify.annotations.Nullable;
  * no write is later for it. It keeps nothing that a sender could not send again. On the loop only.
  */
 final class WriteHub {
+  /** From so many shards and nodes on, the cost of rounds matters more than a tick of delay. */
+  private static final int FLEET = 16;
+
   private final Loop loop;
+  private final ClusterView cluster;
   private final WriteSender sender;
   private final Map<Integer, Line> lines = new HashMap<>();
 
-  WriteHub(Environment env, WriteSender sender) {
+  WriteHub(Environment env, ClusterView cluster, WriteSender sender) {
+    this.cluster = cluster;
     this.loop = env.loop();
     this.sender = sender;
     env.rpc().serve(StagingMethods.GATHER, (_, requests) -> gather(requests));
@@ -40,6 +47,13 @@ final class WriteHub {
                     lines.computeIfAbsent(request.getShard(), _ -> new Line()).add(request))
                 .toList())
         .thenApply(replies -> WriteReplies.newBuilder().addAllReplies(replies).build());
+  }
+
+  private Duration longestWait() {
+    ClusterMap map = cluster.map();
+    return map != null && Math.min(map.shards().size(), map.nodes().size()) >= FLEET
+        ? CommitTick.LONG_TICK
+        : CommitTick.TICK;
   }
 
   /** What waits for one shard. A source's requests keep their order. */
@@ -59,7 +73,7 @@ final class WriteHub {
       }
       CompletableFuture<WriteReply> reply = joined.add(request);
       long now = loop.nanoTime();
-      tick.arrived(request, now);
+      tick.arrived(request, longestWait(), now);
       long remaining = tick.remainingNanos(now);
       if (remaining == 0) {
         flush();

@@ -11,21 +11,28 @@ import java.time.Duration;
  * <p>Waiting must gather something. A shard that has been idle does not wait. Nor does one whose
  * waits end in silence, since its writes are then few, or their senders wait for the answers.
  *
- * <p>Where a hub gathers the shard's writes, the hub keeps the tick, and the leader follows it.
+ * <p>Where a hub gathers the shard's writes, the hub keeps the tick, and the leader follows it. In a
+ * fleet it lets ticks pass while few changes wait and more are coming, up to a {@link #LONG_TICK}.
  */
 public final class CommitTick {
   public static final Duration TICK = Duration.ofMillis(40);
+
+  public static final Duration LONG_TICK = TICK.multipliedBy(3);
 
   /** For a takedown or a delete that comes within a tick of another. A lone one does not wait. */
   private static final Duration URGENT_TICK = TICK.dividedBy(2);
 
   private static final Duration AWAITED_TICK = TICK.dividedBy(4);
+  private static final Duration HUB_MEMORY = LONG_TICK.plus(TICK);
   private static final int FEW_SHARDS = 4;
 
   /** So much work outweighs the cost of its round. */
   private static final long BYTES_WORTH_A_ROUND = 128 << 10;
 
   private static final long CHANGES_WORTH_A_ROUND = 512;
+
+  /** With fewer in each tick, rounds are most of what a fleet pays for its changes. */
+  private static final long CHANGES_WORTH_A_TICK = 64;
 
   /** More than a request's worth go only when the pacer has seen time to spare. */
   private static final long PACED_ROWS_WORTH_A_ROUND = 300;
@@ -45,6 +52,10 @@ public final class CommitTick {
   // Of what has come for the next entry.
   private boolean isDueSet;
   private long dueNanos;
+
+  /** The entry goes by this tick too, unless a further write puts it off. */
+  private long lullNanos;
+
   private long stepNanos;
   private long bytes;
   private long changes;
@@ -56,12 +67,19 @@ public final class CommitTick {
   public CommitTick(long nowNanos) {
     this.proposedAtNanos = nowNanos;
     this.urgentAtNanos = nowNanos;
-    this.gatheredAtNanos = nowNanos - 2 * TICK.toNanos();
+    this.gatheredAtNanos = nowNanos - HUB_MEMORY.toNanos();
     this.arrivedAtNanos = nowNanos;
   }
 
   /** A live write has joined the queue. */
   public void arrived(WriteRequest request, long nowNanos) {
+    arrived(request, TICK, nowNanos);
+  }
+
+  /**
+   * @param longest {@link #TICK} or {@link #LONG_TICK}: the most that an ordinary write waits
+   */
+  public void arrived(WriteRequest request, Duration longest, long nowNanos) {
     arrivedAtNanos = nowNanos;
     bytes += request.getBatch().getSerializedSize();
     changes += request.getBatch().getCount();
@@ -77,7 +95,8 @@ public final class CommitTick {
         || changes >= CHANGES_WORTH_A_ROUND) {
       dueAtNext(Duration.ofNanos(1), nowNanos);
     } else {
-      dueAtNext(stepOf(request), nowNanos);
+      Duration step = stepOf(request);
+      dueAtNext(step.equals(TICK) && changes < CHANGES_WORTH_A_TICK ? longest : step, nowNanos);
     }
   }
 
@@ -88,28 +107,31 @@ public final class CommitTick {
    */
   public void mayTakePaced(long rows, boolean isFanOut, long nowNanos) {
     boolean ridesAlong =
-        rows < PACED_ROWS_WORTH_A_ROUND && nowNanos - arrivedAtNanos < 2 * TICK.toNanos();
+        rows < PACED_ROWS_WORTH_A_ROUND
+            && (nowNanos - arrivedAtNanos < 2 * TICK.toNanos() || followsHub(nowNanos));
     dueAtNext(!ridesAlong ? Duration.ofNanos(1) : isFanOut ? AWAITED_TICK : TICK, nowNanos);
   }
 
   /** How long the next entry should still wait; 0 if it should go now. */
   public long remainingNanos(long nowNanos) {
-    if (!isDueSet || freeEntries > 0 || dueNanos - nowNanos <= 0) {
+    long remaining = Math.min(dueNanos - nowNanos, lullNanos - nowNanos);
+    if (!isDueSet || freeEntries > 0 || remaining <= 0) {
       return 0;
     }
     if (!waits) {
       waits = true;
       waitsSinceNanos = nowNanos;
     }
-    return dueNanos - nowNanos;
+    return remaining;
   }
 
   /** An entry has gone. Whatever it left behind is due already. */
   public void proposed(long nowNanos) {
     freeEntries = Math.max(0, freeEntries - 1);
     long waited = waits ? nowNanos - waitsSinceNanos : 0;
-    if (waits && waited >= stepNanos / 2) {
-      boolean endedInSilence = nowNanos - arrivedAtNanos > waited / 2;
+    if (waits && waited >= Math.min(stepNanos, TICK.toNanos()) / 2) {
+      boolean endedInSilence =
+          arrivedAtNanos - waitsSinceNanos < Math.min(waited, TICK.toNanos()) / 2;
       freeEntries = endedInSilence ? freeAfterSilence : 0;
       freeAfterSilence = endedInSilence ? Math.min(MOST_FREE_ENTRIES, 4 * freeAfterSilence) : 1;
     }
@@ -130,8 +152,16 @@ public final class CommitTick {
     return awaited > 0 || request.getUrgent() > 0 ? URGENT_TICK : TICK;
   }
 
+  private boolean followsHub(long nowNanos) {
+    return nowNanos - gatheredAtNanos < HUB_MEMORY.toNanos();
+  }
+
+  private static long next(Duration step, long nanos) {
+    return nanos + Math.floorMod(-nanos, step.toNanos());
+  }
+
   private void dueAtNext(Duration step, long nowNanos) {
-    boolean followsHub = nowNanos - gatheredAtNanos < 2 * TICK.toNanos();
+    boolean followsHub = followsHub(nowNanos);
     if (followsHub) {
       freeEntries = 0;
     } else if (!isDueSet && freeEntries < FREE_ENTRIES_OF_AN_IDLE_SHARD) {
@@ -144,11 +174,12 @@ public final class CommitTick {
     long due =
         followsHub && step.equals(TICK)
             ? nowNanos + TICK.toNanos()
-            : nowNanos + Math.floorMod(-nowNanos, step.toNanos());
+            : next(step, nowNanos);
     if (!isDueSet || due - dueNanos < 0) {
       isDueSet = true;
       dueNanos = due;
       stepNanos = step.toNanos();
     }
+    lullNanos = step.equals(LONG_TICK) ? next(TICK, nowNanos + TICK.toNanos() / 2) : dueNanos;
   }
 }
