@@ -57,6 +57,7 @@ public final class Consensus {
   private final Loop.Timer ticker;
   private Predicate<NodeId> mayAdmit = _ -> true;
   private long ticks;
+  private long stampedAtTick;
   private @Nullable CompletableFuture<Void> closing;
   private boolean stopped;
 
@@ -82,7 +83,12 @@ public final class Consensus {
       }
     }
     serve();
-    services.check().advance(peers());
+    advanceStamp();
+    log.beforeFlush(() -> {
+      if (ticks > stampedAtTick && !stopped) {
+        advanceStamp();
+      }
+    });
     log.sync().thenRun(this::showStamp);
     this.ticker = env.loop().repeat(Limits.TICK, this::tick);
   }
@@ -341,11 +347,12 @@ public final class Consensus {
       // A group may use whatever is spare, and can always claim an equal share.
       replica.tick(ticks, Math.max(budget / open.size(), replica.heapLogBytes() + spare));
     }
-    // One tick moves the stamp on, and by the next it has been fsynced and can be shown.
-    if (ticks % 2 == 0) {
-      services.check().advance(peers());
-    } else {
+    // The stamp rides with the log's other writes. Without any, one tick moves it on, and by the
+    // next it has been fsynced and can be shown.
+    if (ticks % 2 == 1) {
       showStamp();
+    } else if (ticks - stampedAtTick > 1) {
+      advanceStamp();
     }
     if (ticks % 5 == 0 && services.check().hasPassed()) {
       log.dropSetAsideIfReplaced();
@@ -360,6 +367,11 @@ public final class Consensus {
       problems().forEach(LOG::warn);
     }
     services.copySource().tick();
+  }
+
+  private void advanceStamp() {
+    stampedAtTick = ticks;
+    services.check().advance(peers());
   }
 
   private void showStamp() {

@@ -61,8 +61,8 @@ final class Links {
 
   private final Map<NodeId, Wait> waits = new TreeMap<>();
 
-  /** The stamp in the last envelope that carried messages to each peer. */
-  private final Map<NodeId, Stamp> shown = new HashMap<>();
+  /** The peers that were sent messages, and so a stamp, since the last {@link #showStamp}. */
+  private final Set<NodeId> shown = new HashSet<>();
 
   private boolean flushDue;
 
@@ -158,12 +158,12 @@ final class Links {
   }
 
   /**
-   * Sends each peer an envelope, even an empty one, unless the last one said all that it would.
+   * Sends each peer an envelope, even an empty one, unless messages have taken a stamp there.
    *
    * @param awaited the peers that keep this node from running
    */
   void showStamp(Set<NodeId> peers, List<NodeId> awaited) {
-    shown.keySet().retainAll(peers);
+    shown.retainAll(peers);
     if (!check.wantsVerdicts()) {
       callers.clear();
     }
@@ -172,7 +172,7 @@ final class Links {
       if (!check.wantsVerdicts()
           && awaited.isEmpty()
           && check.mayShowStamp()
-          && check.stamp().equals(shown.remove(peer))) {
+          && shown.remove(peer)) {
         continue;
       }
       due(peer)
@@ -208,7 +208,7 @@ final class Links {
         }
         next.envelope.setStamp(check.stamp()).setDiskFull(log.isNearlyFull());
         if (next.envelope.getMessagesCount() > 0) {
-          shown.put(to, next.envelope.getStamp());
+          shown.add(to);
         }
         env.rpc().send(to, ENVELOPE, next.envelope.build());
       }

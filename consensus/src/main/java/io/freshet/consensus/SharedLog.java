@@ -82,6 +82,7 @@ final class SharedLog {
 
   private final TreeMap<Long, List<Runnable>> waiters = new TreeMap<>();
   private LongConsumer onDurable = _ -> {};
+  private Runnable beforeFlush = () -> {};
   private boolean writing;
   private int writingTicks;
   private boolean failing;
@@ -249,6 +250,7 @@ final class SharedLog {
     if (writing || open == null) {
       return;
     }
+    beforeFlush.run();
     Segment segment = segments.getLast();
     Frame frame = new Frame(segment, latest, open.build());
     segmentBytes += openBytes;
@@ -355,6 +357,11 @@ final class SharedLog {
   /** Tells of each fsynced batch, before anything that depends on it runs. */
   void onDurable(LongConsumer listener) {
     onDurable = listener;
+  }
+
+  /** Runs a task just before each batch goes to the disk. What it writes shares that fsync. */
+  void beforeFlush(Runnable task) {
+    beforeFlush = task;
   }
 
   boolean isDurable(long batch) {

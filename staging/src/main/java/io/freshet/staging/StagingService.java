@@ -63,7 +63,11 @@ import org.slf4j.LoggerFactory;
 /** A node's staging role: its shard replicas, and the calls that they answer. Made on the loop. */
 public final class StagingService {
   private static final Logger LOG = LoggerFactory.getLogger(StagingService.class);
-  private static final Duration TICK = Duration.ofMillis(50);
+
+  /** As long as Raft's, so that a node that leads nothing wakes for both at once. */
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  private static final Duration LEADERS_TICK = TICK.dividedBy(2);
 
   /** Puts this node's replicas where placement wants them. */
   public interface Host {
@@ -212,6 +216,13 @@ public final class StagingService {
             .filter(Objects::nonNull)
             .mapToLong(Shard::livingRows)
             .sum();
+    tickLeaders();
+    if (!leaders.isEmpty()) {
+      env.loop().schedule(LEADERS_TICK, this::tickLeaders);
+    }
+  }
+
+  private void tickLeaders() {
     Set<Integer> shards = new TreeSet<>(replicas.local().keySet());
     shards.addAll(leaders.keySet());
     for (int shard : shards) {

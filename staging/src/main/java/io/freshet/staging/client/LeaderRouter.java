@@ -40,6 +40,7 @@ final class LeaderRouter {
   private static final Duration PATIENCE = Duration.ofSeconds(4);
 
   private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
+  private static final Duration GUESS_LASTS = Duration.ofMillis(300);
   private static final int PAUSE_MILLIS = 20;
 
   private static final Duration LONGEST_SILENCE = Duration.ofMillis(600);
@@ -63,6 +64,7 @@ final class LeaderRouter {
   private final ClusterView cluster;
   private final IntFunction<@Nullable NodeId> knownLocally;
   private final Map<Integer, NodeId> guesses = new HashMap<>();
+  private final Map<Integer, Long> answeredAtNanos = new HashMap<>();
   private final Set<Delivery<?, ?>> underWay = new LinkedHashSet<>();
 
   /** By shard, the one call that asks often while the shard has no leader, and those that wait. */
@@ -98,12 +100,12 @@ final class LeaderRouter {
    * Asks another replica whether a leader that does not answer has a successor. That news comes
    * well before any timeout, and a node without a replica of the shard hears it no other way.
    */
-  private void askWhoLeads(int shard, NodeId silent) {
+  private void askWhoLeads(int shard, NodeId silent, Use use) {
     List<NodeId> others =
         requireNonNull(cluster.map()).placement(shard).staging().stream()
             .filter(replica -> !replica.equals(silent))
             .toList();
-    if (others.isEmpty() || inquiring.contains(shard) || !env.rpc().spares().pay(Use.RETRY, 1)) {
+    if (others.isEmpty() || inquiring.contains(shard) || !env.rpc().spares().pay(use, 1)) {
       return;
     }
     inquiring.add(shard);
@@ -142,6 +144,7 @@ final class LeaderRouter {
     private @Nullable NodeId leaderWhenSent;
     private boolean aliveWhenSent;
     private boolean detouredWhenSent;
+    private boolean doubtsGuess;
     private long sentAtNanos;
     private int tries;
     private Loop.@Nullable Timer pause;
@@ -168,6 +171,7 @@ final class LeaderRouter {
       aliveWhenSent = map.isAlive(target);
       detouredWhenSent = env.rpc().isDetoured(target);
       sentAtNanos = env.loop().nanoTime();
+      doubtsGuess = leaderWhenSent == null && call.repeatable() && isLive() && !wasAnsweredLately();
       reply = new CompletableFuture<>();
       Futures.forward(
           env.rpc()
@@ -181,6 +185,7 @@ final class LeaderRouter {
             underWay.remove(this);
             Redirect redirect = failure == null ? call.redirect().apply(answer) : null;
             if (failure == null && redirect == null) {
+              answeredAtNanos.put(call.shard(), env.loop().nanoTime());
               if (scouts.remove(call.shard()) != null) {
                 List.copyOf(resting.get(call.shard())).forEach(Delivery::attempt);
               }
@@ -201,17 +206,31 @@ final class LeaderRouter {
       return replicas.stream().filter(map::isAlive).findFirst().orElse(last);
     }
 
+    /** Bulk rows queue for seconds. Asking as often about them would swamp a slow leader. */
+    private boolean isLive() {
+      return call.timeout().compareTo(StagingMethods.BULK_WAIT) < 0;
+    }
+
+    private boolean wasAnsweredLately() {
+      Long last = answeredAtNanos.get(call.shard());
+      return last != null && sentAtNanos - last < GUESS_LASTS.toNanos();
+    }
+
     void watch() {
-      boolean slow = env.loop().nanoTime() - sentAtNanos > 2 * WATCH_PERIOD.toNanos();
+      long age = env.loop().nanoTime() - sentAtNanos;
+      boolean slow = age > 2 * WATCH_PERIOD.toNanos();
       Duration silence = env.rpc().silence(target);
-      // Bulk rows queue for seconds. Asking as often about them would swamp a slow leader.
-      if (slow && call.timeout().compareTo(StagingMethods.BULK_WAIT) < 0) {
+      if (slow && isLive()) {
         env.rpc().suspect(target);
       }
       if (wentOverACutLink() || (slow && silence.compareTo(LONGEST_SILENCE) >= 0)) {
         giveUpOn(target);
       } else if (call.repeatable() && silence.compareTo(WATCH_PERIOD.dividedBy(2)) > 0) {
-        askWhoLeads(call.shard(), target);
+        askWhoLeads(call.shard(), target, Use.RETRY);
+      } else if (doubtsGuess && age > WATCH_PERIOD.toNanos() / 2) {
+        // An election may have passed unseen, and a write that it held up must not wait again.
+        doubtsGuess = false;
+        askWhoLeads(call.shard(), target, Use.HEDGE);
       }
       if (slow) {
         giveUpOnLostLeader();

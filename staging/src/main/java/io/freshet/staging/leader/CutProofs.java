@@ -1,6 +1,7 @@
 package io.freshet.staging.leader;
 
 import io.freshet.runtime.Loop;
+import io.freshet.staging.tick.CommitTick;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +18,11 @@ import java.util.function.Supplier;
  */
 final class CutProofs {
   private static final long PERIOD_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** A shard that commits in each tick then never needs a read. */
+  private static final long COMMIT_PERIOD_NANOS =
+      PERIOD_NANOS - CommitTick.LONG_TICK.plus(CommitTick.TICK).toNanos();
+
   private static final int MAX_NOTED = 150;
 
   private record Head(long sequence, long askedAtNanos) {}
@@ -49,6 +55,17 @@ final class CutProofs {
     askedAtNanos = loop.nanoTime();
     // A read that fails proves nothing, and so shows as lag.
     var _ = head.get().thenAccept(this::note).whenComplete((_, _) -> asking = false);
+  }
+
+  /**
+   * An entry has been committed and applied. A majority took it after it was proposed, so it proves
+   * as much as a read begun then, and costs no message.
+   */
+  void committed(long sequence, long proposedAtNanos) {
+    if (!asking && proposedAtNanos - askedAtNanos >= COMMIT_PERIOD_NANOS) {
+      askedAtNanos = proposedAtNanos;
+      note(sequence);
+    }
   }
 
   private void note(long sequence) {

@@ -365,6 +365,7 @@ public final class ShardLeader {
                 refuse(writes, Futures.cause(failure));
               } else {
                 acknowledge(writes, decisions, shard.sequence() - before, proposedAt);
+                cutProofs.committed(shard.sequence(), proposedAt);
                 // In a task of its own, so that the writes already queued on the loop join the next
                 // entry.
                 env.loop().execute(this::proposeNext);
