@@ -22,10 +22,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds out whether this node's disk is an old copy, and witnesses the disks of its peers.
  *
- * <p>A disk has an identity, a count that rises five times a second, and a position that rises with
- * each batch of entries. Both are shown only once fsynced, and peers keep the highest that they
- * have seen. So a process that starts below either has lost writes, and no honest restart looks
- * like that.
+ * <p>A disk has an identity, a count that rises five to ten times a second, and a position that
+ * rises with each batch of entries. Both are shown only once fsynced, and peers keep the highest
+ * that they have seen. So a process that starts below either has lost writes, and no honest restart
+ * looks like that.
  *
  * <p>A peer that has lost touch cannot tell. So a start waits until the peers that have not
  * answered are too few to have made a majority with this disk in any group. The stamp stands still

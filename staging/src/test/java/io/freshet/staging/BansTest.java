@@ -120,6 +120,8 @@ class BansTest {
 
   @Test
   void aFloodThatMadeTheShardLateWaitsForALargeBanAndNoLonger() {
+    // A new leader does not know that its shard was late, so the first handovers must be over.
+    cluster.world.runFor(Duration.ofSeconds(3));
     link("ada", ITEMS_OF_ADA);
     cluster.releaseTime = Duration.ofMillis(1500);
     write(300, n -> item("other-" + n, 1, "c"));

@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a write that is spread thinly over many shards by way of their {@link WriteHub}s. That is a
- * message for each 16 shards in place of one for each. Every node works the hubs out from the
- * map, and it does no harm if two differ. What a hub fails to answer goes straight to the leaders.
- * On the loop only.
+ * message for each 16 shards in place of one for each. Every node works the hubs out from the map,
+ * and it does no harm if two differ. What a hub fails to answer goes straight to the leaders. On
+ * the loop only.
  */
 final class HubRoutes {
   private static final int SHARDS_A_HUB = 16;

@@ -11,8 +11,9 @@ import java.time.Duration;
  * <p>Waiting must gather something. A shard that has been idle does not wait. Nor does one whose
  * waits end in silence, since its writes are then few, or their senders wait for the answers.
  *
- * <p>Where a hub gathers the shard's writes, the hub keeps the tick, and the leader follows it. In a
- * fleet it lets ticks pass while few changes wait and more are coming, up to a {@link #LONG_TICK}.
+ * <p>Where a hub gathers the shard's writes, the hub keeps the tick, and the leader follows it. In
+ * a fleet it lets ticks pass while few changes wait and more are coming, up to a {@link
+ * #LONG_TICK}.
  */
 public final class CommitTick {
   public static final Duration TICK = Duration.ofMillis(40);
@@ -171,10 +172,7 @@ public final class CommitTick {
           Math.min(
               FREE_ENTRIES_OF_AN_IDLE_SHARD, freeEntries + FREE_ENTRIES_PER_IDLE_TICK * idleTicks);
     }
-    long due =
-        followsHub && step.equals(TICK)
-            ? nowNanos + TICK.toNanos()
-            : next(step, nowNanos);
+    long due = followsHub && step.equals(TICK) ? nowNanos + TICK.toNanos() : next(step, nowNanos);
     if (!isDueSet || due - dueNanos < 0) {
       isDueSet = true;
       dueNanos = due;

@@ -2,6 +2,7 @@ package io.freshet.staging.tick;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,7 @@ class LongTickTest {
 
   private static WriteRequest write(int changes, int urgent) {
     WriteRequest.Builder request = WriteRequest.newBuilder().setUrgent(urgent);
-    request.getBatchBuilder().setCount(changes);
+    request.getBatchBuilder().setCount(changes).setChanges(ByteString.copyFromUtf8("rows"));
     return request.build();
   }
 }
