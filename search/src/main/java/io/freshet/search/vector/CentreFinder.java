@@ -7,6 +7,10 @@ package io.freshet.search.vector;
  */
 final class CentreFinder {
   private static final int STRETCHES = 12;
+
+  /** A centre that disagrees in so many more signs than the best is hardly ever nearer. */
+  private static final int HOPELESS_SIGNS = 16;
+
   private static final int CLUSTER_BITS = 16;
   private static final int CLUSTER_MASK = (1 << CLUSTER_BITS) - 1;
 
@@ -37,24 +41,33 @@ final class CentreFinder {
     long first = signs(point, 0);
     long last = signs(point, point.length - Long.SIZE);
     int stretch = Math.ceilDiv(directions.length, STRETCHES);
+    int[] picks = new int[Math.ceilDiv(directions.length, stretch)];
+    int fewest = Integer.MAX_VALUE;
+    for (int i = 0; i < picks.length; i++) {
+      picks[i] =
+          mostAgreeing(first, last, i * stretch, Math.min(directions.length, (i + 1) * stretch));
+      fewest = Math.min(fewest, picks[i] >>> CLUSTER_BITS);
+    }
     Place best = new Place(0, Float.NEGATIVE_INFINITY);
-    for (int from = 0; from < directions.length; from += stretch) {
-      int cluster = mostAgreeing(first, last, from, Math.min(directions.length, from + stretch));
-      float closeness = code.cosine(directions[cluster]);
-      if (closeness > best.closeness()) {
-        best = new Place(cluster, closeness);
+    for (int pick : picks) {
+      if (pick >>> CLUSTER_BITS < fewest + HOPELESS_SIGNS) {
+        float closeness = code.cosine(directions[pick & CLUSTER_MASK]);
+        if (closeness > best.closeness()) {
+          best = new Place(pick & CLUSTER_MASK, closeness);
+        }
       }
     }
     return best;
   }
 
+  /** In how many signs that centre disagrees, followed by its number. */
   private int mostAgreeing(long first, long last, int from, int to) {
     int best = Integer.MAX_VALUE;
     for (int i = from; i < to; i++) {
       int disagreeing = Long.bitCount(firstSigns[i] ^ first) + Long.bitCount(lastSigns[i] ^ last);
       best = Math.min(best, disagreeing << CLUSTER_BITS | i);
     }
-    return best & CLUSTER_MASK;
+    return best;
   }
 
   private long signs(float[] point, int from) {

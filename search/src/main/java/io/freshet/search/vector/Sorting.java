@@ -5,6 +5,8 @@ import java.util.Arrays;
 
 /** Some of a store's slots, in the order of their clusters, with their sketches there. */
 final class Sorting {
+  private static final int TOUCHED_AT_ONCE = 32;
+
   private final VectorStore.View source;
   private final int[] addresses;
   private final int placed;
@@ -18,6 +20,10 @@ final class Sorting {
 
   private int lastCluster = -1;
   private float[] lastCentre = {};
+
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   /**
    * @param addresses as {@link VectorStore.View#address} numbers slots
@@ -60,6 +66,9 @@ final class Sorting {
 
   /** It lasts until the next call. */
   long[] sketch(int slot) {
+    if (slot % TOUCHED_AT_ONCE == 0) {
+      touchFrom(slot, /* sketches= */ true, placed);
+    }
     int index = Sketch.ordinal(order[slot]);
     int ordinal = Sketch.ordinal(readSketch(index));
     if (index >= placed) {
@@ -68,14 +77,43 @@ final class Sorting {
         lastCluster = cluster;
         lastCentre = clusters.centres()[cluster].point();
       }
-      Sketch.write(code(slot), lastCentre, origin, Sketch.relabel(order[slot], ordinal), sketch, 0);
+      Sketch.write(
+          source.code(address(slot), components),
+          lastCentre,
+          origin,
+          Sketch.relabel(order[slot], ordinal),
+          sketch,
+          0);
     }
     return sketch;
   }
 
   /** It lasts until the next call. */
   Code code(int slot) {
+    if (slot % TOUCHED_AT_ONCE == 0) {
+      touchFrom(slot, /* sketches= */ false, 0);
+    }
     return source.code(address(slot), components);
+  }
+
+  /** Slots are asked for in their order, so the cache misses of the next few can overlap. */
+  private void touchFrom(int first, boolean sketches, int firstIndexWithCode) {
+    int count = Math.min(TOUCHED_AT_ONCE, order.length - first);
+    Slots[] parts = new Slots[count];
+    int[] slots = new int[count];
+    for (int i = 0; i < count; i++) {
+      slots[i] = address(first + i);
+    }
+    for (int i = 0; i < count; i++) {
+      parts[i] = source.parts().get(source.partOf(slots[i]));
+      slots[i] = source.slotOf(slots[i]);
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += sketches ? parts[i].label(slots[i]) : 0;
+      sum += Sketch.ordinal(order[first + i]) >= firstIndexWithCode ? parts[i].touch(slots[i]) : 0;
+    }
+    touched = sum;
   }
 
   /** Fills {@link #sketch}, and returns its label. */

@@ -44,6 +44,9 @@ final class VectorStore implements Closeable {
 
   private static final int BLOCKS_PER_UNSORTED = 12;
 
+  /** Each sorting copies all that was sorted before, so it is rarer while vectors pour in. */
+  private static final int BLOCKS_PER_UNSORTED_IN_A_HURRY = 3;
+
   /** With more new runs than this behind it, a merge of runs stops resting. */
   private static final int MOST_RUNS_THAT_WAIT = 4;
 
@@ -325,14 +328,20 @@ final class VectorStore implements Closeable {
       }
       mergeLog();
     } else if (!runs.isEmpty() && !willSoonRetrain(hurried, nanosOfChanges)) {
-      sortIfDue();
+      sortIfDue(
+          willSoonHurry(hurried, nanosOfChanges)
+              ? BLOCKS_PER_UNSORTED_IN_A_HURRY
+              : BLOCKS_PER_UNSORTED);
     }
   }
 
   /** Whether the log, at its pace so far, will hurry a merge that finds new clusters. */
   private boolean willSoonRetrain(int hurried, long nanosOfChanges) {
-    return runs.getLast().trainAt <= logStart + hurried
-        && (double) changes * CALM_GAP.toNanos() >= (double) hurried * nanosOfChanges;
+    return runs.getLast().trainAt <= logStart + hurried && willSoonHurry(hurried, nanosOfChanges);
+  }
+
+  private boolean willSoonHurry(int hurried, long nanosOfChanges) {
+    return (double) changes * CALM_GAP.toNanos() >= (double) hurried * nanosOfChanges;
   }
 
   private int sortedBlocks() {
@@ -340,9 +349,9 @@ final class VectorStore implements Closeable {
   }
 
   /** It does not wait for spare time, since every search pays for the blocks that it would sort. */
-  private void sortIfDue() {
+  private void sortIfDue(int blocksPerUnsorted) {
     int full = (int) ((next - logStart) / Block.capacity(width));
-    if (full - sortedBlocks() >= Math.max(LEAST_UNSORTED_BLOCKS, full / BLOCKS_PER_UNSORTED)) {
+    if (full - sortedBlocks() >= Math.max(LEAST_UNSORTED_BLOCKS, full / blocksPerUnsorted)) {
       View source = view();
       List<Block> first = List.copyOf(blocks.subList(0, full));
       sorting = Job.start(space.lanes().urgent(), () -> new SortedLog(source, first));
