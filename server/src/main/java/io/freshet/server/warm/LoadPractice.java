@@ -1,12 +1,12 @@
 package io.freshet.server.warm;
 
+import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.server.routes.Backend;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 
 /**
  * Searches a node's own shards now and then while a long load fills them. A rehearsal on an empty
@@ -63,8 +63,11 @@ final class LoadPractice {
   }
 
   private Optional<Integer> ownShard() {
-    return Stream.ofNullable(backend.view().map())
-        .flatMap(map -> map.shards().stream())
+    ClusterMap map = backend.view().map();
+    if (map == null) {
+      return Optional.empty();
+    }
+    return map.shards().stream()
         .filter(shard -> shard.search().contains(backend.environment().self()))
         .map(Placement::shard)
         .findFirst();
