@@ -26,7 +26,10 @@ public final class Kind {
   /** A kind must not flood the nodes before its first answer. */
   private static final double UNKNOWN_WORK_NANOS = Duration.ofMillis(10).toNanos();
 
-  private static final double BRIEF_WORK_NANOS = Duration.ofMillis(5).toNanos();
+  
+/** Work is timed by the clock, so busy cores make it look longer, just when batches matter most. */
+private static final double BRIEF_WORK_NANOS = Duration.ofMillis(15).toNanos();
+
   private static final double LEAST_WORK_NANOS = 50_000;
 
   final Deque<Ticket> line = new ArrayDeque<>();
@@ -69,7 +72,7 @@ public final class Kind {
 
   /** Whether its searches have been so short that others can wait for them in a batch. */
   boolean isBrief() {
-    return workNanos < BRIEF_WORK_NANOS;
+    return answers > 0 && workNanos < BRIEF_WORK_NANOS;
   }
 
   void started(long nowNanos) {
