@@ -24,6 +24,17 @@ public final class Futures {
     return cause;
   }
 
+  /** A failed future that is cheap to pass on. The JDK's own wrapper would take a stack trace. */
+  public static <T> CompletableFuture<T> refused(RuntimeException refusal) {
+    return CompletableFuture.failedFuture(
+        new CompletionException(null, refusal) {
+          @Override
+          public synchronized Throwable fillInStackTrace() {
+            return this;
+          }
+        });
+  }
+
   /** Runs work on a worker. Its result, or what it throws, completes the future on the loop. */
   public static <T extends @Nullable Object> CompletableFuture<T> supply(
       Loop loop, Executor worker, Supplier<T> work) {

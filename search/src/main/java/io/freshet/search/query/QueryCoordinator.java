@@ -298,8 +298,10 @@ public final class QueryCoordinator {
     }
     try {
       return search.apply(configuration);
-    } catch (InvalidInputException | ForbiddenReadException | OverloadedException e) {
+    } catch (InvalidInputException | ForbiddenReadException e) {
       return failedFuture(e);
+    } catch (OverloadedException e) {
+      return Futures.refused(e);
     }
   }
 

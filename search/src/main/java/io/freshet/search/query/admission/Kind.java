@@ -26,9 +26,10 @@ public final class Kind {
   /** A kind must not flood the nodes before its first answer. */
   private static final double UNKNOWN_WORK_NANOS = Duration.ofMillis(10).toNanos();
 
-  
-/** Work is timed by the clock, so busy cores make it look longer, just when batches matter most. */
-private static final double BRIEF_WORK_NANOS = Duration.ofMillis(15).toNanos();
+  /**
+   * Work is timed by the clock, so busy cores make it look longer, just when batches matter most.
+   */
+  private static final double BRIEF_WORK_NANOS = Duration.ofMillis(15).toNanos();
 
   private static final double LEAST_WORK_NANOS = 50_000;
 
