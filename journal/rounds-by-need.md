@@ -50,6 +50,9 @@ So a round costs the nodes 8 ms. I had expected the riders to save 30 µs, and t
 
 A sender with few requests in flight loses more. With 12 batches of 5 ms each, the source stalled in every tick: 16.8 rounds, and 191 ms. With 24 it did not.
 
+Three real nodes with 4,444 changes and 3,000 bulk rows a second are as they were. In one pair of runs side by side, a change cost 268 µs before and 266 after, and the worst source's median was 61 and 60 ms.
+Its p99 was 165 and 125 ms, on a machine too busy to tell those apart.
+
 ## Not built
 
 | Option | By arithmetic, at 10.6 rounds a second |
