@@ -55,3 +55,9 @@ Three nodes of one cluster each had other options, and were compared by CPU time
 - **Putting profiling off** saves a sixth of the CPU at a moderate rate. It lowered the highest rate in two runs of three, and was worse after a load. It was not kept.
 - **The incubating vector module turns off the ahead-of-time cache's linked classes,** as `-Xlog:aot` says. With the module, a cache saved 4% of the CPU outside the compiler in the first 32 s of load, and 0.8 s of the start.
   Without the module it saved 13% and 1.7 s. That does not pay for a training run, 110 MB, and a dot product that is six times slower for good.
+- **A higher priority for the optimizing compiler did not help.** An overloaded node gave that thread only 1.6 s of its first 12 s, and 3.6 s at a niceness of -5. But both nodes needed about 40 s to recover,
+  and 21,023 searches of 86,400 were refused, against 17,530. The load shared the node's two cores in this pair.
+
+## Nodes of one core
+
+Three nodes on three cores of a busy machine started in 37 s. Under the new cluster's load above, their worst freshness was 3.8 s, and 14% of the searches of 32 s were refused. That is one run, and it misses the 2 s.
