@@ -19,7 +19,7 @@ public final class PlainPuts {
   private final Configuration configuration;
   private final boolean bulk;
   private final Edition edition;
-  
+
   /** By group, the fields that the sender knew; null where the rules must decide every change. */
   private final @Nullable KnownFields[] plainGroups;
 
@@ -62,11 +62,23 @@ public final class PlainPuts {
     }
     Cell cell = row.cell(put.group());
     // The owner's first value makes an item, and its bulk row may be the next item's.
-    boolean mayBeginAnItem = put.group() == configuration.owner() && (bulk || cell.version() == null);
-    if (mayBeginAnItem || cell.owed() != null || !cell.marks().arePlain() || !put.version().isAfter(cell.version())) {
+    boolean mayBeginAnItem =
+        put.group() == configuration.owner() && (bulk || cell.version() == null);
+    if (mayBeginAnItem
+        || cell.owed() != null
+        || !cell.marks().arePlain()
+        || !put.version().isAfter(cell.version())) {
       return null;
     }
-    Step step = new Step(configuration, row, _ -> Fields.EMPTY, bulk, sequence, edition, plainGroups[put.group()]);
+    Step step =
+        new Step(
+            configuration,
+            row,
+            _ -> Fields.EMPTY,
+            bulk,
+            sequence,
+            edition,
+            plainGroups[put.group()]);
     return new SourceRules(step, cell).replacement(put.version(), put.fields());
   }
 

@@ -108,7 +108,8 @@ final class BatchApplier {
     return cells.size();
   }
 
-  private List<Cell> withPlainCellsAfter(Cell ofFirst, List<Change> changes, int first, Rows.Held held) {
+  private List<Cell> withPlainCellsAfter(
+      Cell ofFirst, List<Change> changes, int first, Rows.Held held) {
     List<Cell> cells = new ArrayList<>();
     BitSet groups = new BitSet();
     for (Cell cell = ofFirst; cell != null && !groups.get(cell.group()); ) {
@@ -126,7 +127,10 @@ final class BatchApplier {
       plainPuts = new PlainPuts(configuration(), batch.getBulk(), edition, this::knownToSender);
     }
     Cell cell = plainPuts.setBy(change, held.row, shard.sequence() + 1 + cellsBefore);
-    return cell != null && requireNonNull(cell.fields()).bytes().length <= Rows.ORDINARY_CHANGE_BYTES ? cell : null;
+    return cell != null
+            && requireNonNull(cell.fields()).bytes().length <= Rows.ORDINARY_CHANGE_BYTES
+        ? cell
+        : null;
   }
 
   private @Nullable KnownFields knownToSender(int group) {

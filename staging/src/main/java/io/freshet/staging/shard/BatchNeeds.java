@@ -1,10 +1,10 @@
 package io.freshet.staging.shard;
 
-import io.freshet.model.Cell;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.GroupSpec;
@@ -94,7 +94,9 @@ final class BatchNeeds {
     return switch (change) {
       // Only a resend is compared with the stored value, and a small one is in its row.
       case Change.Put put when !inputs.get(put.group()) ->
-          put.fields().bytes().length <= Cell.MAX_INLINE_BYTES ? Need.row(put.id()) : new Need(put.id(), put.group(), put.version());
+          put.fields().bytes().length <= Cell.MAX_INLINE_BYTES
+              ? Need.row(put.id())
+              : new Need(put.id(), put.group(), put.version());
       case Change.Rederive _ -> Need.wholeRow(change.id());
       case Change _ when change.deletes() && !shard.linkedGroups().isEmpty() ->
           Need.wholeRow(change.id());

@@ -119,8 +119,8 @@ final class RowCache {
     }
     int sum = 0;
     for (int i = 0; i < rows; i++) {
-int place = places[i];
-if (place != ABSENT) {
+      int place = places[i];
+      if (place != ABSENT) {
         byte[] page = pageOf(place);
         int end = Math.min(page.length, slotOf(place) + USUAL_SLOT_BYTES);
         for (int at = slotOf(place); at < end; at += CACHE_LINE) {

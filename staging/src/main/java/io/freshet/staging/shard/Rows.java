@@ -240,8 +240,8 @@ public final class Rows {
   }
 
   /**
-   * As {@link #set} for each of some cells with values in turn, none above {@link #ORDINARY_CHANGE_BYTES}.
-   * It returns the row.
+   * As {@link #set} for each of some cells with values in turn, none above {@link
+   * #ORDINARY_CHANGE_BYTES}. It returns the row.
    */
   Row add(Held before, List<Cell> cells, long nowNanos) {
     long previous = before.row.sequence();

@@ -1,12 +1,14 @@
 package io.freshet.staging.shard;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.runtime.level.ByLevel;
 import io.freshet.runtime.level.Level;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.ShardState;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
@@ -54,10 +56,12 @@ public final class ShardFormat {
 
   static LogEntry entryOf(ByteString encoded) {
     try {
-      LogEntry entry = LogEntry.parseFrom(encoded);
+      CodedInputStream in = encoded.newCodedInput();
+      in.enableAliasing(true);
+      LogEntry entry = LogEntry.parseFrom(in);
       requireKnown(entry.getFormat());
       return entry;
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }

@@ -1,6 +1,5 @@
 package io.freshet.staging.shard;
 
-import io.freshet.staging.wire.Atomicity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.PlainPuts;
 import io.freshet.staging.rules.SenderFields;
+import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.LogEntry;
 import java.util.ArrayList;
@@ -48,7 +48,8 @@ class PlainPutsTest {
     RandomLog log = new RandomLog(seed, together.shard, PLAIN_GROUPS);
     for (int step = 0; step < 600; step++) {
       LogEntry other = log.next();
-      assertThat(together.apply(ShardFormat.VERSION, other.toBuilder())).isEqualTo(applyByTheRules(other.toBuilder()));
+      assertThat(together.apply(ShardFormat.VERSION, other.toBuilder()))
+          .isEqualTo(applyByTheRules(other.toBuilder()));
       // Some ids are new, and the others have whatever the random log has left.
       ItemId id = ItemId.of(random.nextBoolean() ? "new-" + step : "item-" + (step / 60 + 2));
       if (id.toString().startsWith("new") || random.nextInt(2) == 0) {
@@ -98,7 +99,12 @@ class PlainPutsTest {
       String text = TEXTS.get(random.nextInt(TEXTS.size()));
       int group = groups.get(random.nextInt(groups.size())).id();
       Version latest = together.shard.rows().get(id).row.cell(group).latest();
-      puts.add(new Change.Put(id, group, Version.of(Math.max(0, (latest == null ? 1 : latest.part(0)) + random.nextInt(-1, 3))),
+      puts.add(
+          new Change.Put(
+              id,
+              group,
+              Version.of(
+                  Math.max(0, (latest == null ? 1 : latest.part(0)) + random.nextInt(-1, 3))),
               random.nextBoolean() ? Fields.of(text) : Fields.of(text, "parent-1")));
     }
     return puts;

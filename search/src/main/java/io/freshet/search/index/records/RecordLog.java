@@ -189,9 +189,9 @@ final class RecordLog implements Closeable {
 
   private void point(int slot, int ordinal, long address) {
     long old = addresses[slot].set(ordinal, address);
-if (old != 0) {
-recentFile(old).liveBytes -= length(old);
-}
+    if (old != 0) {
+      recentFile(old).liveBytes -= length(old);
+    }
   }
 
   private LogFile fileWithRoomFor(int length) throws IOException {
