@@ -7,8 +7,12 @@ public interface Workers {
   /** A new executor that runs its tasks one at a time, in order. They may block on the disk. */
   Executor serial(String name);
 
-  /** The shared pool for queries, with two threads for each core: a quick and a costly search. */
+  /** The shared pool for queries, with threads for each core's quick searches and a costly one. */
   Executor queries();
+
+  default DiskWaits diskWaits() {
+    return DiskWaits.NONE;
+  }
 
   int cores();
 

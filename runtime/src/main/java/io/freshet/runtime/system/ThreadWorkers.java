@@ -1,5 +1,6 @@
 package io.freshet.runtime.system;
 
+import io.freshet.runtime.DiskWaits;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.Workers;
@@ -21,7 +22,8 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final Speedometer speedometer = new Speedometer();
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
-  private final ExecutorService queries = Executors.newFixedThreadPool(2 * cores, threads("query"));
+  private final DiskWaits diskWaits = new SampledDiskWaits();
+private final ExecutorService queries = Executors.newFixedThreadPool((SampledDiskWaits.MOST_QUERIES_A_CORE + 1) * cores, threads("query"));
 
   ThreadWorkers(Loop loop) {
     this.loop = loop;
@@ -40,7 +42,11 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   @Override
-  public int cores() {
+public DiskWaits diskWaits() {
+return diskWaits;
+}
+
+@Override public int cores() {
     return cores;
   }
 

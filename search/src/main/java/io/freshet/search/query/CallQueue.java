@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import io.freshet.runtime.DiskWaits;
 import io.freshet.search.query.execute.Deadline;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * every overloaded node puts off the same ones and the rest are answered whole. In turn, each would
  * wait until its deadline, and none would be answered.
  *
- * <p>There is one turn for each core. A call that proves costly gives its turn up and takes one of
+ * <p>There is one turn for each core, or a few while calls wait for the disk. A call that proves costly gives its turn up and takes one of
  * half as many turns for costly calls, so it never holds up quick ones. If none is free it starts
  * again later.
  */
@@ -37,7 +38,8 @@ final class CallQueue {
 
   private final LongSupplier nanoClock;
   private final Executor threads;
-  private final int turns;
+  private final DiskWaits diskWaits;
+private final int turns;
   private final int costlyTurns;
   private final Deque<Waiting> reads = new ArrayDeque<>();
   private final Deque<Waiting> searches = new ArrayDeque<>();
@@ -46,6 +48,11 @@ final class CallQueue {
   private int costlyTurnsTaken;
 
   CallQueue(LongSupplier nanoClock, Executor threads, int turns) {
+this(nanoClock, threads, turns, DiskWaits.NONE);
+}
+
+CallQueue(LongSupplier nanoClock, Executor threads, int turns, DiskWaits diskWaits) {
+this.diskWaits = diskWaits;
     this.nanoClock = nanoClock;
     this.threads = threads;
     this.turns = turns;
@@ -62,8 +69,12 @@ final class CallQueue {
     fillTurn();
   }
 
-  private void fillTurn() {
-    if (quickTurnsTaken < turns && !(reads.isEmpty() && searches.isEmpty())) {
+  private int quickTurns() {
+return turns * diskWaits.queriesACore();
+}
+
+private void fillTurn() {
+    if (quickTurnsTaken < quickTurns() && !(reads.isEmpty() && searches.isEmpty())) {
       quickTurnsTaken++;
       threads.execute(new Turn());
     }
@@ -97,7 +108,7 @@ final class CallQueue {
     private void run(Waiting call) {
       call.deadline().after(COSTLY_AFTER, isCostly ? null : this::becomeCostly);
       try {
-        call.work().run();
+        diskWaits.watch(call.work());
       } catch (PutOff _) {
         putOff(call);
       }
@@ -105,7 +116,7 @@ final class CallQueue {
 
     private @Nullable Waiting next() {
       synchronized (CallQueue.this) {
-        Waiting next = isCostly ? costly.poll() : nextQuick();
+        Waiting next = isCostly ? costly.poll() : quickTurnsTaken > quickTurns() ? null : nextQuick();
         if (next == null && isCostly) {
           costlyTurnsTaken--;
         } else if (next == null) {

@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import io.freshet.runtime.DiskWaits;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.runtime.Environment;
@@ -45,7 +46,8 @@ public final class QueryServer {
         new CallQueue(
             clock,
             task -> environment.workers().queries().execute(task),
-            environment.workers().cores());
+            environment.workers().cores(), environment.workers().diskWaits());
+environment.meters().gauge("freshet.query.threads.per.core", environment.workers().diskWaits(), DiskWaits::queriesACore);
     this.workshop = new ServedCall.Workshop(clock, queue, ranker, waits);
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
