@@ -53,6 +53,5 @@ The guess was that a bar would halve the ranking. It saves the exact scores, but
 ## Not built
 
 - A shard's set-up is still about 40 µs at the median, spread over dictionaries and small objects. Planning at the hub would save a third at most.
-- The cut is still a map. By estimate it costs 30 µs for a whole search, not for each shard.
-- Carriers remain, for cut links only.
+- The cut was still a map, and searches had carriers of their own. It is now an array, and [`Rpc` carries](detours.md).
 - Replicas are still chosen by their recent times and open calls.

@@ -1,7 +1,7 @@
 package io.freshet.runtime.system;
 
-import io.freshet.runtime.DiskWaits;
 import com.google.common.util.concurrent.MoreExecutors;
+import io.freshet.runtime.DiskWaits;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.Workers;
 import java.time.Duration;
@@ -23,7 +23,9 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
   private final DiskWaits diskWaits = new SampledDiskWaits();
-private final ExecutorService queries = Executors.newFixedThreadPool((SampledDiskWaits.MOST_QUERIES_A_CORE + 1) * cores, threads("query"));
+  private final ExecutorService queries =
+      Executors.newFixedThreadPool(
+          (SampledDiskWaits.MOST_QUERIES_A_CORE + 1) * cores, threads("query"));
 
   ThreadWorkers(Loop loop) {
     this.loop = loop;
@@ -42,11 +44,12 @@ private final ExecutorService queries = Executors.newFixedThreadPool((SampledDis
   }
 
   @Override
-public DiskWaits diskWaits() {
-return diskWaits;
-}
+  public DiskWaits diskWaits() {
+    return diskWaits;
+  }
 
-@Override public int cores() {
+  @Override
+  public int cores() {
     return cores;
   }
 

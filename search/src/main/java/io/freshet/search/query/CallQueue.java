@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * every overloaded node puts off the same ones and the rest are answered whole. In turn, each would
  * wait until its deadline, and none would be answered.
  *
- * <p>There is one turn for each core, or a few while calls wait for the disk. A call that proves costly gives its turn up and takes one of
- * half as many turns for costly calls, so it never holds up quick ones. If none is free it starts
- * again later.
+ * <p>There is one turn for each core, or a few while calls wait for the disk. A call that proves
+ * costly gives its turn up and takes one of half as many turns for costly calls, so it never holds
+ * up quick ones. If none is free it starts again later.
  */
 final class CallQueue {
   static final Duration COSTLY_AFTER = Duration.ofMillis(50);
@@ -39,7 +39,7 @@ final class CallQueue {
   private final LongSupplier nanoClock;
   private final Executor threads;
   private final DiskWaits diskWaits;
-private final int turns;
+  private final int turns;
   private final int costlyTurns;
   private final Deque<Waiting> reads = new ArrayDeque<>();
   private final Deque<Waiting> searches = new ArrayDeque<>();
@@ -48,11 +48,11 @@ private final int turns;
   private int costlyTurnsTaken;
 
   CallQueue(LongSupplier nanoClock, Executor threads, int turns) {
-this(nanoClock, threads, turns, DiskWaits.NONE);
-}
+    this(nanoClock, threads, turns, DiskWaits.NONE);
+  }
 
-CallQueue(LongSupplier nanoClock, Executor threads, int turns, DiskWaits diskWaits) {
-this.diskWaits = diskWaits;
+  CallQueue(LongSupplier nanoClock, Executor threads, int turns, DiskWaits diskWaits) {
+    this.diskWaits = diskWaits;
     this.nanoClock = nanoClock;
     this.threads = threads;
     this.turns = turns;
@@ -70,10 +70,10 @@ this.diskWaits = diskWaits;
   }
 
   private int quickTurns() {
-return turns * diskWaits.queriesACore();
-}
+    return turns * diskWaits.queriesACore();
+  }
 
-private void fillTurn() {
+  private void fillTurn() {
     if (quickTurnsTaken < quickTurns() && !(reads.isEmpty() && searches.isEmpty())) {
       quickTurnsTaken++;
       threads.execute(new Turn());
@@ -116,7 +116,8 @@ private void fillTurn() {
 
     private @Nullable Waiting next() {
       synchronized (CallQueue.this) {
-        Waiting next = isCostly ? costly.poll() : quickTurnsTaken > quickTurns() ? null : nextQuick();
+        Waiting next =
+            isCostly ? costly.poll() : quickTurnsTaken > quickTurns() ? null : nextQuick();
         if (next == null && isCostly) {
           costlyTurnsTaken--;
         } else if (next == null) {

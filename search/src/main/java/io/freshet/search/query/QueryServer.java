@@ -1,8 +1,8 @@
 package io.freshet.search.query;
 
-import io.freshet.runtime.DiskWaits;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.freshet.runtime.DiskWaits;
 import io.freshet.runtime.Environment;
 import io.freshet.search.IndexView;
 import io.freshet.search.Views;
@@ -46,8 +46,14 @@ public final class QueryServer {
         new CallQueue(
             clock,
             task -> environment.workers().queries().execute(task),
-            environment.workers().cores(), environment.workers().diskWaits());
-environment.meters().gauge("freshet.query.threads.per.core", environment.workers().diskWaits(), DiskWaits::queriesACore);
+            environment.workers().cores(),
+            environment.workers().diskWaits());
+    environment
+        .meters()
+        .gauge(
+            "freshet.query.threads.per.core",
+            environment.workers().diskWaits(),
+            DiskWaits::queriesACore);
     this.workshop = new ServedCall.Workshop(clock, queue, ranker, waits);
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
