@@ -75,7 +75,9 @@ final class Part {
   }
 
   long costOfASweep() {
-    return sections != null && sections.hasCopies ? inSections / COPIES_PER_SLOT : costOf(slots.size());
+    return sections != null && sections.hasCopies
+        ? inSections / COPIES_PER_SLOT
+        : costOf(slots.size());
   }
 
   /** By cluster, what the target's cosine with its centre is very unlikely to exceed. */
