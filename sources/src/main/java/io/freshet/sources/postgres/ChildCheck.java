@@ -99,8 +99,13 @@ record ChildCheck(PostgresSource source, Context context, GroupSpec group, Activ
     Map<ItemId, Cell> cells = cells(families.asked());
     cells.values().removeIf(cell -> !mark.isAfter(cell.sourceVersion()));
     List<ItemId> wrong = differing(table, families, cells);
+    var lodged = childrenIn(table).lodgeAll(families, wrong, mark);
+    if (!wrong.isEmpty()) {
+      fence.awaitStaging();
+      var _ = slots.streaming();
+    }
     try (Sink sink = new Sink(context, origin(), activity)) {
-      childrenIn(table).stageAll(families, wrong, mark, sink);
+      childrenIn(table).stageAll(families, wrong, lodged, mark, sink);
       sink.flush();
     }
     wrong.forEach(id -> missed.add(new Missed(id.toString(), group.name(), mark.toString())));

@@ -75,7 +75,8 @@ final class ChildCopy {
     for (List<ItemId> rest = ChildReader.itemsOf(page); !rest.isEmpty(); ) {
       ChildReader.Families families = reader.of(rest);
       session.watermark.catchUp(connection);
-      children.stageAll(families, families.asked(), version, sink);
+      var lodged = children.lodgeAll(families, families.asked(), version);
+      children.stageAll(families, families.asked(), lodged, version, sink);
       rest = rest.subList(families.asked().size(), rest.size());
     }
   }

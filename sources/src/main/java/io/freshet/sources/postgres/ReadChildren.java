@@ -57,13 +57,26 @@ record ReadChildren(Context context, Activity activity, Origin origin, Table tab
     }
   }
 
-  /** Stages all that the table has of some items. */
-  void stageAll(ChildReader.Families families, List<ItemId> items, Version version, Sink sink)
+  /**
+   * The rows that these items are to list. It goes by the children's own rows, which are ahead of
+   * their items, so the answer may show part of a transaction until the stream has passed them.
+   */
+  ListMultimap<ItemId, Table.Tuple> lodgeAll(
+      ChildReader.Families families, List<ItemId> items, Version version)
       throws InterruptedException {
-    ListMultimap<ItemId, Table.Tuple> lodged =
-        lodge(
-            families.isTooMany() ? List.of() : families.rows().values(),
-            Maps.toMap(items, _ -> version));
+    return lodge(
+        families.isTooMany() ? List.of() : families.rows().values(),
+        Maps.toMap(items, _ -> version));
+  }
+
+  /** Stages all that the table has of some items, as {@link #lodgeAll} gave it. */
+  void stageAll(
+      ChildReader.Families families,
+      List<ItemId> items,
+      ListMultimap<ItemId, Table.Tuple> lodged,
+      Version version,
+      Sink sink)
+      throws InterruptedException {
     for (ItemId item : items) {
       if (families.isTooMany()) {
         String reason = table.mapping().table() + ": the item has more children than fit a group";

@@ -263,25 +263,67 @@ class PostgresChildrenTest extends PostgresFixture {
     tag("a", "gone");
     tag("a", "old");
     startWithoutAudit(yaml);
-    sql(
+    changeTagsUnseen(
         """
-        begin;
-        update pg_publication_rel set prrelid = 'other'::regclass where prrelid = 'tags'::regclass;
         delete from tags where tag = 'gone'; update tags set tag = 'new';
-        insert into tags (video_id, tag) values ('b', 'unseen');
-        update pg_publication_rel set prrelid = 'tags'::regclass where prrelid = 'other'::regclass;
-        commit
+        insert into tags (video_id, tag) values ('b', 'unseen')
         """);
-    String cursor = null;
-    do {
-      SourceAudits.Answer page = rig.sources.audit(cursor).join();
-      cursor = page.cursor();
-    } while (cursor != null);
+    audit();
 
     expectTags("a", "new");
     expectTags("b", "unseen");
     sql("delete from tags where tag = 'unseen'");
     expectTags("b");
+  }
+
+  @Test
+  void auditsRepairShowsNoDeleteAheadOfItsTransaction() throws InterruptedException {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "first");
+    startWithoutAudit(yaml);
+    changeTagsUnseen("insert into tags (video_id, tag) values ('a', 'unseen')");
+    CompletableFuture<Void> read = new CompletableFuture<>();
+    CompletableFuture<Void> ownRows =
+        rig.holdBack(change ->
+            change instanceof Change.Put
+                && change.group() == rig.group("tags")
+                && read.complete(null));
+    CompletableFuture<Void> audit = CompletableFuture.runAsync(this::audit);
+    Rig.eventually(() -> assertThat(read).isDone());
+    Set<String> served = rig.watchServed("catalog", "tags");
+    CompletableFuture<Void> item = rig.holdBack(change -> change.group() == rig.group("catalog"));
+    rig.applied.clear();
+    sql("delete from tags where tag = 'first'; update videos set name = 'edited' where id = 'a'");
+    Rig.eventually(
+        () -> assertThat(List.copyOf(rig.applied)).anyMatch(Change.Remove.class::isInstance));
+    ownRows.complete(null);
+    Thread.sleep(1000);
+    item.complete(null);
+    audit.join();
+
+    expectTitle("a", "edited");
+    expectTags("a", "unseen");
+    assertThat(served).doesNotContain("a {'title':'A'} {'tag':['unseen']}");
+  }
+
+  private void changeTagsUnseen(String statements) {
+    sql(
+        """
+        begin;
+        update pg_publication_rel set prrelid = 'other'::regclass where prrelid = 'tags'::regclass;
+        %s;
+        update pg_publication_rel set prrelid = 'tags'::regclass where prrelid = 'other'::regclass;
+        commit
+        """
+            .formatted(statements));
+  }
+
+  private void audit() {
+    String cursor = null;
+    do {
+      SourceAudits.Answer page = rig.sources.audit(cursor).join();
+      cursor = page.cursor();
+    } while (cursor != null);
   }
 
   @Test
