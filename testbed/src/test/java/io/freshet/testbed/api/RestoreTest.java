@@ -19,6 +19,7 @@ import io.freshet.testbed.sources.PostgresServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -461,6 +463,33 @@ class RestoreTest {
       assertThat(node.command("restore", backup).exitCode()).isZero();
       assertThat(node.get("/v1/items/a").body()).contains("newer");
       assertThat(node.get("/v1/jobs/restore").body()).contains("done");
+    }
+  }
+
+  @Test
+  void refusalsThatTheJobKeepsQuoteNoValue() throws Exception {
+    String yaml = "{owner: a, groups: {a: {fields: {at: timestamp}}}}";
+    try (LocalCluster fresh = start("new", yaml)) {
+      Caller node = new Caller(fresh.url(0));
+      beginRestore(fresh, "a point", yaml);
+      await()
+          .atMost(Duration.ofSeconds(90))
+          .until(() -> node.command("status").out().contains(RestoreJob.TAKING_PARTS));
+      JsonNode state = Json.MAPPER.readTree(node.get("/v1/backup/restore?format=5").body());
+      List<byte[]> lines =
+          Stream.of(
+                  "{'id':'misfit','group':'a','version':1,'fields':{'at':'qzsecret'}}",
+                  "{'id':'garbled','group':'a','version':1,'fields':{'at':qzsecret}}")
+              .map(line -> line.replace('\'', '"').getBytes(StandardCharsets.UTF_8))
+              .toList();
+
+      Caller.Answer receipt =
+          node.send(
+              "PUT",
+              "/v1/backup/restore/rows?configuration=" + state.findValue("configuration"),
+              Bodies.MAPPER.writeValueAsBytes(Map.of("lines", lines)));
+
+      assertThat(receipt.body()).contains("misfit", "garbled").doesNotContain("qzsecret");
     }
   }
 

@@ -26,6 +26,11 @@ import io.freshet.staging.ShardBackups;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes a backup's rows and state as bulk work, so that the shards set the pace.
@@ -33,6 +38,9 @@ import java.util.List;
  * @param version of the configuration under which the whole load is done
  */
 public record PortionWriter(Backend backend, long version) implements Portion.Sink {
+  private static final Logger LOG = LoggerFactory.getLogger(PortionWriter.class);
+  private static final Pattern ID_AND_GROUP =
+      Pattern.compile("\\{((,?\"(cell|id|group)\":\"[^\"]*\"){1,2})");
   private static final Origin ORIGIN = Origin.bulk(ShardBackups.RESTORE_JOB);
 
   /** After so long without a row going in, the sender is told why. */
@@ -55,14 +63,22 @@ public record PortionWriter(Backend backend, long version) implements Portion.Si
       try {
         changes.add(reader.read(text, 0, text.length));
       } catch (InvalidInputException e) {
-        // The control group keeps this text, where no erasure reaches, so it ends before the value.
-        String start = new String(text, 0, Math.min(text.length, 100), UTF_8);
-        refusals.add(start.replaceFirst("(?s)\"fields\".*", "") + "...: " + e.getMessage());
+        String start = new String(text, 0, Math.min(text.length, 400), UTF_8);
+        Matcher names = ID_AND_GROUP.matcher(start);
+        refuse(names.lookingAt() ? names.group(1) : "a line", e.getMessage(), refusals);
       }
     }
     int lines = changes.size() + refusals.size();
     store(configuration, changes, refusals);
     return new Portion.Receipt(lines, Refused.of(refusals));
+  }
+
+  /** A reason may quote a value, and no erasure reaches the control group, which keeps refusals. */
+  private void refuse(String what, @Nullable String reason, List<String> refusals) {
+    if (refusals.size() < Refused.NAMED) {
+      LOG.warn("The restore refused {}: {}", what, reason);
+    }
+    refusals.add(what + " (the log of " + backend.environment().self().address() + " says why)");
   }
 
   /** No row of a restore that has ended, or has been replaced, may come in. */
@@ -98,7 +114,7 @@ public record PortionWriter(Backend backend, long version) implements Portion.Si
           why = result.reason();
           // In an earlier release's backup, an older run's value may tie with a newer one's.
         } else if (result.outcome().isFailure() && result.outcome() != Outcome.CONFLICT) {
-          refusals.add(Names.quote(left.get(at).id().toString()) + ": " + result.reason());
+          refuse(Names.quote(left.get(at).id().toString()), result.reason(), refusals);
         }
       }
       if (again.size() < left.size()) {

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 /** The cells or lines that a cluster had no place for. One that is refused keeps no other out. */
 public record Refused(long count, List<String> examples) {
   static final Refused NONE = new Refused(0, List.of());
-  private static final int NAMED = 5;
+  static final int NAMED = 5;
 
   static Refused of(List<String> reasons) {
     return new Refused(reasons.size(), reasons.stream().limit(NAMED).toList());
