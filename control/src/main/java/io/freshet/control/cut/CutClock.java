@@ -24,8 +24,8 @@ import java.util.function.Supplier;
 /**
  * Moves the time of the cut on, as an assembler moves a shard's sequence: the control leader
  * commits a time, and then releases it. It is one that most keepers' clocks have reached, so one
- * wrong clock changes nothing. It runs from the first configuration with a schedule on, so that a
- * later one never meets an old time.
+ * wrong clock changes nothing. It runs for good from the first schedule or {@link #start} on, so
+ * that no later reader meets an old time.
  */
 public final class CutClock {
   private static final String KEY = "cut/time";
@@ -45,7 +45,7 @@ public final class CutClock {
   private boolean isTicking;
   private long currentAsOfNanos = Watermarks.NEVER;
 
-  /** This node has found, since it began to lead, that no time was ever committed. */
+  /** This node leads, and found at its last look that no time was ever committed. */
   private boolean isUnused;
 
   public CutClock(
@@ -64,6 +64,11 @@ public final class CutClock {
     env.loop().repeat(TICK, this::tick);
   }
 
+  /** Has the leader begin at its next tick. The request may be lost, and may be repeated. */
+  public static void start(Metadata metadata) {
+    var _ = metadata.compareAndSet(KEY, 0, ByteString.copyFrom(Longs.toByteArray(0)));
+  }
+
   /** No time that was released is past it. It is 0 if there is none. */
   public static CompletableFuture<Long> committed(Metadata metadata) {
     return metadata.get(KEY).thenApply(CutClock::millisIn);
@@ -71,7 +76,7 @@ public final class CutClock {
 
   /** On the leader: the moment of the loop's clock as of which the released time is not behind. */
   public long currentAsOfNanos() {
-    return isNeeded.getAsBoolean() ? currentAsOfNanos : Long.MAX_VALUE;
+    return isUnused && !isNeeded.getAsBoolean() ? Long.MAX_VALUE : currentAsOfNanos;
   }
 
   private static long millisIn(Optional<Metadata.Entry> stored) {
@@ -81,7 +86,7 @@ public final class CutClock {
   private void tick() {
     boolean leads = isLeader.getAsBoolean() && !layouts.get().epochs().isEmpty();
     isUnused &= leads && !isNeeded.getAsBoolean();
-    if (leads && !isUnused && !isTicking) {
+    if (leads && !isTicking) {
       isTicking = true;
       Callbacks.whenDone(
           env.loop(),

@@ -48,6 +48,7 @@ final class OpenQuery<T> {
   private Fence waitFor = Fence.NONE;
   private int failedAttempts;
   private int callsPaidFor;
+  private boolean needsTime;
   private boolean hasBegun;
   private boolean isRanking;
   private boolean isTurnedDown;
@@ -82,6 +83,11 @@ final class OpenQuery<T> {
   /** Makes it set off together with other searches that ask so many nodes. */
   void batch(double nodes) {
     read = () -> cuts.inBatch(nodes);
+  }
+
+  /** Makes it wait until the cut has a time, also without a schedule. */
+  void needTime() {
+    needsTime = true;
   }
 
   /** Notes that a hub is working on it. */
@@ -195,7 +201,8 @@ final class OpenQuery<T> {
           "the token names shard " + named + ", but this cluster has only " + shards);
     }
     Configuration configuration = map.configuration();
-    if (configuration != null && configuration.schedule().isSet() && cuts.millis() == 0) {
+    if ((needsTime || (configuration != null && configuration.schedule().isSet()))
+        && cuts.millis() == 0) {
       obstacle = () -> late("the control group has not set the time by which items are served");
       useCut(cuts.soon());
       return;

@@ -475,6 +475,31 @@ public final class QueryCoordinator {
         configuration == null ? Schedule.ALWAYS : configuration.schedule(), cuts.millis());
   }
 
+  /**
+   * The time of the cut.
+   *
+   * @param startClock is run if the cluster has never kept the time
+   */
+  public CompletableFuture<Long> time(Runnable startClock) {
+    OpenQuery<Long> query =
+        new OpenQuery<>(
+            environment,
+            cluster,
+            cuts,
+            RequestParser.DEFAULT_TIMEOUT,
+            _ -> completedFuture(cuts.millis()));
+    query.needTime();
+    return start(
+        query,
+        Fence.NONE,
+        () -> {
+          if (cuts.millis() == 0) {
+            startClock.run();
+          }
+          return completedFuture(true);
+        });
+  }
+
   /** By the time of the cut, which it reads only if there is a schedule. */
   public CompletableFuture<DueItems> due(Configuration configuration) {
     return configuration.schedule().isSet()
@@ -515,7 +540,7 @@ public final class QueryCoordinator {
     if (configuration == null) {
       return found;
     }
-    Filter scope = sight.scope(configuration, loop.wallMillis());
+    Filter scope = sight.scope(configuration);
     return record == null
             || ((record.visibility() == ItemRecord.Visibility.VISIBLE
                     || (includeHidden && record.exists(configuration.owner())))

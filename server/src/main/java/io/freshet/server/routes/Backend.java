@@ -10,6 +10,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
 import io.freshet.control.Watermarks;
+import io.freshet.control.cut.CutClock;
 import io.freshet.control.node.WatermarkExchange;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
@@ -161,13 +162,21 @@ public record Backend(
     return result.completeOnTimeout(Optional.empty(), 2, TimeUnit.SECONDS);
   }
 
-  /** What the caller's key may see, with its filter's values spelled as they are staged. */
+  /**
+   * What the caller's key may see, with its filter's values spelled as they are staged, and its
+   * time fixed.
+   */
   public CompletableFuture<Sight> sightOf(Call call) {
     Sight sight = call.grant().sight();
     return sight.filter() == null
         ? completedFuture(sight)
         : sources
             .spellFilter(Json.MAPPER.createObjectNode().set("filter", sight.filter()))
-            .thenApply(_ -> sight);
+            .thenCompose(_ ->
+                sight.needsTime()
+                    ? queries()
+                        .time(() -> CutClock.start(metadata()))
+                        .thenApplyAsync(sight::at, call.eventLoop())
+                    : completedFuture(sight));
   }
 }

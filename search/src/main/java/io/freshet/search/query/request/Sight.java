@@ -1,5 +1,6 @@
 package io.freshet.search.query.request;
 
+import com.google.common.base.Preconditions;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
@@ -15,10 +16,27 @@ import tools.jackson.databind.JsonNode;
  * @param mayIncludeHidden whether it may ask for hidden items
  * @param filter as in a search; null for every item
  * @param fields groups and {@code group.field} names; null for all
+ * @param cutMillis what {@code now} means in the filter; 0 until it is fixed
  */
 public record Sight(
-    boolean mayIncludeHidden, @Nullable JsonNode filter, @Nullable List<String> fields) {
+    boolean mayIncludeHidden,
+    @Nullable JsonNode filter,
+    @Nullable List<String> fields,
+    long cutMillis) {
   public static final Sight ALL = new Sight(true, null, null);
+
+  public Sight(boolean mayIncludeHidden, @Nullable JsonNode filter, @Nullable List<String> fields) {
+    this(mayIncludeHidden, filter, fields, 0);
+  }
+
+  /** Whether it must be given the time of the cut, since no gateway's own clock may decide. */
+  public boolean needsTime() {
+    return cutMillis == 0 && filter != null && Times.mayBeIn(filter);
+  }
+
+  public Sight at(long millis) {
+    return new Sight(mayIncludeHidden, filter, fields, millis);
+  }
 
   /**
    * @throws InvalidInputException if the filter or a field does not fit the configuration
@@ -51,9 +69,10 @@ public record Sight(
   }
 
   /** What an item must pass. It may speak of fields that the reader cannot read. */
-  public Filter scope(Configuration configuration, long nowMillis) {
+  public Filter scope(Configuration configuration) {
+    Preconditions.checkState(!needsTime());
     try {
-      return parseFilter(configuration, nowMillis);
+      return parseFilter(configuration, cutMillis);
     } catch (InvalidInputException _) {
       throw new ForbiddenReadException(
           "the filter of this key no longer fits the configuration; it needs a new key");
@@ -83,6 +102,6 @@ public record Sight(
     if (request.search().getIncludeHidden()) {
       requireHidden();
     }
-    return filter == null ? request : request.within(scope(configuration, nowMillis));
+    return filter == null ? request : request.within(scope(configuration));
   }
 }

@@ -6,11 +6,13 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
 
 /** Reads spans such as {@code 7d}, and timestamps such as {@code now-7d}. */
 final class Times {
   private static final String NOW = "now";
   private static final Pattern SPAN = Pattern.compile("([+-]?\\d{1,6})([smhdw])");
+  private static final Pattern RELATIVE = Pattern.compile(NOW + "(" + SPAN.pattern() + ")?");
 
   private final long nowMillis;
   private boolean wasAsked;
@@ -36,6 +38,13 @@ final class Times {
 
   static boolean isRelative(Input given) {
     return given.json().asString("").startsWith(NOW);
+  }
+
+  /** Whether a filter has a value that would count from now if its field were a timestamp. */
+  static boolean mayBeIn(JsonNode filter) {
+    return filter.isString()
+        ? RELATIVE.matcher(filter.asString()).matches()
+        : filter.valueStream().anyMatch(Times::mayBeIn);
   }
 
   /** A value of any field. */

@@ -11,7 +11,6 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.search.query.execute.RecordFilter;
-import io.freshet.search.query.request.Sight;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;
@@ -98,10 +97,6 @@ public final class FeedRoutes {
   }
 
   private CompletableFuture<Reply> records(Call call) {
-    return backend.sightOf(call).thenCompose(sight -> records(call, sight));
-  }
-
-  private CompletableFuture<Reply> records(Call call, Sight sight) {
     NoticedRows noticed = new NoticedRows(backend.staging(), backend::map, turns, call.memory());
     // An index that takes over while this request waits is noticed by the next.
     RecordsCursor cursor = cursorOf(call).under(backend.configuration());
@@ -110,27 +105,28 @@ public final class FeedRoutes {
             backend
                 .queries()
                 .due(backend.configuration())
-                .thenApply(due -> {
-                  Configuration configuration = backend.configuration();
-                  RecordBuilder builder = new RecordBuilder(configuration);
-                  Filter scope =
-                      sight.scope(configuration, backend.environment().loop().wallMillis());
-                  Configuration shown = sight.narrow(configuration);
-                  return reply(
-                      new RecordsCursor(page.next(), cursor.index())
-                          .toString(configuration.epoch()),
-                      Stream.concat(noticed.rows().stream(), page.scanned().stream()).toList(),
-                      (out, item) -> {
-                        ItemRecord record = due.judge(builder.build(item.id(), item.row()));
-                        if (sight.filter() == null
-                            || (record.visibility() != ItemRecord.Visibility.DELETED
-                                && RecordFilter.passes(record, scope))) {
-                          writeRecord(out, shown, record);
-                        } else {
-                          writeOutside(out, item.id());
-                        }
-                      });
-                }));
+                .thenCombine(
+                    backend.sightOf(call),
+                    (due, sight) -> {
+                      Configuration configuration = backend.configuration();
+                      RecordBuilder builder = new RecordBuilder(configuration);
+                      Filter scope = sight.scope(configuration);
+                      Configuration shown = sight.narrow(configuration);
+                      return reply(
+                          new RecordsCursor(page.next(), cursor.index())
+                              .toString(configuration.epoch()),
+                          Stream.concat(noticed.rows().stream(), page.scanned().stream()).toList(),
+                          (out, item) -> {
+                            ItemRecord record = due.judge(builder.build(item.id(), item.row()));
+                            if (sight.filter() == null
+                                || (record.visibility() != ItemRecord.Visibility.DELETED
+                                    && RecordFilter.passes(record, scope))) {
+                              writeRecord(out, shown, record);
+                            } else {
+                              writeOutside(out, item.id());
+                            }
+                          });
+                    }));
   }
 
   private RecordsCursor cursorOf(Call call) {
