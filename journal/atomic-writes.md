@@ -25,6 +25,18 @@ The price is that a connector's batch binds an item's earlier transactions too. 
 A caller over HTTP can be told that nothing applied, so `ALL_OR_NONE` tries the changes on a copy of the row first. A database has committed already.
 For it, `OWING_FAILURES` applies the rest, and makes the failed group owed in the same entry.
 
+## Figures
+
+One node on a busy machine took edits of three groups for each item, 200 items to a request. Six runs of 30,000 changes alternated between the two ways.
+The figures are the node's CPU time for one change until it is searchable, without its compiler's: the median, and the range.
+
+| | 20,000 items | 200,000 items |
+|---|---|---|
+| Plain | 21 µs (17 to 31) | 16 µs (12 to 25) |
+| `atomic=true` | 20 µs (18 to 28) | 16 µs (13 to 19) |
+
+No cost shows above the noise. The smaller size ran first, while the node was still warming up.
+
 ## What is not atomic
 
 A transaction that would take a fifth of the free disk is still staged in parts. A write that is too large for its item is refused before the log, so its group becomes owed one round after the rest has applied.

@@ -37,6 +37,7 @@ Every read is judged against the rows' histories, and the index must end equal t
 |---|---|
 | A second reader judges staging after every single change | Searches alone passed a build whose rules let values go back behind a blocking snapshot. The wrong value lasted less than one cut |
 | No id is excused from "no read goes back" | At first those were whose snapshot's row held a change that was dated after it, 5 to 52 of the 300 in a run. [Such changes now wait](log-order.md#changes-behind-a-snapshot) |
+| With a `life` no read may go back either | A later item's row counts as read when its group is pending, and an earlier item's when the group is empty. Any other pending group is wrong |
 | Only the run with a `life` requires that a new item never shows an old one's row | Without a `life`, a snapshot does not show that an item is new. The old row goes when its own delete is read |
 
 It found these, all in the new code for 0.5.0:

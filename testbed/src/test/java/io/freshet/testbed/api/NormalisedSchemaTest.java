@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -208,10 +209,11 @@ class NormalisedSchemaTest {
           answer.status() == 200 ? answer.json().path("hits") : List.<JsonNode>of()) {
         JsonNode groups = hit.path("groups");
         assertThat(groups.at("/blocks/fields/region").toString()).doesNotContain("world");
-        if (isExcused.test(groups.path("catalog"))) {
+        String first = isExcused.test(groups.path("catalog")) ? "stock" : "catalog";
+        if (isExcused.test(groups.path(first))) {
           continue;
         }
-        long edition = groups.at("/catalog/fields/edition").asLong();
+        long edition = groups.path(first).at("/fields/edition").asLong();
         if (!isExcused.test(groups.path("stock"))) {
           assertThat(groups.at("/stock/fields/edition").asLong(-1))
               .as("%s", hit)
@@ -223,7 +225,9 @@ class NormalisedSchemaTest {
               .hasSize((int) (edition % 3) + 1)
               .containsOnly(edition);
         }
-        wholeItemsSeen.incrementAndGet();
+        if (Stream.of("catalog", "stock", "parts").map(groups::path).noneMatch(isExcused)) {
+          wholeItemsSeen.incrementAndGet();
+        }
       }
     }
   }

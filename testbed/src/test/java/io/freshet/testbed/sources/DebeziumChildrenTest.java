@@ -5,11 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.json.Json;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +25,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Child tables, through a real Debezium. */
 class DebeziumChildrenTest {
+  private static final Pattern TAG = Pattern.compile("'t(\\d+)'");
+
   private static KafkaBroker broker;
   private static KafkaConnect connect;
 
@@ -87,6 +97,85 @@ class DebeziumChildrenTest {
       } finally {
         connect.remove(name);
       }
+    }
+  }
+
+  /** Each write gives its child a tag that no earlier one had, so a tag must never come back. */
+  @Test
+  void noChildGoesBackOrReturnsThroughCrashesOfConnectAndRestarts() throws Exception {
+    String name = "history";
+    try (CapturedDatabase database = new CapturedPostgres()) {
+      database.execute(
+          "create table items (id int primary key, video_id varchar(20), tag text);"
+              + " insert into items values (0, 'v0', 't0')");
+      record Write(int child, String item) {}
+      List<Write> writes = new CopyOnWriteArrayList<>(List.of(new Write(0, "v0")));
+      Map<Integer, String> homes = new HashMap<>(Map.of(0, "v0"));
+      String topic = name + "." + database.qualified("items");
+      broker.createTopic(topic, 3);
+      connect.capture(name, database, KafkaConnect.LOSSLESS);
+      Map<String, List<String>> reads = new ConcurrentHashMap<>();
+      try (Rig rig = new Rig(yaml(topic), folder)) {
+        rig.afterEachChange =
+            change ->
+                reads.computeIfPresent(
+                    change.id().toString(),
+                    (item, shown) -> {
+                      shown.add(rig.shown(item, "tags"));
+                      return shown;
+                    });
+        IntStream.range(0, 5).forEach(item -> reads.put("v" + item, new ArrayList<>()));
+        expect(rig.start(), homes);
+        // A stop in good order stores the offset, so that a crash resends and takes no snapshot.
+        connect.remove(name);
+        connect.capture(name, database, KafkaConnect.LOSSLESS);
+
+        Random random = new Random(Long.getLong("seed", 1));
+        for (int step = 1; step <= 900; step++) {
+          Write write = new Write(random.nextInt(30), "v" + random.nextInt(5));
+          writes.add(write);
+          homes.keySet().removeIf(tag -> writes.get(tag).child() == write.child());
+          if (random.nextInt(4) == 0) {
+            database.execute("delete from items where id = " + write.child());
+          } else {
+            database.execute(
+                "insert into items values (%d, '%s', 't%d') on conflict (id) do update set video_id = '%2$s', tag = 't%3$d'"
+                    .formatted(write.child(), write.item(), step));
+            homes.put(step, write.item());
+          }
+          if (step % 400 == 300) {
+            connect.crash(name);
+          } else if (step % 110 == 0) {
+            rig.stop();
+            rig.start();
+          } else if (step % 50 == 25) {
+            expect(rig, homes);
+          }
+        }
+        expect(rig, homes);
+        assertThat(rig.letters("tags")).isEmpty();
+      } finally {
+        connect.remove(name);
+      }
+
+      reads.forEach((item, history) -> {
+        Map<Integer, Integer> newest = new HashMap<>();
+        List<Integer> before = List.of();
+        for (String shown : history) {
+          List<Integer> tags =
+              TAG.matcher(shown).results().map(tag -> Integer.valueOf(tag.group(1))).toList();
+          assertThat(tags).map(tag -> writes.get(tag).child()).doesNotHaveDuplicates();
+          for (int tag : tags) {
+            assertThat(writes.get(tag).item()).isEqualTo(item);
+            Integer last = newest.put(writes.get(tag).child(), tag);
+            assertThat(last == null || tag > last || before.contains(tag))
+                .as("%s shows t%d after %s", item, tag, before)
+                .isTrue();
+          }
+          before = tags;
+        }
+        assertThat(Set.copyOf(history)).hasSizeGreaterThan(10);
+      });
     }
   }
 

@@ -50,8 +50,8 @@ final class DebeziumTrial {
   private static final Pattern STAMP = Pattern.compile("'stamp':(\\d+)");
 
   private final RowHistories histories = new RowHistories();
-  private final JudgedReads searches = new JudgedReads(histories);
-  private final JudgedReads steps = new JudgedReads(histories);
+  private final JudgedReads searches;
+  private final JudgedReads steps;
   private final SplittableRandom random;
   private final RandomTables tables;
   private final Callable<CapturedDatabase> servers;
@@ -81,6 +81,8 @@ final class DebeziumTrial {
     this.namesLives = namesLives;
     this.servers = servers;
     this.closer = closer;
+    searches = new JudgedReads(histories, namesLives);
+    steps = new JudgedReads(histories, namesLives);
     random = new SplittableRandom(seed);
     tables = new RandomTables(seed, histories);
     broker = new KafkaBroker();
@@ -122,8 +124,10 @@ final class DebeziumTrial {
     }
     for (JudgedReads reads : List.of(searches, steps)) {
       System.out.println("Showed an earlier item's stats: " + reads.idsThatShowedOldStats());
-      // A row that waits for its life is pending, and so matches no state of its history.
-      assertThat(namesLives ? reads.idsThatShowedOldStats() : reads.wrongById().values()).isEmpty();
+      assertThat(reads.wrongById().values()).isEmpty();
+      if (namesLives) {
+        assertThat(reads.idsThatShowedOldStats()).isEmpty();
+      }
     }
     Rig.eventually(() -> {
       for (JsonNode source : http.get(0, "/v1/sources").require("list sources").path("sources")) {

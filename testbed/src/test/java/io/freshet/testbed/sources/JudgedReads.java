@@ -28,6 +28,7 @@ final class JudgedReads {
   private record RowKey(String table, String id) {}
 
   private final RowHistories histories;
+  private final boolean namesLives;
 
   /** The earliest state of each row that a read may still show. */
   private final Map<RowKey, Integer> reached = new HashMap<>();
@@ -36,7 +37,8 @@ final class JudgedReads {
   private final Map<String, String> firstWrongReads = new TreeMap<>();
   private final Set<String> showedOldStats = new TreeSet<>();
 
-  JudgedReads(RowHistories histories) {
+  JudgedReads(RowHistories histories, boolean namesLives) {
+    this.namesLives = namesLives;
     this.histories = histories;
   }
 
@@ -84,8 +86,16 @@ final class JudgedReads {
   }
 
   private boolean mayBeServed(String id, Map<String, Long> stamps) {
+    long life = bornOf(ITEMS, id, stamps).orElse(0L);
     for (String table : TABLES) {
-      int shown = next(table, id, state -> shows(stamps, table, state) && !hides(state));
+      int shown =
+          next(
+              table,
+              id,
+              state ->
+                  namesLives && state.isPresent() && state.get().born() != life
+                      ? !table.equals(ITEMS) && standsFor(stamps.get(table), state.get(), life)
+                      : shows(stamps, table, state) && !hides(state));
       if (shown < 0) {
         return false;
       }
@@ -94,14 +104,29 @@ final class JudgedReads {
     return true;
   }
 
+  /** A later item's row shows as pending. An earlier item's shows as none, unless it hides. */
+  private static boolean standsFor(Long stamp, State row, long life) {
+    return row.born() > life ? stamp != null && stamp == PENDING : stamp == null && !row.hides();
+  }
+
   private boolean mayBeAbsent(String id) {
     int deleted = next(ITEMS, id, Optional::isEmpty);
-    int hidden = next(VERDICTS, id, RowHistories::hides);
+    int hidden = next(VERDICTS, id, state -> hides(state) || mayWaitForItsLife(id, state));
     // If both can explain it, the read shows nothing about either.
     if ((deleted < 0) != (hidden < 0)) {
       reached.put(new RowKey(hidden < 0 ? ITEMS : VERDICTS, id), Math.max(deleted, hidden));
     }
     return deleted >= 0 || hidden >= 0;
+  }
+
+  /** Whether the row is of a later item than a read may still show. */
+  private boolean mayWaitForItsLife(String id, Optional<State> row) {
+    Optional<State> item =
+        histories.of(ITEMS, id).get(reached.getOrDefault(new RowKey(ITEMS, id), 0));
+    return namesLives
+        && row.isPresent()
+        && item.isPresent()
+        && row.get().born() > item.get().born();
   }
 
   /** The first such state that a read may still show, or -1. */
