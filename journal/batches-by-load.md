@@ -41,6 +41,9 @@ Against release 0.4.0, with all searches fetching, in three alternating pairs:
 
 The rates include the gains of ranking that came at the same time.
 
+On real columns of 7.1 million items, `2498d6c2` had both steps, and was offered 5,000 searches a second in one run each. With one shard it answered all, at a p99 of **344 ms** where 100 are allowed.
+With three it answered 3,768, beside a fifth of idle CPU. Query threads had 46 to 48% of a node's samples, HTTP 19% and the loop 13 to 16%.
+
 ## Smaller steps, none timed by itself
 
 - On eight cores, searches waited while no thread was half busy, probably since only two batches were under way. There is now one for each core.
