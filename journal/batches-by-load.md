@@ -51,6 +51,7 @@ With three it answered 3,768, beside a fifth of idle CPU. Query threads had 46 t
 - A cursor's hash and a search's size, 11% of the loop in a profile, are worked out on the HTTP thread.
 - A refusal took a stack trace in the JDK's wrapper, which was 4.5% of the HTTP thread in a mild overload.
 - A hub's tick is 2 ms for each node that it asks, and was 0.6, still between 10 and 25 ms. By arithmetic, eight shards then have three eighths fewer batches, and 3 ms more of mean wait.
+  In the last 4 s of `simulate --scenario overload --nodes 48 --seed 1`, calls and replies to replicas fell by a third, and the slowest search rose from 68 to 84 ms. Other changes came between the two builds.
 
 ## Threads that wait for the disk
 
