@@ -40,3 +40,16 @@ So all new texts are refused on newer nodes. The price: once every node is upgra
 `RollingUpgradeTest` edits four source files by pattern and compiles them into a second build. Whole copies of those files would go stale unnoticed, and a pattern that no longer matches fails the test.
 Its log entries and its call to the cut's keepers are unreadable to this build. The test took 124 s on a busy machine. With `ByLevel` changed to give the newest format always, it failed: an older node stopped itself.
 Its second index format differs only in its number. No real change of the index's files has gone through a level yet.
+
+## What a client notices
+
+A stopping node already finished its requests and handed over its leaderships, so that was measured and not changed. In `bench --scenario rolling-restart`, three nodes and the load shared four cores of a busy machine.
+They held 20,000 or 30,000 items and took 1,000 changes a second, while the Java client sent 100 searches and 25 writes a second. None of its requests failed in any run.
+
+| Load on the machine's 32 cores | Search p99, ms | Worst freshness, s | Verdict |
+|---|---|---|---|
+| 95 to 130 | 510 | 11.5, from a backlog before the first stop | Missed |
+| Rising to 200 | 8,487 | 58.6 | Missed, and 152 of the benchmark's own searches failed |
+| 45 to 80, with [the first searches mended](first-searches.md) | **71** | 0.4 | Met |
+
+Other programs used the same cores, which is the likely cause of the misses. The third run also had a later build, so it does not prove that.
