@@ -42,6 +42,9 @@ final class ShardAssembler {
 
   private static final int MAX_UNRELEASED_GENERATIONS = 16;
 
+  /** So many changes share a generation's fixed costs well, and take long to fetch and to send. */
+  private static final int CHANGES_WORTH_SENDING_AHEAD = 16_384;
+
   /** Without notices for this long, it stops as soon as it sees another assembler's work. */
   private static final Duration SILENCE = Duration.ofMillis(600);
 
@@ -65,6 +68,9 @@ final class ShardAssembler {
 
   /** Where the next shared generation starts. */
   private long front;
+
+/** Where the last one started. */
+private long frontBefore;
 
   /** The last front that enough replicas have applied, and when the wait for the rest ends. */
   private long applied = -1;
@@ -202,13 +208,21 @@ final class ShardAssembler {
     watchForStragglers();
     boolean awaitsTheRest = frontIsApplied && awaitsTheRest();
     release(awaitsTheRest ? front - 1 : Long.MAX_VALUE);
-    if (frontIsApplied && !awaitsTheRest) {
+    if ((frontIsApplied && !awaitsTheRest) || maySendAhead()) {
       closeGeneration();
     }
 
     for (IndexLinks index : indexes) {
       index.stream().forEach(link -> link.step(front, index.isBulkWork(link, front) ? pace : null));
     }
+  }
+
+  /** In a load one generation waits behind that being applied, so that no index stands idle. */
+  private boolean maySendAhead() {
+    return noticed - front >= CHANGES_WORTH_SENDING_AHEAD
+        && !releasesFail
+        && inEveryIndex(link -> link.follows(front) && link.hasApplied(frontBefore))
+        && links().allMatch(link -> !link.isPrompt(front) || link.hasApplied(frontBefore));
   }
 
   private void watchForStragglers() {
@@ -294,7 +308,8 @@ final class ShardAssembler {
         followers.forEach(link -> link.publish(generation));
       }
     }
-    front = reply.getThrough();
+    frontBefore = front;
+front = reply.getThrough();
     if (front == reply.getAsOf() && front > cut && !releasesFail) {
       unreleased.add(front);
     }

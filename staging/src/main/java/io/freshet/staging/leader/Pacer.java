@@ -15,6 +15,9 @@ final class Pacer {
   private static final int MIN_BULK_WINDOW = 384;
   private static final int MAX_BULK_WINDOW = 49_152;
 
+  /** With less, the log and the index of a first load often wait for each other. */
+  private static final int MAX_BULK_WINDOW_LONG_ALONE = 2 * MAX_BULK_WINDOW;
+
   /** A request in each tick. A job keeps this much unless changes are {@link #LATE}. */
   private static final int MODEST_BULK_WINDOW = 768;
 
@@ -66,6 +69,11 @@ final class Pacer {
    */
   static boolean admitsLive(long backlog, long lagNanos) {
     return backlog < LIVE_WINDOW && (backlog < SMALL_BACKLOG || lagNanos < MAX_LAG.toNanos());
+  }
+
+  /** The bulk rows that were taken only because no live write had come. They hold none back. */
+  long extraBulkRows() {
+    return Math.clamp(unreleasedBulkRows - MAX_BULK_WINDOW, 0, MAX_BULK_WINDOW_LONG_ALONE - MAX_BULK_WINDOW);
   }
 
   /** How many paced rows the next entry may take. */
@@ -139,7 +147,8 @@ final class Pacer {
     double headroom = (double) target / (double) lagNanos;
     double factor = Math.clamp(Math.sqrt(headroom), 0.6, wanted ? 1.15 : 1);
     int least = lagNanos > lateNanos() ? MIN_BULK_WINDOW : MODEST_BULK_WINDOW;
-    bulkWindow = Math.clamp(bulkWindow * factor, least, MAX_BULK_WINDOW);
+    int most = sinceLiveNanos < LONG_ALONE.toNanos() ? MAX_BULK_WINDOW : MAX_BULK_WINDOW_LONG_ALONE;
+bulkWindow = Math.clamp(bulkWindow * factor, least, most);
   }
 
   private long lateNanos() {

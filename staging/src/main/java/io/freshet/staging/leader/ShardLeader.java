@@ -315,7 +315,7 @@ public final class ShardLeader {
         lagNanos(),
         env.loop().nanoTime());
     boolean open =
-        Pacer.admitsLive(backlog, lagNanos())
+        Pacer.admitsLive(backlog - pacer.extraBulkRows(), lagNanos())
             && !rightOfWay.belongsToBan(env.loop().nanoTime())
             && !liveWindow.isShut(backlog, lagNanos())
             && !shard.isBehindOnWriteBack();
