@@ -24,7 +24,7 @@ Only dividing the index among the three gains more, and that needs shared ordina
 | **A filter of stored ids** spares the reads for new ones (`StoredIds`) | Those reads took 7 µs, and 33 µs with waiting tables. What is left of them was not timed apart |
 | **A word of up to 12 bytes lies in its slot** of the `Vocabulary` | Finding words: 2.4 to 1.3 µs in `bench-index`. Staging does the same again. A full vocabulary takes 3 to 6 MB more |
 | New items go to one structure after another, and their cells are decoded once | Records and fields: 16.7 to 13.9 µs in that pair. Code that had not changed was 2 to 12% cheaper too |
-| A vector is not compared with centres whose signs are far worse than the best | Placing: 3.3 to 1.9 µs. Recall was checked only by `VectorIndexTest` |
+| A vector is not compared with centres whose signs are far worse than the best | Placing: 3.3 to 1.9 µs. Recall@20 was 0.997 in 50 searches of 500,000 items |
 | Vectors are prefetched as they are written, and the log is sorted less often while they pour in | Under 1 µs. A search in a load may scan a third of the log unsorted, in place of a twelfth |
 | While overlays fill and hardly anything is replaced, 16 segments are merged at once | Not timed. `MergeChoiceTest` shows each document rewritten at most once. A search in a load may read ten more segments |
 
@@ -55,6 +55,10 @@ Both together, with 800,000 items, one run after the other:
 | Second | 15,571; 78 | 17,983; 78 | 1.22 to 1.40 |
 
 The machine grew quieter during these runs, which is why an item became so much cheaper. The price is that the first live write after a quiet time may wait behind twice as many bulk rows, within the same 1.2 s.
+
+A load of 500,000 items gained nothing: 12,571 and 11,254 against 12,726. Three seconds after it, nodes that had not rehearsed took live writes, searches and a bulk job.
+The worst freshness was 1.3 s before and 2.4 s after. A new job inherited the load's window, so a live write after a quiet time now resets an unused window. That gave 1.8 s.
+**These single runs do not show whether a cost remains.** Every check of the answers passed.
 
 ## Left
 

@@ -69,8 +69,8 @@ final class ShardAssembler {
   /** Where the next shared generation starts. */
   private long front;
 
-/** Where the last one started. */
-private long frontBefore;
+  /** Where the last one started. */
+  private long frontBefore;
 
   /** The last front that enough replicas have applied, and when the wait for the rest ends. */
   private long applied = -1;
@@ -309,7 +309,7 @@ private long frontBefore;
       }
     }
     frontBefore = front;
-front = reply.getThrough();
+    front = reply.getThrough();
     if (front == reply.getAsOf() && front > cut && !releasesFail) {
       unreleased.add(front);
     }

@@ -73,7 +73,8 @@ final class Pacer {
 
   /** The bulk rows that were taken only because no live write had come. They hold none back. */
   long extraBulkRows() {
-    return Math.clamp(unreleasedBulkRows - MAX_BULK_WINDOW, 0, MAX_BULK_WINDOW_LONG_ALONE - MAX_BULK_WINDOW);
+    return Math.clamp(
+        unreleasedBulkRows - MAX_BULK_WINDOW, 0, MAX_BULK_WINDOW_LONG_ALONE - MAX_BULK_WINDOW);
   }
 
   /** How many paced rows the next entry may take. */
@@ -105,6 +106,11 @@ final class Pacer {
   }
 
   void tookLive(long nowNanos) {
+    if (!isBesideLive(nowNanos)) {
+      // What a load earned alone must not go to the next job, which starts beside live writes.
+      bulkWindow =
+          Math.min(bulkWindow, unreleasedBulkRows == 0 ? MODEST_BULK_WINDOW : MAX_BULK_WINDOW);
+    }
     lastLiveNanos = nowNanos;
   }
 
@@ -148,7 +154,7 @@ final class Pacer {
     double factor = Math.clamp(Math.sqrt(headroom), 0.6, wanted ? 1.15 : 1);
     int least = lagNanos > lateNanos() ? MIN_BULK_WINDOW : MODEST_BULK_WINDOW;
     int most = sinceLiveNanos < LONG_ALONE.toNanos() ? MAX_BULK_WINDOW : MAX_BULK_WINDOW_LONG_ALONE;
-bulkWindow = Math.clamp(bulkWindow * factor, least, most);
+    bulkWindow = Math.clamp(bulkWindow * factor, least, most);
   }
 
   private long lateNanos() {

@@ -113,16 +113,16 @@ final class ReadAhead {
             last.needs.add(need);
           } else {
             lastNew = need.id();
-// A later write-back could make the filter unsure of it.
-rows.keepStored(lastNew, Row.EMPTY, rows.head());
+            // A later write-back could make the filter unsure of it.
+            rows.keepStored(lastNew, Row.EMPTY, rows.head());
           }
         }
       }
     }
     if (lastNew != null) {
-rows.shrinkTo(budgetBytes.getAsLong());
-}
-return List.copyOf(lacks.values());
+      rows.shrinkTo(budgetBytes.getAsLong());
+    }
+    return List.copyOf(lacks.values());
   }
 
   private boolean fill(List<Lack> lacks, long valueBytes) {
