@@ -44,10 +44,11 @@ record Merge(VectorStore.View source, List<Run> runs, long end, Column locations
     Clusters clusters;
     long trainedAt = end;
     long trainAt;
-    if (newest != null && (!takesLog() || end < newest.trainAt)) {
+    long replaced = takesLog() ? replacedInLog(kept) : 0;
+    if (newest != null && (!takesLog() || end < newest.trainAt + replaced)) {
       clusters = newest.clusters();
       trainedAt = newest.trainedAt;
-      trainAt = newest.trainAt;
+      trainAt = newest.trainAt + replaced;
     } else {
       int before = firstAddress();
       int count = before + kept.length;
@@ -75,6 +76,12 @@ record Merge(VectorStore.View source, List<Run> runs, long end, Column locations
     }
     IOUtils.fsync(requireNonNull(path.getParent()), /* isDir= */ true);
     return Optional.of(Run.open(path, source.runs()));
+  }
+
+  /** These never reach a cluster, so a few hot items do not have the clusters found anew. */
+  private long replacedInLog(int[] kept) {
+    int inRuns = source.inRuns();
+    return end - source.logStart() - Arrays.stream(kept).filter(at -> at >= inRuns).count();
   }
 
   private int firstAddress() {

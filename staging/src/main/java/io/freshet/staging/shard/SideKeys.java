@@ -182,9 +182,11 @@ final class SideKeys {
     emptyFrom
         .entrySet()
         .removeIf(list -> !outgoing.subMap(list.getValue(), list.getKey()).isEmpty());
-    outgoing = sortedMap();
-    readAhead = sortedMap();
-  }
+    if (!outgoing.isEmpty()) {
+outgoing = sortedMap();
+readAhead = sortedMap();
+}
+}
 
   private boolean tryToStore(List<KeyValueStore.Write> writes) {
     emptyFrom.clear();
