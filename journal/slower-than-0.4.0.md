@@ -21,3 +21,5 @@ Timed together at `41f2789e`, three nodes are slower than 0.4.0. **The cause is 
   Bulk rows were 40,100, 42,800 and 40,400 against 35,100, 46,500 and 75,800. So it should probably go again.
 - **More code to compile.** These runs end about 80 s after the nodes start. Runs of five minutes would tell that apart from a lasting cost.
 - **Work for each search:** request ids, signed traces, keys' limits, and packed postings, which cost CPU where everything is cached anyway.
+
+Later runs on a quiet machine cleared the young generation, and found the changes about level again: see [plain puts](plain-puts.md).

@@ -183,10 +183,10 @@ final class SideKeys {
         .entrySet()
         .removeIf(list -> !outgoing.subMap(list.getValue(), list.getKey()).isEmpty());
     if (!outgoing.isEmpty()) {
-outgoing = sortedMap();
-readAhead = sortedMap();
-}
-}
+      outgoing = sortedMap();
+      readAhead = sortedMap();
+    }
+  }
 
   private boolean tryToStore(List<KeyValueStore.Write> writes) {
     emptyFrom.clear();
