@@ -93,9 +93,9 @@ final class JudgedReads {
               table,
               id,
               state ->
-                  namesLives && state.isPresent() && state.get().born() != life
-                      ? !table.equals(ITEMS) && standsFor(stamps.get(table), state.get(), life)
-                      : shows(stamps, table, state) && !hides(state));
+                  (namesLives && state.isPresent() && state.get().born() != life)
+                      ? (!table.equals(ITEMS) && standsFor(stamps.get(table), state.get(), life))
+                      : (shows(stamps, table, state) && !hides(state)));
       if (shown < 0) {
         return false;
       }
@@ -106,7 +106,9 @@ final class JudgedReads {
 
   /** A later item's row shows as pending. An earlier item's shows as none, unless it hides. */
   private static boolean standsFor(Long stamp, State row, long life) {
-    return row.born() > life ? stamp != null && stamp == PENDING : stamp == null && !row.hides();
+    return row.born() > life
+        ? (stamp != null && stamp == PENDING)
+        : (stamp == null && !row.hides());
   }
 
   private boolean mayBeAbsent(String id) {
