@@ -56,7 +56,7 @@ final class NextRelease {
         ByteString plain = $1;
         return entry.getFormat() < VERSION ? plain : ByteString.copyFrom(new byte[1]).concat(plain);
         """);
-    replace(file, "LogEntry.parseFrom\\(encoded\\)", "LogEntry.parseFrom(unwrapped(encoded))");
+    replace(file, "entryOf\\(ByteString (\\w+)\\) \\{", "$0 $1 = unwrapped($1);");
     addMembers(
         file,
         READ_NEW_ENTRY,
