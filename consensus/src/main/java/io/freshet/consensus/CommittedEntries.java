@@ -20,6 +20,9 @@ final class CommittedEntries {
   /** Each holds what it has read until its turn. */
   static final int MOST_READ_AHEAD = 8;
 
+  /** A new leader reads for those that wait on its loop, which more than these would stall. */
+  private static final int MOST_WITHOUT_BACKLOG = 32;
+
   interface Applier {
     void apply(long index, ByteString entry);
   }
@@ -76,6 +79,10 @@ final class CommittedEntries {
 
   boolean isEmpty() {
     return waiting.isEmpty();
+  }
+
+  boolean isBacklog() {
+    return waiting.size() > MOST_WITHOUT_BACKLOG;
   }
 
   long bytes() {

@@ -41,6 +41,9 @@ final class RaftDriver {
     /** See {@link StateMachine#isFull}. */
     boolean isFull();
 
+    /** Whether so many committed entries wait to be applied that it should not take over. */
+    boolean hasBacklog();
+
     /** The leader or the members have changed. */
     void changed();
   }
@@ -81,7 +84,7 @@ final class RaftDriver {
             this::node,
             this::heapLog,
             overflow,
-            host::isFull);
+            host);
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)
@@ -325,6 +328,10 @@ final class RaftDriver {
   /** On a leader: whether a member has answered within the last timeout. */
   boolean isResponsive(Member member) {
     return member.equals(self) || transport.isReachable(member);
+  }
+
+  boolean reportsBacklog(Member member) {
+    return transport.reportsBacklog(member);
   }
 
   long matchIndex(Member member) {

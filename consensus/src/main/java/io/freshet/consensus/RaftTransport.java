@@ -15,8 +15,9 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +54,15 @@ final class RaftTransport implements Transport {
   private final Supplier<RaftNodeImpl> node;
   private final Supplier<HeapLog> heapLog;
   private final Overflow overflow;
-  private final BooleanSupplier machineIsFull;
+  private final RaftDriver.Host host;
 
   /** On a leader: the flow number of the last append to each follower that wants a reply. */
   private final Map<RaftEndpoint, Long> awaited = new HashMap<>();
 
   private final Map<RaftEndpoint, LastAppend> lastAppends = new HashMap<>();
+
+  /** On a leader: the followers whose last acceptance told of a backlog. */
+  private final Set<RaftEndpoint> withBacklog = new HashSet<>();
 
   private boolean beating;
   private int termOfStart;
@@ -76,7 +80,7 @@ final class RaftTransport implements Transport {
       Supplier<RaftNodeImpl> node,
       Supplier<HeapLog> heapLog,
       Overflow overflow,
-      BooleanSupplier machineIsFull) {
+      RaftDriver.Host host) {
     this.overflow = overflow;
     this.services = services;
     this.stored = stored;
@@ -84,7 +88,7 @@ final class RaftTransport implements Transport {
     this.storage = storage;
     this.node = node;
     this.heapLog = heapLog;
-    this.machineIsFull = machineIsFull;
+    this.host = host;
   }
 
   @Override
@@ -242,11 +246,23 @@ final class RaftTransport implements Transport {
               NodeId to = ((Member) target).node();
               if (message.hasAccepted() && message.getAccepted().getFlow() == 0) {
                 // The leader is not waiting for it, and learns only that this replica lives.
-                services.links().sendLater(to, message);
+                services.links().sendLater(to, withNewsOfBacklog(message));
               } else {
-                services.links().send(to, message);
+                services.links().send(to, withNewsOfBacklog(message));
               }
             });
+  }
+
+  /** Call it as the message leaves: the library replies before it hands the entries to the host. */
+  private GroupMessage withNewsOfBacklog(GroupMessage message) {
+    return message.hasAccepted() && host.hasBacklog()
+        ? message.toBuilder().setAccepted(message.getAccepted().toBuilder().setBacklog(true)).build()
+        : message;
+  }
+
+  /** On a leader: whether a member last said that many entries wait for its machine. */
+  boolean reportsBacklog(Member member) {
+    return withBacklog.contains(member);
   }
 
   @Override
@@ -282,6 +298,11 @@ final class RaftTransport implements Transport {
         if (follower != null) {
           follower.responseReceived(NO_FLOW, scheduler.millis() + GRACE_MILLIS);
         }
+        if (in.getAccepted().getBacklog()) {
+          withBacklog.add(sender);
+        } else if (in.hasAccepted()) {
+          withBacklog.remove(sender);
+        }
         if (!in.hasPong()) {
           raft.handle(RaftMessages.decode(sender, follower == null ? in : skipBack(follower, in)));
           if (in.getAccepted().getFlow() != 0) {
@@ -302,6 +323,12 @@ final class RaftTransport implements Transport {
           }
         });
         raft.handle(RaftMessages.decode(sender, in));
+      }
+      case TAKE_OVER -> {
+        // A backlog may have come since the leader chose. The handover then runs out of time.
+        if (!host.hasBacklog()) {
+          raft.handle(RaftMessages.decode(sender, in));
+        }
       }
       case KIND_NOT_SET -> {}
       default -> raft.handle(RaftMessages.decode(sender, in));
@@ -359,7 +386,7 @@ final class RaftTransport implements Transport {
   }
 
   private boolean isFull() {
-    return services.log().isFull() || machineIsFull.getAsBoolean();
+    return services.log().isFull() || host.isFull();
   }
 
   /** After a reply that only confirms a read, the library would wait for the next heartbeat. */
@@ -396,6 +423,7 @@ final class RaftTransport implements Transport {
     silentTicks++;
     RaftNodeImpl raft = node.get();
     awaited.keySet().retainAll(raft.state().remoteMembers());
+    withBacklog.retainAll(raft.state().remoteMembers());
     lastAppends.keySet().retainAll(raft.state().remoteMembers());
     for (RaftEndpoint member : raft.state().remoteMembers()) {
       FollowerState follower = follower(member);

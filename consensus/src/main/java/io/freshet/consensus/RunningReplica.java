@@ -148,6 +148,11 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   }
 
   @Override
+  public boolean hasBacklog() {
+    return committed.isBacklog();
+  }
+
+  @Override
   public void changed() {
     if (raft.isServing()) {
       committed.applyWhileRoom();
@@ -202,11 +207,12 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     return CompletableFuture.allOf(track(raft.transferLeadership(to), () -> true));
   }
 
-  /** The responsive voter with the longest log, among those that suit. */
+  /** The responsive voter with the longest log, among those that suit and have no backlog. */
   Optional<Member> successor(Predicate<NodeId> suits) {
     return raft.voters().stream()
         .filter(voter -> !voter.equals(raft.self()) && raft.isResponsive(voter))
         .filter(voter -> suits.test(voter.node()) && !services.links().isFull(voter.node()))
+        .filter(voter -> !raft.reportsBacklog(voter))
         .max(Comparator.comparingLong(raft::matchIndex));
   }
 

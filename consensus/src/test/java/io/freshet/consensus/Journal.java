@@ -33,6 +33,7 @@ final class Journal implements StateMachine<Journal.Position> {
   private int room = Integer.MAX_VALUE;
   private int mostUnwritten;
   private Runnable whenFull = () -> {};
+  private CompletableFuture<?> reading = completedFuture(true);
 
   Journal(KeyValueStore store, Consumer<Position> observer) {
     this.store = store;
@@ -55,6 +56,16 @@ final class Journal implements StateMachine<Journal.Position> {
               }
             });
     return this;
+  }
+
+  /** From now on, reading ahead lasts until this completes. */
+  void readUntil(CompletableFuture<?> done) {
+    reading = done;
+  }
+
+  @Override
+  public CompletableFuture<?> readAhead(ByteString entry) {
+    return reading;
   }
 
   int mostUnwritten() {
