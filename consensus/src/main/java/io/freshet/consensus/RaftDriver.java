@@ -77,14 +77,7 @@ final class RaftDriver {
     this.overflow = new Overflow(services, stored.name());
     this.transport =
         new RaftTransport(
-            services,
-            stored,
-            scheduler,
-            storage,
-            this::node,
-            this::heapLog,
-            overflow,
-            host);
+            services, stored, scheduler, storage, this::node, this::heapLog, overflow, host);
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)

@@ -256,7 +256,9 @@ final class RaftTransport implements Transport {
   /** Call it as the message leaves: the library replies before it hands the entries to the host. */
   private GroupMessage withNewsOfBacklog(GroupMessage message) {
     return message.hasAccepted() && host.hasBacklog()
-        ? message.toBuilder().setAccepted(message.getAccepted().toBuilder().setBacklog(true)).build()
+        ? message.toBuilder()
+            .setAccepted(message.getAccepted().toBuilder().setBacklog(true))
+            .build()
         : message;
   }
 
