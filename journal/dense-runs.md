@@ -104,3 +104,8 @@ The column also had 800 changes and 2,000 bulk rows a second, and the fleet 20,0
   Half of the ranking is vectors. A search's own costs, which are its connection, its read of the cut and its calls, now weigh more than its ranking.
 - The fleet used only 28 to 33 of its 48 cores, so its tail probably comes from single slow machines.
 - The longest pause of the collector on the column was 48 ms.
+
+## Does upkeep work on a full machine?
+
+A second index, a split and the filling of an emptied node have only been run on a large machine, where disk and page cache never run out. This takes two real columns side by side:
+one with the default three shards, and one with a single shard, as a fleet's machines have. Their profiles also show what a load and a search cost when pages are scarce.
