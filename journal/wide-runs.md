@@ -48,3 +48,7 @@ One run of `65fd0bef`, with 2 million items, 20,000 changes, 11,000 bulk rows an
 Of 510,000 searches, 198 were refused, some of them as the cut-off zone came back.
 
 After all 24 were killed and started again under that load, freshness was within 5 s again after 35 s, and every search took under 500 ms after 48 s. Meanwhile 119,000 searches were refused or failed, which is 40 seconds' worth. The fleet did not collapse.
+
+## What do relays and fewer rounds save?
+
+The relays have never run on real machines, and a shard's rounds have been cut by more than half only in the simulator. The targets for both are stated for at least 64 shards, so this takes 192 machines.
