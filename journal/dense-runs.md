@@ -109,3 +109,8 @@ The column also had 800 changes and 2,000 bulk rows a second, and the fleet 20,0
 
 A second index, a split and the filling of an emptied node have only been run on a large machine, where disk and page cache never run out. This takes two real columns side by side:
 one with the default three shards, and one with a single shard, as a fleet's machines have. Their profiles also show what a load and a search cost when pages are scarce.
+
+## Does the brief's size hold now?
+
+Loads and searches are cheaper again, and searches are kept compiled during a load. So the brief's size runs once more, with its import and with faults.
+Beside it, two columns show whether ranking's pages stay in memory better without the advice of random reads. Only a real machine's page cache can show that.
