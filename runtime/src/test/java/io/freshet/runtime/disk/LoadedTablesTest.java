@@ -123,7 +123,7 @@ class LoadedTablesTest {
   }
 
   @Test
-  @Timeout(120)
+  @Timeout(30) // After 40 s no table would wait anyway.
   void tablesDoNotWaitWhileTheStoreIsReadForEachKey() throws Exception {
     RocksStore store = stores.open(folder);
     for (int table = 0; table < 20; table++) {
@@ -132,7 +132,10 @@ class LoadedTablesTest {
       store.tables().planCompactions();
     }
     while (tableFiles().size() >= 20) {
-      Thread.sleep(20);
+      Thread.sleep(500);
+      // The inputs of a compaction that ends during a load are deleted only by the next flush.
+      store.write(put("z", "flushed"));
+      store.sync();
     }
   }
 
