@@ -96,6 +96,21 @@ class DetourTest {
   }
 
   @Test
+  void callsLeaveACarrierThatIsCutOffJustAsTheLinkHeals() {
+    world.network().block(a.id(), b.id());
+    world.await(call(Rpc.Detour.OPEN_CALLS));
+    world.network().heal();
+    carriers.forEach(carrier -> world.network().block(a.id(), carrier.id()));
+
+    var repeatable = call(Rpc.Detour.OPEN_CALLS);
+    var single = call(Rpc.Detour.NEW_CALLS);
+    world.runFor(Duration.ofSeconds(2));
+
+    assertThat(repeatable).isCompleted();
+    assertThat(single).isCompletedExceptionally();
+  }
+
+  @Test
   void aFrozenPeerCostsAFewPingsHoweverManyCallsWait() {
     b.pause();
     List<String> added = new ArrayList<>();

@@ -31,6 +31,9 @@ final class Detours {
     CompletableFuture<?> ping(NodeId peer, @Nullable NodeId carrier, Duration timeout);
 
     void carrierFound(NodeId peer, NodeId carrier);
+
+    /** Nobody watches the peer's carrier any more, so no call may still depend on it. */
+    void linkHealed(NodeId peer);
   }
 
   private final Loop loop;
@@ -72,6 +75,7 @@ final class Detours {
       way.owes = false;
       if (way.doubted) {
         way.forget();
+        pings.linkHealed(peer);
       }
     }
   }

@@ -33,7 +33,7 @@ final class PendingCalls {
       return carrier == null ? to : carrier;
     }
 
-    Call<R> through(NodeId node) {
+    Call<R> through(@Nullable NodeId node) {
       return new Call<>(to, node, request, lane, method, reply, timeout);
     }
 
@@ -100,6 +100,19 @@ final class PendingCalls {
       if (call.to().equals(peer) && call.method().detour() == Rpc.Detour.OPEN_CALLS) {
         entry.setValue(call.through(carrier));
         resend.accept(entry.getKey(), call);
+      }
+    }
+  }
+
+  /** Takes the peer's calls off their carriers, and shows each that may be sent again. */
+  void makeDirect(NodeId peer, BiConsumer<Long, Call<?>> resend) {
+    for (Map.Entry<Long, Call<?>> entry : calls.entrySet()) {
+      Call<?> call = entry.getValue();
+      if (call.to().equals(peer) && call.carrier() != null) {
+        entry.setValue(call.through(null));
+        if (call.method().detour() == Rpc.Detour.OPEN_CALLS) {
+          resend.accept(entry.getKey(), call);
+        }
       }
     }
   }

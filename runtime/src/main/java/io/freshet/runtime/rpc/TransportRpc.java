@@ -436,6 +436,17 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
     }
 
     @Override
+    public void linkHealed(NodeId peer) {
+      pending.makeDirect(
+          peer,
+          (id, call) ->
+              transmitOrDrop(
+                  new Path(peer, call.lane(), null),
+                  new Header(Kind.REQUEST, id, call.method().name()),
+                  call.request()));
+    }
+
+    @Override
     public void carrierFound(NodeId peer, NodeId carrier) {
       pending.reroute(
           peer,
