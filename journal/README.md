@@ -16,13 +16,17 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The figures of 0.2.0](figures-0.2.0.md) | What did that release measure, against OpenSearch and on 96 machines? The runs that today's are compared with. |
 | [Stalls](stalls.md) | Why is the rate within 1 s so far below the rate flat out? Seven causes, found by timing each stage. |
 | [Dense runs](dense-runs.md) | What limits a full machine of 8 GiB? Runs of one column on real machines. |
-| [Slower than 0.4.0](slower-than-0.4.0.md) | What did the new features cost the main job? Up to a fifth of its changes, for a cause that is not known. |
+| [Slower than 0.4.0](slower-than-0.4.0.md) | What did the new features cost the main job? Up to a fifth of its changes, since won back. |
+| [Many cores](many-cores.md) | What limits a large node? Its loop. Nothing of the mend is in the product yet. |
 | [Wide runs](wide-runs.md) | What do a search and a change cost on a fleet, before there is anything to rank? |
 | **Writes** | |
 | [Atomic writes](atomic-writes.md) | How do one transaction's changes to an item show together? |
 | [Child tables](child-tables.md) | How do many rows fill one group's lists? |
 | [Two hops](two-hops.md) | How does a network's ban reach its creators' videos? |
 | [First loads](first-loads.md) | What does a loaded item cost, and how would it be built once? |
+| [A load that rewrites less](loaded-tables.md) | How do new rows skip the memtable and most compactions? |
+| [Plain puts](plain-puts.md) | What bounds the write path? Total CPU for changes, and the pacer for bulk rows. |
+| [Rounds by need](rounds-by-need.md) | How does a thin stream of changes make fewer rounds on a fleet? |
 | [Erasure](erasure.md) | How do deleted values leave every file? |
 | [Write rules](write-rules-and-bulk-precedence.md) | Who wins between a file and a stream? Versions and fences decide, inside the state machine. |
 | [Withdrawals and corrections](write-rules.md) | How does an item come back without a delete being undone? What is inferred only withdraws, and a served version sits beside the source's. |
@@ -62,10 +66,17 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Copies from files](copies-from-files.md) | How does a new search copy start, and when is a stand-in worth it? From a crash image of a peer, and seldom. |
 | [Messages](messages.md) | What does a round cost between nodes? Four messages a commit, native TLS, and shared reads of the cut. |
 | [Dense restarts](dense-restarts.md) | What bounds the start of a full node? |
+| [Rolling upgrades](rolling-upgrades.md) | How do two releases run together, with a way back? |
+| [Detours](detours.md) | How does a call go round a cut link? In one place, by a race of two pings. |
+| [The first searches](first-searches.md) | Why were searches slow after a start or a load? |
+| [Backups as jobs](backup-jobs.md) | Who moves a backup's bytes, and what survives a crash? |
 | [No collapse](no-collapse.md) | Why did a restarted fleet bury itself? Admission at the hubs, and one budget for retries. |
 | **Reads** | |
 | [Who sees what](who-sees-what.md) | How do hidden items, bound keys and times of serving work? |
 | [A second stage and traces](second-stage-and-traces.md) | How are the best hits ranked again, and how is a search timed? |
+| [Sight under faults](sight-under-faults.md) | Do keys, times of serving and erasure hold while nodes fail? |
+| [Batches by load](batches-by-load.md) | How does a small cluster stop paying for each search's messages? |
+| [The cost of ranking](cost-of-ranking.md) | What do facets and vectors cost on a dense shard? |
 | [Monotonic reads](monotonic-reads.md) | How do reads never go back, with no token? Every query is answered at exactly the cut. |
 | [The cut](the-cut.md) | In the control log, or in leaderless registers? Both were built, and the registers won. |
 | [Replicas and hedging](choosing-replicas-and-hedging.md) | Is a silent node frozen or busy? A probe tells them apart. |
@@ -110,6 +121,9 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [A log's order](log-order.md) | How are Debezium's events ordered without a version? By staging, row by row. |
 | [A source's state](source-state.md) | How does each reply know what it may lack? Heartbeats keep a local table. |
 | [Real Debezium](real-debezium.md) | What does it really send, and which of its settings lose changes? |
+| [First reads](first-reads.md) | How is no item served before the rows that can hide it? |
+| [Late partitions](late-partitions.md) | When have all of a snapshot's rows come, and what cannot be known? |
+| [A broken table](postgres-broken-table.md) | How does one table's trouble leave the others alone? |
 | [One sweep](one-sweep.md) | How does a reload find what is gone, in one pass? It marks what it has seen in staging. |
 | [One table of conversions](one-table-of-conversions.md) | How does a column become a field, the same through every way in? |
 | [Places](places.md) | How does an event have one effect, however often it is read? Staging remembers where it stood in its stream. |

@@ -110,6 +110,27 @@ The column also had 800 changes and 2,000 bulk rows a second, and the fleet 20,0
 A second index, a split and the filling of an emptied node have only been run on a large machine, where disk and page cache never run out. This takes two real columns side by side:
 one with the default three shards, and one with a single shard, as a fleet's machines have. Their profiles also show what a load and a search cost when pages are scarce.
 
+With `b716ce15`, three shards loaded 9,928 items a second, and one shard 10,049. Each machine wrote 60 MB a second. The searches below ran beside 800 changes and 2,000 bulk rows a second. Every check of the answers passed.
+
+| Build, and when | Offered | Three shards: answered; search p99; freshness p99 | One shard |
+|---|---|---|---|
+| `b716ce15`, the 150 s after the load | 24 at a time | 1,786; 65 ms; 2.2 s | 1,506; 60 ms; 1.9 s |
+| Next | 24 at a time | 2,557; 27 ms; 136 ms | 2,123; 35 ms; 158 ms |
+| `2498d6c2`, in the third minute after a kill of all | 5,000 | 1,724; 682 ms; 1.4 s | 2,709; 744 ms; 576 ms |
+| Next, for 40 s | 5,000 | 3,768; 4.4 s; 378 ms | 5,012; 344 ms; 362 ms, but only 1,577 bulk rows |
+
+- **"24 at a time" never measured the capacity.** It left a third to a half of the CPU idle here, so the earlier figures of about 2,500 were probably too low as well.
+- After the kill, both columns were healthy in 47 s. Two minutes later the compiler still took 11 to 30% of a core.
+- Records held 1.7 GB of the page cache, as much as text. Of the page faults, 30% were a vector search reading records for exact distances, and 18% were fetches.
+
+| Upkeep, with `2498d6c2` | Took | Meanwhile |
+|---|---|---|
+| An emptied node, beside 1,500 searches a second | 250 s, and 315 s until it stayed up | Freshness p99 354 ms, and 318 of 600,000 searches refused. Once it was whole, it [stalled for 44 s](bugs/new-leader-stalls-on-backlog.md) |
+| A split of the single shard, beside 1,000 searches and no bulk rows | 400 s | Freshness p99 207 ms, and no search failed. The disks were short around its end, with 3 GB free |
+| A second index of three shards, beside the same | 27 minutes | **The scenario failed.** 36% of the searches were refused, and freshness p99 was 4.9 s, or 94 s at worst, since the probes' searches were refused too |
+
+During the second index the process grew to 4.5 GB, and each machine took 3,000 to 7,000 major faults a second. The new index's columns probably took the page cache that ranking needs.
+
 ## Does the brief's size hold now?
 
 Loads and searches are cheaper again, and searches are kept compiled during a load. So the brief's size runs once more, with its import and with faults.

@@ -15,6 +15,8 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | A stored padded id's takedown closes searches only at the next scan. That scan reads all of staging for each source, unpaced |
 | | In a compressed MySQL transaction, a change can pass for a copy if the one before it was never staged |
 | | In a random workload with placeholders and duplicates, 16 of 800 items were still wrong after two replays, each with a letter |
+| | A source may not be named as stale between a repeated snapshot's first and last row |
+| | With `tables`, a late row of an unlisted table is under no truncation's floor |
 | Reloads | A mark is a full change: about 23 µs of CPU a row, a notice in the feed, and a row in the next backup. A side key would avoid the last two |
 | | A sweep scans shards in turn, and one consumer reloads a topic. Nothing above a million rows was run |
 | | A backup does not hold a snapshot's markers, so a snapshot that was under way is not swept after a restore, and its gap stays |
@@ -33,14 +35,21 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | A change of configuration while an old model's values are cleared leaves the rest of them stored |
 | | Each shard makes 2.5 read barriers a second to prove that it is current. Their cost on a fleet is not measured |
 | | If a parent's shard changes its leader just after a slow fan-out, the delays of spreading and indexing can add up unmarked |
-| Storage | A second index, a split, a copy and a migration were run with 5 million items on a large machine, and not on a full small one |
+| Storage | A migration was run with 5 million items on a large machine, and not on a full small one |
+| | A member with much of its log to apply can still win an election, and then stalls |
+| | A load's tables go through no simulated crash. The larger bulk window and `LoadPractice` have no tests |
 | | The loop still reads some links, debts, writers' windows and dead letters itself |
 | Erasure | Once a tombstone's hiding group is cut, a source that sends the row again at the same version gets a conflict. The timer of 15 days has never fired in a test |
+| | A node that is killed between saving a map and deleting an index that it lost may keep that folder, unseen by erasure |
+| Backups | A job reads every manifest of its folder on the control leader. No job has run on many machines. Format 5 has no frozen fixture |
+| Upgrades | No real change of the index's files has gone through a level |
 | Keys | Scores use the rarity of words in all items, whatever a key's filter |
 | Children | The background audit once repaired an item's tags in `NormalisedSchemaTest`, and a restore once lost a second hop. Likely causes were mended, but neither was confirmed |
 | | `audit --sources` takes minutes on a small schema with children |
 | | `TermIndex.install` moves a whole merge on the writer, which probably caused a generation of 1.7 s |
 | Faults | On overloaded cores, `faults --fault freeze-connector` took 5.6 s for PostgreSQL's changes at `392c7bd6`, and failed. One run of a later build on quiet cores took 1.5 s. That does not show the cause |
+| | `kill-shard-leader` broke the 5 s twice on a busy machine, in [a build for many cores](many-cores.md) |
+| | In `crash-in-move`, an index is closed under running searches, which log an error |
 | Starts | A flood of searches on nodes that are still compiling took freshness to 1.2 to 1.6 s, where an earlier build had 0.8 s once |
 | Searches | A plain search costs about 20% more CPU since scoring changed, for a cause that was not found |
 | | Vectors without topics cost 28 times a word search. A first one-letter prefix with `search_in` takes 420 ms at 3 million items |
@@ -65,7 +74,9 @@ It followed an intended change of behaviour, and a model that did not write it f
 
 ## Checks that are looser than the promises
 
-- `DebeziumRandomTest` allows an old item's row on a new one unless lives are named, and with lives it does not check that no read goes back.
+- `DebeziumRandomTest` allows an old item's row on a new one unless lives are named.
+- `EarlierGateway` stands in for 0.3.0 with today's binary rows.
+- `BansTest` waits 3 s for handovers in one case, since a new leader forgets that its shard was late.
 - `ModelDatabaseTest` writes one more change before its last comparison after lost edits, a move or compaction, since changes may wait behind a snapshot.
 - Two cases of `RoomTest` now use atomic writes. Plain writes no longer keep a release together with its item's next row.
 - The simulator believes a refusal's own claim that its version was once answered `deleted`.

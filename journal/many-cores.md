@@ -36,5 +36,5 @@ With eight cores, 72 simulated seeds of `random`, `ambush` and `split` kept ever
 
 ## The planner
 
-Nodes report their cores. A copy's burden is `load / size + 1`, where size is a node's cores over the median. So equal machines are placed as before, and a small one still gets its first copy.
+This is built in `5850c8d7`, and is not in the product either: it came too late for the whole suite of tests. Nodes report their cores. A copy's burden is `load / size + 1`, where size is a node's cores over the median. So equal machines are placed as before, and a small one still gets its first copy.
 In the model, with 20 shards, machines of eight cores get 15 or 16 copies and those of two get 4 or 5. The number of shards still ignores cores.

@@ -4,13 +4,14 @@ What the models that worked on each area would do next, and the traps that they 
 
 | Area | Next | Traps |
 |---|---|---|
-| Wrong answers | The [open bugs](bugs/README.md). A floor for each truncated table in staging would close one for good. | A first read of a source is no gap, so its items must be held one by one. |
-| A dense column | A search's own costs (HTTP, the read of the cut, three calls) now outweigh its ranking. Vectors are half of the ranking. Ranking's files are 485 bytes an item, where 400 fit. Keep searches compiled during a load. | Hosts take up to a third of the CPU. `status` does not name a copy that is scanning. |
-| Room | A split needs half of its shard again. Staging is copied at 20 MB/s, key by key. Values are still stored twice a machine. | Erasure rewrites every index each 15 days, which was not tried on a full machine. |
-| First loads | [Build once and ship the files](first-loads.md), both the index and staging's tables. A restore is not yet a job of the cluster. | Each new rule for a put must be excluded in `FirstValues.standsAlone`. |
-| Searches | Run 64 shards on real machines, [with relays](wide-runs.md). Plan once, keep the cut as `long[]`, and mend vectors without topics. Compare with Solr. | Compare `RankedItem.key`, never the score. With `collapse`, a bar may come only from the collapsed merge. |
-| Changes | First find why this build is [slower than 0.4.0](slower-than-0.4.0.md). Flat out, the index's writer is a third, and followers' work a fifth. Then rounds on a fleet, many cores, and a typed protocol. | Text lies in three indexes, so go through `TextIndex.indexes()`. |
-| Overload and starts | Rolling upgrades. One mechanism for detours. A real fleet's restart under load. A new cluster's first searches wait 1.5 to 3 s, probably for the table of words. | `bench` keeps only 1,000 searches open. |
-| Sources | A broken mapping should stop only its table. Time the connectors with real staging, on several machines. Nodes should move a backup's bytes. | Only events for which `isPlain()` holds may be read on other nodes. |
-| The schema | A child's change should not rewrite its family. Keys, hidden items and erasure have not been through the history checker. Debezium's transactions are not atomic. | Whatever a node stores needs a step in `Purger`. |
-| The results page | At 7 million items it costs 3.3 to 3.9 times a plain search, where the target is 3. Over half is the facet of tags. | The ranking was chosen among about 100 settings on WANDS alone. |
+| Wrong answers | Two remain where Debezium's events cannot tell two histories apart: see the README. Ask Kafka Connect before an empty topic counts as read. A row in doubt could be pending. | Dropping a row in doubt makes reads go back. |
+| A dense column | Keep records out of the page cache: vector searches read them for exact distances. The first four minutes after a load or a start are still bad. | Measure with a fixed rate, and not with `--queries max`. Hosts take up to a third of the CPU. |
+| Room | A second index starves searches on a full machine. Values are still stored twice a machine. | Erasure rewrites every index each 15 days, which was not tried on a full machine. |
+| First loads | [Build once and ship the files](first-loads.md). A restore would use it at `PortionWriter.store`. | One machine that indexes for three [keeps most of its work](loaded-tables.md), so the work must be divided. |
+| Searches | Let fetches ride on the next batch. Mend first prefixes of one letter, words with a vector, and vectors without topics. Compare with Solr. | Compare `RankedItem.key`, never the score. With `collapse`, a bar may come only from the collapsed merge. |
+| Changes | [Total CPU bounds them](plain-puts.md): try a log of effects, and records of changed cells. Decide whether [fewer rounds](wide-runs.md) are worth their freshness. Compare with OpenSearch. | Text lies in three indexes, so go through `TextIndex.indexes()`. Each new rule for a put must be excluded in `PlainPuts`. |
+| Many cores | Merge the planner of `5850c8d7`, and time the workers of `9daa54e7`. | Give `bench` more `--viewers` and `--connections` on large nodes. |
+| Starts | Time a rolling restart on real machines. Nodes of one core miss their target. | `LoadPractice` reads the cut for each search, and has not run on 384 nodes. |
+| Sources | Time the connectors with real staging, on several machines. | Only events for which `isPlain()` holds may be read on other nodes. |
+| The schema | A child's change should not rewrite its family. Debezium's transactions are not atomic. | Whatever a node stores needs a step in `Purger`. |
+| The results page | `9c70871c` makes both pages cheaper, the plain one most, and is not merged or tested. | The ranking was chosen among about 100 settings on WANDS alone. |

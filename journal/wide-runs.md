@@ -52,3 +52,16 @@ After all 24 were killed and started again under that load, freshness was within
 ## What do relays and fewer rounds save?
 
 The relays have never run on real machines, and a shard's rounds have been cut by more than half only in the simulator. The targets for both are stated for at least 64 shards, so this takes 192 machines.
+
+One run of `eebf2f19`, with 3 million items and 40,000 changes a second. Every check of the answers passed, and no search failed after the warm-up. The latencies are the worse of two load machines.
+
+| Beside the changes | Freshness p99 | Search p99 | Cores busy of 384; of those, in the nodes | Messages a second |
+|---|---|---|---|---|
+| Nothing, and no probes | | | 38.4; 16.7 | 16,900 |
+| Nothing | 293 ms | | 40.3; 18.5 | 24,200 |
+| 5,000 searches that all fetch, in their second minute | 462 ms | 499 ms | 103.4; 68.5 | 89,100 |
+| The same, two minutes later | 327 ms | 155 ms | 96.4; 61.2 | 87,600 |
+
+So **a search cost 175 µs for each shard, where the target is 130,** and a change 1,010 µs, where it is 600. Over half of a change's cost is outside the nodes.
+Halving the rounds saved only a seventh, where we had estimated a third, and the freshness p99 rose from 164 to 293 ms. The two fleets differed in size and in their hosts, so **it is not clear that this trade pays.**
+The load took 111,000 items a second from two processes, which were probably its limit.

@@ -141,6 +141,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [as-new-revives-rows-deleted-later](as-new-revives-rows-deleted-later.md) | `replay --as-new` brought back rows that the source had deleted after their insert became a letter. |
 | 2 | [as-new-serves-old-row](as-new-serves-old-row.md) | `replay --as-new` served a row as it was before a takedown that the stream had already delivered. |
 | 2 | [audit-during-restore-lifts-takedown](audit-during-restore-lifts-takedown.md) | The background audit of a lookup ran while `restore` loaded, and its writes kept the backup's takedowns out for good. |
+| 2 | [audit-repair-tears-a-transaction](audit-repair-tears-a-transaction.md) | While the audit repaired an item's children, a child's delete could show before the rest of its transaction. |
 | 2 | [backup-of-half-restored-cluster](backup-of-half-restored-cluster.md) | `backup` succeeded on a cluster that a restore was still loading, and that point restored items without their takedowns. |
 | 2 | [base64-decimal-read-as-digits](base64-decimal-read-as-digits.md) | Without schemas, a negative decimal of Debezium's whose base64 was all digits was read as that number. |
 | 2 | [block-in-same-transaction](block-in-same-transaction.md) | Items and their region blocks committed in one transaction, yet the items were served without the blocks for a while. |
@@ -240,6 +241,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [kafka-json-numbers-changed](kafka-json-numbers-changed.md) | Numbers from Kafka passed through a double, so digits were lost, and `1e999` made replies that were not JSON. |
 | 2 | [kafka-sweep-skips-tombstones](kafka-sweep-skips-tombstones.md) | If compaction took the delete of a deleted item's approval, the sweep left it on the tombstone, and the id's next item was served as approved. |
 | 2 | [keeper-restart-stops-all-queries](keeper-restart-stops-all-queries.md) | After two keepers had restarted together, one shard without a leader stopped every query. |
+| 2 | [keys-now-follows-the-gateways-clock](keys-now-follows-the-gateways-clock.md) | In a key's filter, `now` was each gateway's own clock. A gateway that ran ahead showed embargoed items, and the next one hid them again. |
 | 2 | [known-bad-replica-answers](known-bad-replica-answers.md) | A search replica that the audit had found wrong went on answering until its turn, and an only copy was never repaired. |
 | 2 | [known-deleted-write-lands-on-new-item](known-deleted-write-lands-on-new-item.md) | A line that was answered `deleted` landed on the new item when a second copy of its request arrived. |
 | 2 | [known-wait-for-succeeds-without-linked-item](known-wait-for-succeeds-without-linked-item.md) | `wait_for` with a link write's token succeeded without the item, if its parent could not be read soon. |
@@ -343,6 +345,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [restore-opens-before-renamed-source](restore-opens-before-renamed-source.md) | A source that was renamed or added while `restore` waited was not waited for, so the cluster opened and served items that had been taken down since the backup. |
 | 2 | [restore-opens-before-required-group](restore-opens-before-required-group.md) | `restore` opened the cluster before a `required` derived group was made again, so it exited with 0 and the cluster answered without its items. |
 | 2 | [restore-opens-despite-missed-events](restore-opens-despite-missed-events.md) | If Kafka had dropped events since the backup, `restore` opened the cluster and exited 0 without a word, and items that those events had taken down or deleted were served again. |
+| 2 | [restore-refusal-outlasts-erasure](restore-refusal-outlasts-erasure.md) | The reason why a restore refused a line could quote a value. The job keeps its refusals in the control group, which erasure does not reach. |
 | 2 | [restore-rerun-revives-revoked-key](restore-rerun-revives-revoked-key.md) | A second `restore --keys`, as to open the cluster, brought back a key that the operator had just revoked in the restored cluster. |
 | 2 | [restore-serves-items-hidden-by-derived-group](restore-serves-items-hidden-by-derived-group.md) | After a restore, items that a derived group had hidden were served, while `restore` and `status --check` both exited 0. |
 | 2 | [restore-serves-takedowns-while-loading](restore-serves-takedowns-while-loading.md) | While `restore` loaded, and until its sources had caught up, the cluster was ready and served items that were taken down. Also found as `restore-serves-before-sources-catch-up`. |
@@ -449,6 +452,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [ban-unserved-age-hidden-by-other-group](ban-unserved-age-hidden-by-other-group.md) | If over 256 changes of one linked group had not spread, `status` did not count a later change of another linked group in that shard. |
 | 3 | [ban-waits-behind-parent-import](ban-waits-behind-parent-import.md) | A live ban waited for the fan-outs of a whole import of parents. |
 | 3 | [bulk-announcements-starve-live-lookups](bulk-announcements-starve-live-lookups.md) | A bulk job of announcements kept the items of live announcements hidden until its own lookups were done. |
+| 3 | [calls-stay-with-a-lost-carrier](calls-stay-with-a-lost-carrier.md) | If a cut link healed just as the link to its carrier was cut, a shard's changes took over 5 s. |
 | 3 | [candidate-applies-entries](candidate-applies-entries.md) | A replica that stood for election while a peer asked for a copy applied entries as a candidate, which stops a node that runs with assertions. |
 | 3 | [chunked-upload-counts-as-head](chunked-upload-counts-as-head.md) | The body of a chunked upload could be weighed as headers, so a small node closed most of the connections that had sent one. |
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
@@ -500,6 +504,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [losing-write-noticed-at-lower-version](losing-write-noticed-at-lower-version.md) | After a correction in bulk, a stream's write that lost to it gave a notice below the version that the feed had already named. |
 | 3 | [moving-letter-counted-as-none](moving-letter-counted-as-none.md) | While a dead letter of release 0.1.0 moved to staging, `status` could count none. |
 | 3 | [new-backup-command-fails-on-old-cluster](new-backup-command-fails-on-old-cluster.md) | Against a cluster that was not yet upgraded, each `freshet backup` after the first failed with `unknown parameter 'builds_on'`. |
+| 3 | [new-leader-stalls-on-backlog](new-leader-stalls-on-backlog.md) | A member that was handed the leadership before it had applied its log stalled its node, which was taken for dead. |
 | 3 | [next-index-table-scores-old-index](next-index-table-scores-old-index.md) | While queries switched to a rebuilt index, two nodes could score an item differently at one cut, with no `provisional_scores`. |
 | 3 | [old-backup-takedown-lifted-at-same-version](old-backup-takedown-lifted-at-same-version.md) | After a restore of a backup of 0.2.0 or earlier, a put with other content at a takedown's own version lifted it, where the first cluster had answered `conflict`. |
 | 3 | [old-manifest-stops-new-points](old-manifest-stops-new-points.md) | Damage to the only manifest of 0.2.0's point made the sound points in `format-4/` be refused too. |
