@@ -102,7 +102,7 @@ final class ReadAhead {
     Map<ItemId, Lack> lacks = new LinkedHashMap<>();
     Lack last = null;
     for (List<Need> some : Lists.partition(needs, Rows.WARMED_AT_ONCE)) {
-      rows.warm(some, Need::id);
+      rows.warmFor(some);
       for (Need need : some) {
         if (last != null && last.lacksRow && last.id.equals(need.id())) {
           last.needs.add(need);
