@@ -41,6 +41,7 @@ final class ShardAssembler {
   private static final Duration WAIT_FOR_THE_REST = Duration.ofMillis(50);
 
   private static final int MAX_UNRELEASED_GENERATIONS = 16;
+  private static final long WORTH = Long.getLong("worth", Long.MAX_VALUE);
 
   /** Without notices for this long, it stops as soon as it sees another assembler's work. */
   private static final Duration SILENCE = Duration.ofMillis(600);
@@ -259,7 +260,7 @@ final class ShardAssembler {
       return;
     }
     long now = env.loop().nanoTime();
-    long due = generations.dueNanos();
+    long due = noticed - front >= WORTH ? now : generations.dueNanos();
     if (due - now > 0) {
       wakeAt(due);
       return;

@@ -59,6 +59,7 @@ final class BulkRate {
       growth = MOST_GROWTH;
     } else if (searchesWait) {
       double cut = searchesWaited ? CUT : FIRST_CUT;
+      System.out.println("RATECUT " + System.currentTimeMillis() / 1000);
       rowsASecond = Math.max(LEAST_ROWS_A_SECOND, Math.min(rowsASecond, taken) * cut);
       growth = 1;
     } else if (rowsASecond > UNUSED * Math.max(taken, LEAST_ROWS_A_SECOND)) {
