@@ -14,7 +14,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.staging.earlier.LinesBeforeCreations;
 import io.freshet.staging.rules.Edition;
-import io.freshet.staging.rules.FirstValues;
+import io.freshet.staging.rules.PlainPuts;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;
@@ -49,7 +49,7 @@ final class BatchApplier {
   private final long now;
   private final LinesBeforeCreations named;
   private final @Nullable KnownFields[] knownToSender;
-  private @Nullable FirstValues firstValues;
+  private @Nullable PlainPuts plainPuts;
   private boolean isCut;
 
   BatchApplier(
@@ -86,7 +86,7 @@ final class BatchApplier {
     }
   }
 
-  /** Applies one change, or several that give its item first values, and says how many. */
+  /** Applies one change, or several plain puts of one item, and says how many. */
   private int applyNext(List<Change> changes, int first, Consumer<Decision> answers) {
     if (isCut) {
       answers.accept(Rewrites.CUT);
@@ -94,35 +94,39 @@ final class BatchApplier {
     }
     Change change = changes.get(first);
     Rows.Held held = shard.rows.get(change.id());
-    boolean isAlone = first + 1 == changes.size() || !changes.get(first + 1).id().equals(held.id);
-    List<Cell> cells = isAlone ? List.of() : firstValuesAmong(changes, first, held);
-    if (cells.isEmpty()) {
+    Cell cell = plainCell(change, held, 0);
+    if (cell == null) {
       answers.accept(apply(change, held, true));
       return 1;
     }
-    shard.keepFirstValues(held, cells, now);
-    cells.forEach(cell -> answers.accept(Decision.unchanged(Outcome.APPLIED, cell.version())));
+    boolean isAlone = first + 1 == changes.size() || !changes.get(first + 1).id().equals(held.id);
+    List<Cell> cells = isAlone ? List.of(cell) : withPlainCellsAfter(cell, changes, first, held);
+    shard.keepPlain(held, cells, now);
+    for (int i = 0; i < cells.size(); i++) {
+      answers.accept(Decision.unchanged(Outcome.APPLIED, cells.get(i).version()));
+    }
     return cells.size();
   }
 
-  private List<Cell> firstValuesAmong(List<Change> changes, int first, Rows.Held held) {
-    if (firstValues == null) {
-      firstValues = new FirstValues(configuration(), batch.getBulk(), edition, this::knownToSender);
-    }
+  private List<Cell> withPlainCellsAfter(Cell ofFirst, List<Change> changes, int first, Rows.Held held) {
     List<Cell> cells = new ArrayList<>();
     BitSet groups = new BitSet();
-    for (int at = first; at < changes.size() && changes.get(at).id().equals(held.id); at++) {
-      Cell cell =
-          firstValues.addedBy(changes.get(at), held.row, shard.sequence() + 1 + cells.size());
-      if (cell == null
-          || groups.get(cell.group())
-          || requireNonNull(cell.fields()).bytes().length > Rows.ORDINARY_CHANGE_BYTES) {
-        break;
-      }
+    for (Cell cell = ofFirst; cell != null && !groups.get(cell.group()); ) {
       groups.set(cell.group());
       cells.add(cell);
+      int next = first + cells.size();
+      boolean goesOn = next < changes.size() && changes.get(next).id().equals(held.id);
+      cell = goesOn ? plainCell(changes.get(next), held, cells.size()) : null;
     }
     return cells;
+  }
+
+  private @Nullable Cell plainCell(Change change, Rows.Held held, int cellsBefore) {
+    if (plainPuts == null) {
+      plainPuts = new PlainPuts(configuration(), batch.getBulk(), edition, this::knownToSender);
+    }
+    Cell cell = plainPuts.setBy(change, held.row, shard.sequence() + 1 + cellsBefore);
+    return cell != null && requireNonNull(cell.fields()).bytes().length <= Rows.ORDINARY_CHANGE_BYTES ? cell : null;
   }
 
   private @Nullable KnownFields knownToSender(int group) {

@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import io.freshet.model.Cell;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -91,9 +92,9 @@ final class BatchNeeds {
 
   private Need needOf(Change change) {
     return switch (change) {
-      // Only a resend is compared with the stored value.
+      // Only a resend is compared with the stored value, and a small one is in its row.
       case Change.Put put when !inputs.get(put.group()) ->
-          new Need(put.id(), put.group(), put.version());
+          put.fields().bytes().length <= Cell.MAX_INLINE_BYTES ? Need.row(put.id()) : new Need(put.id(), put.group(), put.version());
       case Change.Rederive _ -> Need.wholeRow(change.id());
       case Change _ when change.deletes() && !shard.linkedGroups().isEmpty() ->
           Need.wholeRow(change.id());

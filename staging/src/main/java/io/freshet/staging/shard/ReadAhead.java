@@ -103,7 +103,7 @@ final class ReadAhead {
     Lack last = null;
     ItemId lastNew = null;
     for (List<Need> some : Lists.partition(needs, Rows.WARMED_AT_ONCE)) {
-      rows.warm(some, Need::id);
+      rows.warmFor(some);
       for (Need need : some) {
         if (last != null && last.lacksRow && last.id.equals(need.id())) {
           last.needs.add(need);

@@ -94,6 +94,11 @@ final class RowCache {
     return place;
   }
 
+  /** It goes by the hash alone, and so is wrong for at most one absent id in some thousands. */
+  boolean seemsToHold(ItemId id) {
+    return positions.find(id.hash()) != ABSENT;
+  }
+
   Row row(int place) {
     byte[] page = pageOf(place);
     int slot = slotOf(place);
@@ -103,13 +108,19 @@ final class RowCache {
 
   /** Looks rows up in tight loops ahead of their use, so that their cache misses overlap. */
   void warm(int[] hashes) {
+    warm(hashes, hashes.length);
+  }
+
+  /** The same for so many of the first. Of the others it only finds the places. */
+  void warm(int[] hashes, int rows) {
     int[] places = new int[hashes.length];
     for (int i = 0; i < hashes.length; i++) {
       places[i] = positions.find(hashes[i]);
     }
     int sum = 0;
-    for (int place : places) {
-      if (place != ABSENT) {
+    for (int i = 0; i < rows; i++) {
+int place = places[i];
+if (place != ABSENT) {
         byte[] page = pageOf(place);
         int end = Math.min(page.length, slotOf(place) + USUAL_SLOT_BYTES);
         for (int at = slotOf(place); at < end; at += CACHE_LINE) {

@@ -154,9 +154,12 @@ public final class Rows {
 
   /** Whether any of it would have to be read. */
   boolean lacks(Need need) {
+    if (!looksAtRow(need)) {
+      return !cache.seemsToHold(need.id());
+    }
     int place = cache.find(need.id());
-    if (place == RowCache.ABSENT || need.isRowAlone() || log.tail() == 0) {
-      return place == RowCache.ABSENT;
+    if (place == RowCache.ABSENT) {
+      return true;
     }
     for (Cell cell : need.leftOutOf(cache.row(place))) {
       if (cell.changedAt() <= log.tail() && values.get(cell) == null) {
@@ -164,6 +167,21 @@ public final class Rows {
       }
     }
     return false;
+  }
+
+  private boolean looksAtRow(Need need) {
+    return !need.isRowAlone() && log.tail() > 0;
+  }
+
+  /** Readies the processor's cache for {@link #lacks}. */
+  void warmFor(List<Need> needs) {
+    int[] hashes = new int[needs.size()];
+    int withRows = 0;
+    int others = hashes.length;
+    for (Need need : needs) {
+      hashes[looksAtRow(need) ? withRows++ : --others] = need.id().hash();
+    }
+    cache.warm(hashes, withRows);
   }
 
   long head() {
@@ -222,23 +240,32 @@ public final class Rows {
   }
 
   /**
-   * As {@link #set} for each of some new cells in turn, none above {@link #ORDINARY_CHANGE_BYTES}.
+   * As {@link #set} for each of some cells with values in turn, none above {@link #ORDINARY_CHANGE_BYTES}.
    * It returns the row.
    */
   Row add(Held before, List<Cell> cells, long nowNanos) {
-    List<Cell> stored = new ArrayList<>(cells.size());
     long previous = before.row.sequence();
-    for (Cell cell : cells) {
-      List<Cell> large = cell.carriesLargeValue() ? List.of(cell) : List.of();
-      Version version = requireNonNull(cell.version());
-      log.append(before.id.utf8(), previous, cell.group(), version, large, nowNanos);
-      previous = cell.changedAt();
-      stored.add(large.isEmpty() ? cell : cell.withFields(null));
+    Row row;
+    if (cells.size() == 1) {
+      row = before.row.with(logged(before.id, previous, cells.getFirst(), nowNanos));
+    } else {
+      List<Cell> stored = new ArrayList<>(cells.size());
+      for (Cell cell : cells) {
+        stored.add(logged(before.id, previous, cell, nowNanos));
+        previous = cell.changedAt();
+      }
+      stored.sort(Comparator.comparingInt(Cell::group));
+      row = before.row.withAll(stored);
     }
-    stored.sort(Comparator.comparingInt(Cell::group));
-    Row row = before.row.withAll(stored);
     replace(before, row);
     return row;
+  }
+
+  /** Returns the cell as its row holds it. */
+  private Cell logged(ItemId id, long previous, Cell cell, long nowNanos) {
+    List<Cell> large = cell.carriesLargeValue() ? List.of(cell) : List.of();
+    log.append(id.utf8(), previous, cell.group(), requireNonNull(cell.version()), large, nowNanos);
+    return large.isEmpty() ? cell : cell.withFields(null);
   }
 
   private void replace(Held before, Row row) {

@@ -21,7 +21,7 @@ import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Edition;
-import io.freshet.staging.rules.FirstValues;
+import io.freshet.staging.rules.PlainPuts;
 import io.freshet.staging.rules.ParentChange;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.WriteRules;
@@ -475,8 +475,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
   }
 
-  /** Stores what {@link FirstValues} has found. Such cells make no debt, no link and no item. */
-  void keepFirstValues(Rows.Held held, List<Cell> cells, long now) {
+  /** Stores what {@link PlainPuts} has found. Such cells make no debt, no link and no item. */
+  void keepPlain(Rows.Held held, List<Cell> cells, long now) {
+    for (int i = 0; i < cells.size(); i++) {
+      indexValue(held.id, held.row.cell(cells.get(i).group()), cells.get(i));
+    }
     livingRows += LivingRows.added(held.id, held.row, rows.add(held, cells, now));
   }
 
@@ -561,12 +564,16 @@ public final class Shard implements StateMachine<List<ByteString>> {
         debts.updateParent(id, is, now);
       }
     }
-    oversized.note(id, is);
-    if (isLarge(was) && !isLarge(is)) {
-      sideKeys.remove(RowKeys.largeValue(id, group));
-    }
+    indexValue(id, was, is);
     if (group == current.owner()) {
       items += (makesAnItem(is) ? 1 : 0) - (makesAnItem(was) ? 1 : 0);
+    }
+  }
+
+  private void indexValue(ItemId id, Cell was, Cell is) {
+    oversized.note(id, is);
+    if (isLarge(was) && !isLarge(is)) {
+      sideKeys.remove(RowKeys.largeValue(id, is.group()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import io.freshet.staging.wire.Atomicity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -11,7 +12,7 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.Edition;
-import io.freshet.staging.rules.FirstValues;
+import io.freshet.staging.rules.PlainPuts;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.LogEntry;
@@ -23,8 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A change that is alone in its batch always meets the rules, so that shard is the model. */
-class FirstValuesTest {
+/** An atomic batch of one change always meets the rules, so that shard is the model. */
+class PlainPutsTest {
   private static final String PLAIN_GROUPS =
       """
         tags: {fields: {first: keyword, second: keyword}}
@@ -47,11 +48,10 @@ class FirstValuesTest {
     RandomLog log = new RandomLog(seed, together.shard, PLAIN_GROUPS);
     for (int step = 0; step < 600; step++) {
       LogEntry other = log.next();
-      together.apply(ShardFormat.VERSION, other.toBuilder());
-      oneByOne.apply(ShardFormat.VERSION, other.toBuilder());
+      assertThat(together.apply(ShardFormat.VERSION, other.toBuilder())).isEqualTo(applyByTheRules(other.toBuilder()));
       // Some ids are new, and the others have whatever the random log has left.
       ItemId id = ItemId.of(random.nextBoolean() ? "new-" + step : "item-" + (step / 60 + 2));
-      if (id.toString().startsWith("new") || random.nextInt(10) == 0) {
+      if (id.toString().startsWith("new") || random.nextInt(2) == 0) {
         compare(puts(id, random), random);
       }
     }
@@ -75,15 +75,20 @@ class FirstValuesTest {
               creator: {link: credit.creator_id, fields: {name: keyword}}
             """
                 + PLAIN_GROUPS);
-    FirstValues values = new FirstValues(configuration, true, Edition.CURRENT, _ -> null);
+    PlainPuts values = new PlainPuts(configuration, true, Edition.CURRENT, _ -> null);
 
     assertThat(configuration.groups())
         .filteredOn(group -> {
           Change put = new Change.Put(ItemId.of("a"), group.id(), Version.of(1), Fields.of("a"));
-          return values.addedBy(put, Row.EMPTY, 1) != null;
+          return values.setBy(put, Row.EMPTY, 1) != null;
         })
         .extracting(GroupSpec::name)
         .containsExactly("tags", "rights");
+  }
+
+  private List<ByteString> applyByTheRules(LogEntry.Builder entry) {
+    entry.getBatchesBuilderList().forEach(batch -> batch.setAtomicity(Atomicity.ALL_OR_NONE));
+    return oneByOne.apply(ShardFormat.VERSION, entry);
   }
 
   private List<Change> puts(ItemId id, Random random) {
@@ -91,11 +96,9 @@ class FirstValuesTest {
     List<Change> puts = new ArrayList<>();
     for (int left = 2 + random.nextInt(8); left > 0; left--) {
       String text = TEXTS.get(random.nextInt(TEXTS.size()));
-      puts.add(
-          new Change.Put(
-              id,
-              groups.get(random.nextInt(groups.size())).id(),
-              Version.of(1 + random.nextInt(3)),
+      int group = groups.get(random.nextInt(groups.size())).id();
+      Version latest = together.shard.rows().get(id).row.cell(group).latest();
+      puts.add(new Change.Put(id, group, Version.of(Math.max(0, (latest == null ? 1 : latest.part(0)) + random.nextInt(-1, 3))),
               random.nextBoolean() ? Fields.of(text) : Fields.of(text, "parent-1")));
     }
     return puts;
@@ -115,7 +118,7 @@ class FirstValuesTest {
     long before = together.shard.sequence();
 
     assertThat(ByteString.copyFrom(together.apply(ShardFormat.VERSION, whole)))
-        .isEqualTo(ByteString.copyFrom(oneByOne.apply(ShardFormat.VERSION, singles)));
+        .isEqualTo(ByteString.copyFrom(applyByTheRules(singles)));
     ItemId id = puts.getFirst().id();
     assertThat(stateOf(together.shard, id, before)).isEqualTo(stateOf(oneByOne.shard, id, before));
   }
