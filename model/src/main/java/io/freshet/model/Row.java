@@ -173,18 +173,23 @@ public final class Row {
    */
   public long writeSome(IntPredicate groups, ByteWriter out) {
     Cursor at = new Cursor();
-    out.raw(bytes, 0, at.end);
     long present = 0;
+    // Neighbouring cells are copied together.
+    int uncopied = 0;
     while (at.next()) {
       present |= at.group < Long.SIZE ? 1L << at.group : 0;
-      if (groups.test(at.group)) {
-        if (at.hasLargeValue()) {
-          at.writeWithoutValue(out);
-        } else {
-          out.raw(bytes, at.start, at.end);
+      boolean isWanted = groups.test(at.group);
+      if (!isWanted || at.hasLargeValue()) {
+        if (uncopied < at.start) {
+          out.raw(bytes, uncopied, at.start);
         }
+        if (isWanted) {
+          at.writeWithoutValue(out);
+        }
+        uncopied = at.end;
       }
     }
+    out.raw(bytes, uncopied, bytes.length);
     return present;
   }
 

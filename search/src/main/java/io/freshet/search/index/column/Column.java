@@ -86,11 +86,16 @@ public final class Column {
     return pagesWithValues == 0;
   }
 
-  public void set(int ordinal, long value) {
-    long old = isEmpty() ? 0 : get(ordinal);
-    if (old == value) {
-      return;
+  /** Returns the value that it had. */
+  public long set(int ordinal, long value) {
+    long old = isEmpty() ? 0 : Page.get(pageOf(pages, ordinal), ordinal & PAGE_MASK);
+    if (old != value) {
+      change(ordinal, old, value);
     }
+    return old;
+  }
+
+  private void change(int ordinal, long old, long value) {
     owner.remember(id, ordinal, old);
     owner.changed.add(id, ordinal, value);
     if (watch != null) {

@@ -18,7 +18,7 @@ record Region(long address, long bytes) {
   private static final int PRIVATE_AND_ANONYMOUS = Constants.MAC_OS_X ? 0x1002 : 0x22;
   private static final int FIXED = 0x10;
   private static final int MADV_HUGEPAGE = 14;
-  private static final long LEAST_FOR_HUGE_PAGES = 8 << 20;
+  private static final long LEAST_FOR_HUGE_PAGES = 2 << 20;
 
   private static final MethodHandle MMAP =
       find("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);

@@ -188,11 +188,10 @@ final class RecordLog implements Closeable {
   }
 
   private void point(int slot, int ordinal, long address) {
-    long old = addresses[slot].get(ordinal);
-    if (old != 0) {
-      recentFile(old).liveBytes -= length(old);
-    }
-    addresses[slot].set(ordinal, address);
+    long old = addresses[slot].set(ordinal, address);
+if (old != 0) {
+recentFile(old).liveBytes -= length(old);
+}
   }
 
   private LogFile fileWithRoomFor(int length) throws IOException {
