@@ -118,8 +118,9 @@ public record Lineage(
     return !ended.isEmpty() && ended.stream().anyMatch(LastWrite::hides);
   }
 
+  @SuppressWarnings("ReferenceEquality") // Only a short cut.
   public boolean isEmpty() {
-    return flags() == 0;
+    return this == NONE || flags() == 0;
   }
 
   public boolean isLogged() {

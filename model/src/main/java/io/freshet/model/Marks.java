@@ -174,13 +174,14 @@ public record Marks(
             .withReplaced(replaced);
   }
 
+  @SuppressWarnings("ReferenceEquality") // Only a short cut.
   public boolean isEmpty() {
-    return flags() == 0;
+    return this == NONE || flags() == 0;
   }
 
   /** Whether it has none but those that puts and bulk rows of rising versions leave. */
   public boolean arePlain() {
-    return (flags() & ~(HAS_STREAMED | HAS_WIDTH | HAS_GAPS)) == 0;
+    return isEmpty() || (flags() & ~(HAS_STREAMED | HAS_WIDTH | HAS_GAPS)) == 0;
   }
 
   private int flags() {

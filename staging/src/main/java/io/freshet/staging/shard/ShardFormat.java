@@ -1,5 +1,7 @@
 package io.freshet.staging.shard;
 
+import java.io.IOException;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.runtime.level.ByLevel;
@@ -54,10 +56,12 @@ public final class ShardFormat {
 
   static LogEntry entryOf(ByteString encoded) {
     try {
-      LogEntry entry = LogEntry.parseFrom(encoded);
+      CodedInputStream in = encoded.newCodedInput();
+      in.enableAliasing(true);
+      LogEntry entry = LogEntry.parseFrom(in);
       requireKnown(entry.getFormat());
       return entry;
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }

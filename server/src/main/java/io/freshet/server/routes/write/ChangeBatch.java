@@ -235,10 +235,7 @@ final class ChangeBatch implements BulkTurns.Rows {
   /** Once memory runs out, all later lines are throttled, so one item's changes stay in order. */
   private void accept(byte[] chunk) {
     bytesRead += chunk.length;
-    int ended = 0;
-    for (byte each : chunk) {
-      ended += each == '\n' ? 1 : 0;
-    }
+    int ended = LineSplitter.lineFeedsIn(chunk);
     outOfRoom =
         outOfRoom || !tryHold((long) chunk.length * HEAP_PER_BYTE + (long) ended * HEAP_PER_LINE);
     splitter.accept(chunk);

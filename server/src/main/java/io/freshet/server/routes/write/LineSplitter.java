@@ -1,5 +1,7 @@
 package io.freshet.server.routes.write;
 
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import java.io.ByteArrayOutputStream;
 
 /** Cuts a stream of chunks into lines. Only a line that spans two chunks is copied. */
@@ -16,18 +18,31 @@ final class LineSplitter {
     this.receiver = receiver;
   }
 
+  static int lineFeedsIn(byte[] chunk) {
+    ByteBuf bytes = Unpooled.wrappedBuffer(chunk);
+    int count = 0;
+    for (int at = nextLineFeed(bytes, 0); at >= 0; at = nextLineFeed(bytes, at + 1)) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Netty looks at eight bytes at a time. */
+  private static int nextLineFeed(ByteBuf bytes, int from) {
+    return bytes.indexOf(from, bytes.capacity(), (byte) '\n');
+  }
+
   void accept(byte[] chunk) {
+    ByteBuf bytes = Unpooled.wrappedBuffer(chunk);
     int start = 0;
-    for (int at = 0; at < chunk.length; at++) {
-      if (chunk[at] == '\n') {
-        if (unfinished.size() == 0) {
-          receiver.line(chunk, start, at - start);
-        } else {
-          unfinished.write(chunk, start, at - start);
-          finish();
-        }
-        start = at + 1;
+    for (int at = nextLineFeed(bytes, 0); at >= 0; at = nextLineFeed(bytes, start)) {
+      if (unfinished.size() == 0) {
+        receiver.line(chunk, start, at - start);
+      } else {
+        unfinished.write(chunk, start, at - start);
+        finish();
       }
+      start = at + 1;
     }
     unfinished.write(chunk, start, chunk.length - start);
   }
