@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
- * Searches a node's own shards now and then while a long load fills them. A rehearsal on an empty
- * cluster never meets a large index, so the code for one would else be compiled under real
- * searches.
+ * Searches a node's own shards now and then while a long load fills them, and after any load while
+ * the node is idle. A rehearsal on an empty cluster never meets a large index, so the code for one
+ * would else be compiled under real searches.
  */
 final class LoadPractice {
   /** In the life of the process. The JVM compiles a method fully after about half as many calls. */
@@ -27,6 +27,8 @@ final class LoadPractice {
   /** A shorter load would notice the compiler's work. */
   private static final int LOOKS_OF_A_LONG_LOAD = 5;
 
+  private static final double IDLE_CORES = 0.4;
+
   private final Backend backend;
 
   LoadPractice(Backend backend) {
@@ -36,6 +38,8 @@ final class LoadPractice {
   void run() throws InterruptedException {
     long items = Long.MAX_VALUE;
     int growingLooks = 0;
+    boolean wasLoaded = false;
+    boolean isIdle = false;
     for (int searches = 0; searches < SEARCHES; ) {
       Optional<Integer> shard = ownShard();
       long before = items;
@@ -45,12 +49,16 @@ final class LoadPractice {
               .map(Staging.ShardStatus::items)
               .orElse(before);
       growingLooks = items - before >= LEAST_ITEMS_GAINED ? growingLooks + 1 : 0;
-      if (growingLooks < LOOKS_OF_A_LONG_LOAD) {
-        Thread.sleep(BETWEEN_LOOKS);
-      } else {
-        search(Sample.of(backend, shard.orElseThrow()));
+      wasLoaded |= growingLooks > 0;
+      long began = System.nanoTime();
+      long cpuBefore = Warming.cpuNanos();
+      if (shard.isPresent() && (growingLooks >= LOOKS_OF_A_LONG_LOAD || (wasLoaded && isIdle))) {
+        search(Sample.of(backend, shard.get()));
         searches += SEARCHES_A_SAMPLE;
+      } else {
+        Thread.sleep(BETWEEN_LOOKS);
       }
+      isIdle = Warming.cpuNanos() - cpuBefore < IDLE_CORES * (System.nanoTime() - began);
     }
   }
 

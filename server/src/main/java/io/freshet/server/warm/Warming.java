@@ -241,7 +241,7 @@ public final class Warming implements WarmUp, AutoCloseable {
             .map(shard -> shard.items() * map.shards().size());
   }
 
-  private static long cpuNanos() {
+  static long cpuNanos() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 
