@@ -537,6 +537,11 @@ public final class QueryCoordinator {
         Fence.NONE, limit, attempt -> wordErasure.dropUnusedWords(attempt, catchUp, moveCut));
   }
 
+  /** Sees to it that the next search by words need not wait for a count. */
+  public CompletableFuture<Boolean> prepareWordTable() {
+    return atCut(Fence.NONE, RequestParser.DEFAULT_TIMEOUT, statistics::prepare);
+  }
+
   /** Gives a cut that covers the fence. From then on, every query reflects the fence. */
   public CompletableFuture<Fence> await(Fence fence, Duration timeout) {
     return atCut(

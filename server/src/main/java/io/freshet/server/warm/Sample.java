@@ -1,5 +1,7 @@
 package io.freshet.server.warm;
 
+import io.freshet.staging.Staging;
+import io.freshet.server.routes.Backend;
 import io.freshet.model.Child;
 import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
@@ -16,6 +18,8 @@ import java.util.stream.Stream;
  * that none of them has gets {@link MadeUpValues}.
  */
 record Sample(Configuration configuration, List<Row> rows) {
+  private static final int ROWS = 400;
+
   /** Larger values would only slow a rehearsal down. */
   private static final int MAX_VALUE_BYTES = 32 << 10;
 
@@ -32,6 +36,22 @@ record Sample(Configuration configuration, List<Row> rows) {
         words: {derive: {from: [item.title], builtin: tokens}, fields: {words: keyword}}
         meaning: {fields: {vector: {type: vector, dimensions: 64}}}
       """;
+
+  /** It has no rows if the shard does not answer. It blocks. */
+  static Sample of(Backend backend, int shard) {
+    List<Row> rows =
+        backend
+            .staging()
+            .scan(shard, 0, null, ROWS)
+            .thenApply(Staging.Page::items)
+            .exceptionally(_ -> List.of())
+            .join()
+            .stream()
+            .map(Staging.Item::row)
+            .filter(row -> !row.isDeleted())
+            .toList();
+    return new Sample(backend.configuration(), rows);
+  }
 
   /** For a cluster that has no configuration yet. */
   static Sample usual() {

@@ -97,6 +97,10 @@ final class Understudy implements Closeable {
     return services;
   }
 
+  List<Backend> backends() {
+    return backends;
+  }
+
   Backend gateway() {
     return backends.getFirst();
   }

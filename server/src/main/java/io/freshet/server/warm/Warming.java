@@ -1,16 +1,16 @@
 package io.freshet.server.warm;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import com.google.common.collect.Comparators;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Role;
 import io.freshet.control.Warmth;
-import io.freshet.model.Row;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.WarmUp;
 import io.freshet.server.security.NodeCredentials;
-import io.freshet.staging.Staging;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -31,7 +31,6 @@ public final class Warming implements WarmUp, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Warming.class);
   private static final String STARTING =
       "this node is still starting; use another gateway, or try again";
-  private static final int SAMPLE_ROWS = 400;
   private static final long LEAST_FREE_BYTES = 2L << 30;
 
   private static final Duration CLEARING_UP = Duration.ofSeconds(5);
@@ -139,6 +138,9 @@ public final class Warming implements WarmUp, AutoCloseable {
     boolean whole;
     try {
       removeLeftovers(plan);
+      if (plan.longest().isPositive()) {
+        VectorDrill.run();
+      }
       whole = Connecting.await(backend);
       if (plan.longest().isPositive()) {
         enter.accept(Warmth.WARMING);
@@ -150,6 +152,22 @@ public final class Warming implements WarmUp, AutoCloseable {
     LOG.info(
         "This node takes requests now, {}",
         whole ? "and the cluster answers" : "although a part of the cluster does not answer");
+    if (plan.longest().isPositive()) {
+      stayWarm();
+    }
+  }
+
+  private void stayWarm() throws InterruptedException {
+    ExecutorService beside = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("freshet-practice").daemon().factory());
+    try {
+      var _ = beside.submit(() -> {
+        new LoadPractice(backend).run();
+        return true;
+      });
+      new WordTableKeeper(backend).run();
+    } finally {
+      beside.shutdownNow();
+    }
   }
 
   private static void removeLeftovers(Plan plan) {
@@ -230,18 +248,7 @@ public final class Warming implements WarmUp, AutoCloseable {
     if (map == null || map.configuration() == null || map.shards().isEmpty()) {
       return Sample.usual();
     }
-    List<Row> rows =
-        backend
-            .staging()
-            .scan(anyShard(map), 0, null, SAMPLE_ROWS)
-            .thenApply(Staging.Page::items)
-            .exceptionally(_ -> List.of())
-            .join()
-            .stream()
-            .map(Staging.Item::row)
-            .filter(row -> !row.isDeleted())
-            .toList();
-    return new Sample(map.configuration(), rows);
+    return Sample.of(backend, anyShard(map));
   }
 
   /** Nodes that start together ask different ones. */

@@ -1,5 +1,7 @@
 package io.freshet.server.warm;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -170,6 +172,31 @@ class WarmingTest {
       warming.start(new Warming.Plan(Duration.ZERO, files, null), published::add);
       assertThat(next()).isEqualTo(Warmth.READY);
       assertThat(files).doesNotExist();
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void wordsAreCountedBeforeAnybodySearches() throws Exception {
+    try (Understudy idle = Understudy.start(folder.resolve("idle"), CONFIGURATION, null);
+        StageDoor door = new StageDoor(idle.gateway(), null);
+        ExecutorService keepers = Executors.newCachedThreadPool()) {
+      awaitServing(idle.gateway());
+      door.post("/v1/changes", ITEM.formatted(1).getBytes(UTF_8));
+      assertThat(idle.gateway().metadata().count("word-tables/").get()).isZero();
+      for (Backend node : idle.backends()) {
+        var _ = keepers.submit(() -> {
+          new WordTableKeeper(node).run();
+          return true;
+        });
+      }
+      try {
+        while (idle.gateway().metadata().count("word-tables/").get() == 0) {
+          Thread.sleep(50);
+        }
+      } finally {
+        keepers.shutdownNow();
+      }
     }
   }
 

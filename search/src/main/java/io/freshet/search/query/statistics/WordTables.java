@@ -110,6 +110,11 @@ public final class WordTables {
         : completedFuture(search);
   }
 
+  /** Makes the cut's table if it is missing, and begins the next if that is due, as a search would. */
+  public CompletableFuture<Boolean> prepare(Attempt attempt) {
+    return at(attempt).thenApply(_ -> true);
+  }
+
   private CompletableFuture<Choice> at(Attempt attempt) {
     long age = attempt.cut().sum();
     boolean isDue = isNextDue(age, attempt.index());
