@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import io.freshet.runtime.Loan;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -22,6 +23,12 @@ final class CommittedEntries {
 
   interface Applier {
     void apply(long index, ByteString entry);
+
+    /** A worker has applied the entry. */
+    void applied(long index);
+
+    /** A worker has left the machine with half an entry. */
+    void failed(RuntimeException failure);
   }
 
   private static final class Waiting {
@@ -42,6 +49,9 @@ final class CommittedEntries {
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private long bytes;
 
+  /** Set while a worker applies the first entry, which still counts as waiting. */
+  private @Nullable Loan lent;
+
   CommittedEntries(Loop loop, StateMachine<?> machine, Applier applier) {
     this.machine = machine;
     this.loop = loop;
@@ -57,16 +67,31 @@ final class CommittedEntries {
 
   /** Applies as many as the machine has room for, at the price of reading on the loop. */
   void applyWhileRoom() {
-    while (!waiting.isEmpty() && !machine.isFull()) {
+    if (lent != null) {
+      lent.end();
+    }
+    while (lent == null && !waiting.isEmpty() && !machine.isFull()) {
       applyFirst();
     }
   }
 
   /** Applies those that have been read. Call it often, since room comes with no other event. */
   void applyWhileRead() {
-    while (!waiting.isEmpty() && !machine.isFull() && isFirstRead()) {
-      applyFirst();
+    while (lent == null && !waiting.isEmpty() && !machine.isFull()) {
+      Loan loan = machine.loan();
+      if (loan != null) {
+        lendFirst(loan);
+      } else if (isFirstRead()) {
+        applyFirst();
+      } else {
+        return;
+      }
     }
+  }
+
+  /** Whether a worker has the machine, so that asking it anything would wait. */
+  boolean isLent() {
+    return lent != null;
   }
 
   /** Completes once all that wait now are applied. */
@@ -82,11 +107,38 @@ final class CommittedEntries {
     return bytes;
   }
 
-  /** None of them will be applied. They are still in the log. */
+  /** None of them will count as applied. They are still in the log. */
   void drop() {
     UnavailableException stopped = new UnavailableException("the replica was stopped");
     waiting.forEach(entry -> loop.execute(() -> entry.applied.completeExceptionally(stopped)));
     waiting.clear();
+    if (lent != null) {
+      lent.end();
+    }
+  }
+
+  private void lendFirst(Loan loan) {
+    Waiting first = waiting.getFirst();
+    lent = loan;
+    loan.lend(
+        () -> {
+          var _ = machine.readAhead(first.entry);
+          var _ = machine.apply(first.index, first.entry);
+        },
+        failure -> {
+          lent = null;
+          applier.failed(failure);
+        },
+        () -> {
+          lent = null;
+          if (waiting.remove(first)) {
+            bytes -= first.entry.size();
+            applier.applied(first.index);
+            first.applied.complete(true);
+            // The machine's own tasks go first.
+            loop.execute(this::applyWhileRead);
+          }
+        });
   }
 
   private boolean isFirstRead() {

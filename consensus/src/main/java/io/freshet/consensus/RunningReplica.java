@@ -74,7 +74,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     this.onChange = onChange;
     this.machineIndex = machineIndex;
     this.machine = machine;
-    this.committed = new CommittedEntries(services.loop(), machine, this::applyWaiting);
+    this.committed = new CommittedEntries(services.loop(), machine, new WaitingApplier());
     this.changesWhenSynced = machine.costlyChanges();
     this.raft = new RaftDriver(services, stored, this);
   }
@@ -107,10 +107,34 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     }
   }
 
-  private void applyWaiting(long index, ByteString entry) {
-    applyNow(index, entry);
-    if (!halted && isServing()) {
-      onChange.run();
+  private final class WaitingApplier implements CommittedEntries.Applier {
+    @Override
+    public void apply(long index, ByteString entry) {
+      applyNow(index, entry);
+      tellIfServing();
+    }
+
+    @Override
+    public void applied(long index) {
+      machineIndex = index;
+      tellIfServing();
+    }
+
+    @Override
+    public void failed(RuntimeException failure) {
+      closeMachine();
+      if (!(failure instanceof StoreException ofStore)) {
+        services.loop().fail(failure);
+        throw failure;
+      } else if (!halted) {
+        onFailedApply.accept(ofStore);
+      }
+    }
+
+    private void tellIfServing() {
+      if (!halted && isServing()) {
+        onChange.run();
+      }
     }
   }
 
@@ -144,7 +168,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
 
   @Override
   public boolean isFull() {
-    return machine.isFull() || committed.bytes() > services.limits().pendingBytes();
+    return (!committed.isLent() && machine.isFull()) || committed.bytes() > services.limits().pendingBytes();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.freshet.consensus;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.runtime.Loan;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,6 +33,14 @@ public interface StateMachine<R> {
    */
   default CompletableFuture<?> readAhead(ByteString entry) {
     return CompletableFuture.completedFuture(true);
+  }
+
+  /**
+   * What lets a follower apply the next entry on a worker; null if it must not. The worker calls
+   * {@link #readAhead}, which must then complete at once, and {@link #apply}.
+   */
+  default @Nullable Loan loan() {
+    return null;
   }
 
   /**

@@ -24,6 +24,10 @@ public record Environment(
     return rpc.self();
   }
 
+  public Environment withLoop(Loop other) {
+    return new Environment(other, workers, rpc, disk, memory, meters, defences, level);
+  }
+
   public long heapBytes() {
     return memory.heapBytes();
   }

@@ -28,6 +28,7 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
   private long wallOffsetMillis = START_OF_TIME.toEpochMilli();
   private long heapBytes = 256 << 20;
+  private int cores = Processor.CORES;
   private Costs costs = Costs.FREE;
   private Release release = Release.THIS;
   private @Nullable Run latest;
@@ -83,7 +84,7 @@ public final class SimulatedNode {
       crash();
     }
     SimulatedLoop loop = new SimulatedLoop(world, this, random.split(), costs);
-    SimulatedWorkers workers = new SimulatedWorkers(loop, disk, random.split());
+    SimulatedWorkers workers = new SimulatedWorkers(loop, disk, random.split(), cores);
     MeterRegistry meters = new SimpleMeterRegistry();
     Environment environment =
         new Environment(
@@ -102,6 +103,11 @@ public final class SimulatedNode {
   /** Sets the heap of its later processes. A tiny one makes caches and logs reach their bounds. */
   public void setHeapBytes(long heapBytes) {
     this.heapBytes = heapBytes;
+  }
+
+  /** Sets how many cores its later processes are told of. Work costs what it does on two. */
+  public void setCores(int cores) {
+    this.cores = cores;
   }
 
   /**

@@ -15,8 +15,10 @@ final class SimulatedWorkers implements Workers {
   private final SimulatedLoop loop;
   private final SimulatedDisk disk;
   private final RandomGenerator random;
+  private final int cores;
 
-  SimulatedWorkers(SimulatedLoop loop, SimulatedDisk disk, RandomGenerator random) {
+  SimulatedWorkers(SimulatedLoop loop, SimulatedDisk disk, RandomGenerator random, int cores) {
+    this.cores = cores;
     this.loop = loop;
     this.disk = disk;
     this.random = random;
@@ -29,7 +31,7 @@ final class SimulatedWorkers implements Workers {
 
   @Override
   public int cores() {
-    return Processor.CORES;
+    return cores;
   }
 
   @Override

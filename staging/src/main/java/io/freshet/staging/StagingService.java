@@ -84,8 +84,10 @@ public final class StagingService {
   private final Crowding crowding;
   private final Splits splits;
   private final SortedMap<Integer, ShardLeader> leaders = new TreeMap<>();
-  private long localRows;
-  private int replicaCount = 1;
+  
+  // Workers that apply entries read these.
+  private volatile long localRows;
+  private volatile int replicaCount = 1;
 
   public StagingService(Environment env, ClusterView cluster, Host host) {
     this.env = env;
@@ -214,7 +216,7 @@ public final class StagingService {
         replicas.local().values().stream()
             .map(Replica::machine)
             .filter(Objects::nonNull)
-            .mapToLong(Shard::livingRows)
+            .mapToLong(Shard::recentLivingRows)
             .sum();
     tickLeaders();
     if (!leaders.isEmpty()) {

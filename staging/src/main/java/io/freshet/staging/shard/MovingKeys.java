@@ -37,32 +37,32 @@ public final class MovingKeys {
     this.firstLetter = firstLetter(firstHash);
     this.random = random;
     startOver();
-    shard.sideKeys.watch(this::note);
+    shard.sideKeys().watch(this::note);
   }
 
   /** The first dead letters that are not a shard's own any more. */
   public static List<byte[]> leftovers(Shard shard, int firstHash) {
-    return shard.sideKeys.keys(firstLetter(firstHash), new byte[] {LETTER + 1}, KEYS_PER_PAGE);
+    return shard.sideKeys().keys(firstLetter(firstHash), new byte[] {LETTER + 1}, KEYS_PER_PAGE);
   }
 
   /** Writes a key, or removes it if the value is null. */
   static void set(Shard shard, byte[] key, byte @Nullable [] value) {
-    shard.writers.closeAll();
+    shard.writers().closeAll();
     if (value == null) {
-      shard.sideKeys.remove(key);
+      shard.sideKeys().remove(key);
     } else {
-      shard.sideKeys.put(key, value);
+      shard.sideKeys().put(key, value);
     }
   }
 
   public void stop() {
-    shard.sideKeys.watch(null);
+    shard.sideKeys().watch(null);
   }
 
   /** Adds the next page, unless the child has had them all. */
   public void addPage(Fill.Builder fill) {
     Filling.Builder next = fill.getNextBuilder();
-    shard.writers.save();
+    shard.writers().save();
     if (changed.size() > MOST_CHANGED) {
       startOver();
     }
@@ -77,7 +77,7 @@ public final class MovingKeys {
     next.setNextKey(
         from[0] == LETTER ? ByteString.copyFrom(new byte[] {WRITER}) : ByteString.EMPTY);
     long bytes = 0;
-    for (byte[] key : shard.sideKeys.keys(from, to, KEYS_PER_PAGE + 1)) {
+    for (byte[] key : shard.sideKeys().keys(from, to, KEYS_PER_PAGE + 1)) {
       if (bytes > PAGE_BYTES || fill.getKeysCount() == KEYS_PER_PAGE) {
         to = key;
         next.setNextKey(ByteString.copyFrom(key));
@@ -103,7 +103,7 @@ public final class MovingKeys {
 
   private long add(Fill.Builder fill, byte[] key) {
     MovedKey.Builder moved = fill.addKeysBuilder().setKey(ByteString.copyFrom(key));
-    byte[] value = shard.sideKeys.get(key);
+    byte[] value = shard.sideKeys().get(key);
     return key.length
         + (value == null ? 0L : moved.setValue(ByteString.copyFrom(value)).getValue().size());
   }

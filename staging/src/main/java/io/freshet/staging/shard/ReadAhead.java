@@ -1,5 +1,7 @@
 package io.freshet.staging.shard;
 
+import io.freshet.runtime.Fork;
+import io.freshet.runtime.Loan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -50,6 +52,7 @@ final class ReadAhead {
   }
 
   private final Loop loop;
+  private final Loan loan;
   private final KeyValueStore store;
   private final StoredValues storedValues;
   private final Rows rows;
@@ -59,11 +62,13 @@ final class ReadAhead {
 
   ReadAhead(
       Environment env,
+      Loan loan,
       KeyValueStore store,
       StoredValues storedValues,
       Rows rows,
       LongSupplier budgetBytes) {
     this.loop = env.loop();
+    this.loan = loan;
     this.store = store;
     this.storedValues = storedValues;
     this.rows = rows;
@@ -72,7 +77,7 @@ final class ReadAhead {
         Stream.generate(() -> env.workers().serial("staging-read")).limit(WORKERS).toList();
   }
 
-  /** It is complete already if nothing is missing. A store that fails will again when used. */
+  /** It is complete already if nothing is missing, or if a borrower asks. A store that fails will again when used. */
   CompletableFuture<?> read(List<Need> needs) {
     List<Lack> lacks = lacksOf(needs);
     if (lacks.isEmpty()) {
@@ -82,6 +87,19 @@ final class ReadAhead {
     long stored = rows.storedThrough();
     long valueBytes = Rows.valuesShareOf(budgetBytes.getAsLong()) / WORKERS;
     int each = Math.max(LEAST_READS_OF_A_WORKER, Math.ceilDiv(lacks.size(), WORKERS));
+    if (loan.isBorrower()) {
+      List<List<Lack>> parts = Lists.partition(lacks, each);
+      List<Fork> forks = parts.stream().map(part -> new Fork(() -> fill(part, valueBytes))).toList();
+      for (int part = 1; part < parts.size(); part++) {
+        workers.get(part).execute(forks.get(part));
+      }
+      for (int part = 0; part < parts.size(); part++) {
+        if (forks.get(part).join() == null) {
+          keep(parts.get(part), head, stored);
+        }
+      }
+      return completedFuture(true);
+    }
     CompletableFuture<?> read =
         CompletableFuture.allOf(
             Lists.partition(lacks, each).stream()
@@ -94,6 +112,9 @@ final class ReadAhead {
   }
 
   <T> CompletableFuture<T> onWorker(Supplier<T> reading) {
+    if (loan.isBorrower()) {
+      return CompletableFuture.supplyAsync(reading, Runnable::run);
+    }
     turn = (turn + 1) % WORKERS;
     return Futures.supply(loop, workers.get(turn), reading);
   }

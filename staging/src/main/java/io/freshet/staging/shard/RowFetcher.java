@@ -75,8 +75,8 @@ public final class RowFetcher {
   /** The same for a replica that may be so far behind that only the store lists the changes. */
   public CompletableFuture<FetchReply> catchUp(Shard shard, long after, int limit) {
     if (after == 0
-        || after >= shard.changes.tail()
-        || !ListedChanges.isWorthFollowing(shard.changes.tail() - after, shard.livingRows())) {
+        || after >= shard.changes().tail()
+        || !ListedChanges.isWorthFollowing(shard.changes().tail() - after, shard.livingRows())) {
       return fetch(shard, after, limit);
     }
     int[] sentWhole = groupsSentWhole(shard);
@@ -131,7 +131,7 @@ public final class RowFetcher {
         FetchReply.newBuilder()
             .setAsOf(shard.sequence())
             .setConfiguration(shard.configurationVersion());
-    if (after < shard.changes.tail()) {
+    if (after < shard.changes().tail()) {
       return reply.setTooOld(true).build();
     }
     long last = Math.min(after + limit, shard.sequence());
@@ -148,7 +148,7 @@ public final class RowFetcher {
       through++;
       ItemId id = coming[place];
       if (id != null) {
-        Row row = shard.rows.cached(id);
+        Row row = shard.rows().cached(id);
         storeReads += row == null ? 1 : 0;
         if (row != null && !lacksAny(shard, row, sentWhole)) {
           write(
@@ -157,12 +157,12 @@ public final class RowFetcher {
               row,
               after,
               sentWhole,
-              group -> requireNonNull(shard.rows.valueAtHand(row.cell(group))));
+              group -> requireNonNull(shard.rows().valueAtHand(row.cell(group))));
         } else if (lacking != null) {
           lacking.add(Need.row(id));
           Arrays.stream(sentWhole).forEach(group -> lacking.add(Need.value(id, group)));
         } else {
-          Rows.Held held = shard.rows.get(id);
+          Rows.Held held = shard.rows().get(id);
           write(out, id, held.row, after, sentWhole, held);
         }
       }
@@ -178,7 +178,7 @@ public final class RowFetcher {
       Shard shard, long after, long through, long last, @Nullable ItemId[] into) {
     List<ItemId> named = new ArrayList<>(into.length);
     for (int i = 0; i < into.length && through + i < last; i++) {
-      ChangeLog.Entry change = shard.changes.entry(through + i + 1);
+      ChangeLog.Entry change = shard.changes().entry(through + i + 1);
       ItemId id = change.previous() <= after ? change.id() : null;
       into[i] = null;
       if (id != null && !Parents.isParent(id)) {
@@ -186,7 +186,7 @@ public final class RowFetcher {
         named.add(id);
       }
     }
-    shard.rows.warm(named, id -> id);
+    shard.rows().warm(named, id -> id);
   }
 
   /**
@@ -203,7 +203,7 @@ public final class RowFetcher {
    */
   public CompletableFuture<FetchReply> scanChanges(
       Shard shard, long after, ByteString from, int limit, long fence) {
-    return shard.rows.storedThrough() < fence
+    return shard.rows().storedThrough() < fence
         ? scan(shard, after, from, limit, Extent.CHANGED_VALUES)
         : scan(shard, shard.store.snapshot(), after, from, limit, Extent.CHANGED_VALUES);
   }
@@ -271,7 +271,7 @@ public final class RowFetcher {
   private static boolean lacksAny(Shard shard, Row row, int[] groups) {
     for (int group : groups) {
       Cell cell = row.cell(group);
-      if (cell.isLeftOut() && shard.rows.valueAtHand(cell) == null) {
+      if (cell.isLeftOut() && shard.rows().valueAtHand(cell) == null) {
         return true;
       }
     }

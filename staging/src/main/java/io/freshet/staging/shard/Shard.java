@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import io.freshet.runtime.Loan;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -44,11 +45,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica of a shard: the state machine that applies {@link WriteRules} to its rows. The step
  * that applies a write also makes its notice and indexes its debts, so no crash falls between them.
+ *
+ * <p>A follower on a large machine {@link Loan lends} the shard to a worker for each entry. So
+ * applying may touch nothing outside the shard, and every method that the loop calls recalls it
+ * first. The fields are only for applying and for the shard's own tasks. Others use the methods, and
+ * keep no part of the shard from one task to the next.
  */
 public final class Shard implements StateMachine<List<ByteString>> {
 
   /** The stores of fewer rows stay in the page cache, so a replay onto them is quick. */
   private static final long LEAST_COLD_ROWS = 1_000_000;
+
+  /** With fewer, the loop is not the limit (journal/many-cores.md). */
+  private static final int LEAST_CORES_TO_LEND = 4;
 
   final Rows rows;
   final ChangeLog changes;
@@ -63,6 +72,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   final SplitState splits;
 
   private final Environment env;
+  private final Loan loan;
   private final WriteBack writeBack;
   private final ReadAhead reader;
 
@@ -87,6 +97,10 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private long appliedIndex;
   private long items;
   private long livingRows;
+
+  // As of the last whole entry, for timers that should not wait for a worker.
+  private volatile long lastLivingRows;
+  private volatile long lastSequence;
   private long livingRowsWhenTaken;
 
   /**
@@ -94,16 +108,17 @@ public final class Shard implements StateMachine<List<ByteString>> {
    * @param cacheBytes this shard's share of the heap for rows
    */
   public Shard(
-      Environment env,
+      Environment node,
       KeyValueStore store,
       ShardState first,
       Executor worker,
       LongSupplier cacheBytes) {
+    this.loan = new Loan(node.loop(), node.workers().serial("staging-apply"));
+    this.env = node.withLoop(loan.ownLoop());
     byte[] stored = store.get(ShardFormat.STATE_KEY);
     ShardState state = stored == null ? first : ShardFormat.stateOf(stored);
     this.splits = new SplitState(state.getLineage());
     byte[] index = store.get(StateMachine.appliedIndexKey());
-    this.env = env;
     this.store = store;
     RowCache cache = new RowCache(env.heapBytes(), env.loop().random());
     this.cacheBytes = () -> Math.min(cacheBytes.getAsLong(), cache.largestBudget());
@@ -121,8 +136,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.values = new StoredValues(store, env.heapBytes(), env.loop().random());
     Counter readsOnLoop = env.meters().counter("freshet.staging.loop.reads");
     this.rows = new Rows(store, values, changes, cache, readsOnLoop);
-    this.reader = new ReadAhead(env, store, values, rows, this.cacheBytes);
-    this.bulkReader = new ReadAhead(env, store, values, rows, this.cacheBytes);
+    this.reader = new ReadAhead(env, loan, store, values, rows, this.cacheBytes);
+    this.bulkReader = new ReadAhead(env, loan, store, values, rows, this.cacheBytes);
     this.sideKeys = new SideKeys(store, readsOnLoop);
     this.writers = new WriterWindows(sideKeys, () -> this.cacheBytes.getAsLong() / 8);
     this.links = new LinkIndex(sideKeys);
@@ -137,6 +152,28 @@ public final class Shard implements StateMachine<List<ByteString>> {
     if (state.getFormat() < ShardFormat.FIRST_WITH_SOUND_DEBTS && mayHaveLostAGroup()) {
       debts.mend(store);
     }
+    noteSize();
+  }
+
+  private void noteSize() {
+    lastLivingRows = livingRows();
+    lastSequence = sequence();
+  }
+
+  /** A former leader's split may still be watching its keys. */
+  @Override
+  public @Nullable Loan loan() {
+    return env.workers().cores() < LEAST_CORES_TO_LEND || sideKeys().isWatched() ? null : loan;
+  }
+
+  SideKeys sideKeys() {
+    loan.recall();
+    return sideKeys;
+  }
+
+  WriterWindows writers() {
+    loan.recall();
+    return writers;
   }
 
   private long estimateLivingRows(ShardState state) {
@@ -148,22 +185,27 @@ public final class Shard implements StateMachine<List<ByteString>> {
   }
 
   public Rows rows() {
+    loan.recall();
     return rows;
   }
 
   public ChangeLog changes() {
+    loan.recall();
     return changes;
   }
 
   public DebtIndex debts() {
+    loan.recall();
     return debts;
   }
 
   public LinkIndex links() {
+    loan.recall();
     return links;
   }
 
   public ShardLetters letters() {
+    loan.recall();
     return letters;
   }
 
@@ -172,69 +214,89 @@ public final class Shard implements StateMachine<List<ByteString>> {
   }
 
   public SplitState splits() {
+    loan.recall();
     return splits;
   }
 
   public LogHash logHash() {
+    loan.recall();
     return logHash;
   }
 
   public OversizedValues oversized() {
+    loan.recall();
     return oversized;
   }
 
   public long sequence() {
+    loan.recall();
     return changes.head();
   }
 
   /** Its store may then be gone, though its leader has yet to notice that it no longer leads. */
   public boolean isClosed() {
+    loan.recall();
     return closed;
   }
 
   public long items() {
+    loan.recall();
     return items;
   }
 
   /** Its items, and the rows that wait for their owner's value. An index holds both. */
   public long livingRows() {
+    loan.recall();
     return Math.max(items, livingRows);
   }
 
+  /** As {@link #livingRows}, but it may be an entry behind, and never waits. */
+  public long recentLivingRows() {
+    return lastLivingRows;
+  }
+
   public long configurationVersion() {
+    loan.recall();
     return configuration == null ? 0 : configuration.version();
   }
 
   public @Nullable Configuration configuration() {
+    loan.recall();
     return configuration;
   }
 
   /** Those whose links and cells it keeps current, which includes those of a second index. */
   public List<GroupSpec> linkedGroups() {
+    loan.recall();
     return linkedGroups;
   }
 
   /** One of those; null for any other group. */
   public @Nullable GroupSpec linkedGroup(int id) {
+    loan.recall();
     return linkedGroups.stream().filter(group -> group.id() == id).findAny().orElse(null);
   }
 
   /** Whether it has data of an earlier release, whose links the next entry must take over. */
   public boolean awaitsUpgrade() {
+    loan.recall();
     return configuration != null && !linksUpgraded;
   }
 
   public List<GroupSpec> groups() {
+    loan.recall();
     return configuration == null ? List.of() : configuration.groups();
   }
 
   /** By how many bytes a batch of the last entry rewrote more than so many changes usually do. */
   public long surplusOfBatch(int batch) {
+    loan.recall();
     return surplusByBatch[batch];
   }
 
   /** The row with every value; {@link Row#EMPTY} if there is none. */
   public Row wholeRow(ItemId id) {
+    loan.recall();
     return rows.get(id).whole();
   }
 
@@ -243,6 +305,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
    * write-back is on its way, also where the budget has shrunk since the last entry.
    */
   public boolean isBehindOnWriteBack() {
+    loan.recall();
     boolean behind = changedBytes() > cacheBytes.getAsLong();
     if (behind) {
       writeBack.request();
@@ -264,7 +327,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   @Override
   public long costlyChanges() {
-    return livingRows() < LEAST_COLD_ROWS ? 0 : sequence();
+    return lastLivingRows < LEAST_COLD_ROWS ? 0 : lastSequence;
   }
 
   private long changedBytes() {
@@ -273,6 +336,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   @Override
   public CompletableFuture<?> readAhead(ByteString entry) {
+    loan.recall();
     DecodedEntry decoded = DecodedEntry.of(entry);
     readFor = decoded;
     return new BatchNeeds(this, reader).read(decoded.entry().getBatchesList(), decoded.changes());
@@ -280,12 +344,14 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   /** Reads what a batch needs, before it is proposed. */
   public CompletableFuture<?> readAhead(Batch batch, List<Change> changes) {
+    loan.recall();
     return new BatchNeeds(this, batch.getBulk() ? bulkReader : reader)
         .read(List.of(batch), List.of(changes));
   }
 
   /** Reads what an answer needs. It fails if the replica has closed meanwhile. */
   public CompletableFuture<Void> readAhead(List<Need> needs) {
+    loan.recall();
     return reader
         .read(needs)
         .thenRun(() -> {
@@ -298,6 +364,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   /** The same for a page of {@link DebtIndex#owing}. */
   public CompletableFuture<Void> readAheadOwing(
       int group, boolean bulk, @Nullable ItemId after, int limit) {
+    loan.recall();
     Supplier<?> reading = debts.readerOfOwing(group, bulk, after, limit);
     return reading == null
         ? completedFuture(null)
@@ -307,6 +374,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
   /** Gives each batch's decisions, encoded. */
   @Override
   public List<ByteString> apply(long index, ByteString encoded) {
+    loan.recall();
     DecodedEntry decoded = decode(encoded);
     LogEntry entry = decoded.entry();
     logHash.add(entry, encoded, sequence() + 1);
@@ -352,21 +420,33 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
     appliedIndex = index;
     if (hadLeftovers && !splits.lineage().hasLeftoverItems()) {
-      compactFrom(requireNonNull(splits.bound()).getFirstHash());
+      int firstHash = requireNonNull(splits.bound()).getFirstHash();
+      onLoop(() -> compactFrom(firstHash));
     }
     if (changedBytes() > budget * 2 / 3 || sideKeys.changedBytes() > budget / 4) {
-      writeBack.request();
+      onLoop(writeBack::request);
     }
+    noteSize();
     return decisions;
+  }
+
+  private void onLoop(Runnable task) {
+    if (loan.isBorrower()) {
+      env.loop().execute(task);
+    } else {
+      task.run();
+    }
   }
 
   @Override
   public CompletableFuture<Void> writeBack() {
+    loan.recall();
     return writeBack.request();
   }
 
   @Override
   public CompletableFuture<Void> close() {
+    loan.recall();
     closed = true;
     return writeBack.close().thenRun(changes::close);
   }

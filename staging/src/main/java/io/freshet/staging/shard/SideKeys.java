@@ -54,6 +54,10 @@ final class SideKeys {
     watcher = next;
   }
 
+  boolean isWatched() {
+    return watcher != null;
+  }
+
   byte @Nullable [] get(byte[] key) {
     Pending pending = pending(key);
     return pending != null ? pending.value() : store.get(key);

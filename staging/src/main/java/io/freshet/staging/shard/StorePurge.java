@@ -62,7 +62,7 @@ public final class StorePurge {
    */
   public void beginOnceAt(long sequence, BooleanSupplier isHurried) {
     long reached = shard.sequence();
-    if (isRunning || reached < sequence || shard.splits.lineage().hasLeftoverItems()) {
+    if (isRunning || reached < sequence || shard.splits().lineage().hasLeftoverItems()) {
       return;
     }
     isRunning = true;
