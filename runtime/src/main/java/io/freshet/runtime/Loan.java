@@ -165,7 +165,7 @@ public final class Loan {
       this.task = task;
     }
 
-    Timer cancelledWith(Timer due) {
+    Loop.Timer cancelledWith(Loop.Timer due) {
       return () -> {
         cancelled = true;
         due.cancel();

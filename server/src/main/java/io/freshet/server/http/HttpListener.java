@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's HTTP port, with one event loop for every four cores. */
+/** A node's HTTP port, with one event loop for every two cores. */
 public final class HttpListener implements AutoCloseable {
   public static final int MAX_CONNECTIONS = 10_000;
 
@@ -34,7 +34,7 @@ public final class HttpListener implements AutoCloseable {
   private static final Duration STOP_TIME = Duration.ofSeconds(5);
   private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
 
-  private final int eventLoops = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+  private final int eventLoops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
   private final Vertx vertx;
   private final Dispatcher dispatcher;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();

@@ -26,7 +26,7 @@ public record Plan(
 
   public Plan {
     if (items < 1 || connections < 1 || viewers < 1) {
-      throw new InvalidInputException("a run needs at least one item and one connection");
+      throw new InvalidInputException("a run needs at least one item, one connection and one viewer");
     }
     if (part < 0 || part >= parts) {
       throw new InvalidInputException(

@@ -36,6 +36,9 @@ public final class SimulateCommand implements Subcommand {
   @Option(names = "--nodes", paramLabel = "N", description = "How many nodes (default: 5).")
   private int nodes = 5;
 
+  @Option(names = "--cores", paramLabel = "N", description = "Each node's cores (default: 2).")
+  private int cores = Trial.USUAL_CORES;
+
   @Option(names = "--seed", paramLabel = "S", description = "Decides the whole run (default: 1).")
   private long seed = 1;
 
@@ -69,6 +72,9 @@ public final class SimulateCommand implements Subcommand {
   public Integer call() {
     configureLogs();
     Scenario chosen = named("scenario", scenario, EnumSet.allOf(Scenario.class));
+    if (cores < 1) {
+      throw new InvalidInputException("--cores must be at least 1, not " + cores);
+    }
     if (nodes < chosen.minimumNodes() || nodes > MAX_NODES) {
       throw new InvalidInputException(
           "--nodes must be from %d to %d, not %d"
@@ -83,8 +89,8 @@ public final class SimulateCommand implements Subcommand {
         without.stream().map(name -> named("defence", name, simulated)).collect(Collectors.toSet());
     PrintWriter out = requireNonNull(spec).commandLine().getOut();
     return seeds == 1
-        ? runOne(new Trial(chosen, nodes, seed, removed), out)
-        : runMany(i -> new Trial(chosen, nodes, seed + i, removed), out);
+        ? runOne(new Trial(chosen, nodes, seed, removed, cores), out)
+        : runMany(i -> new Trial(chosen, nodes, seed + i, removed, cores), out);
   }
 
   /** The thread's name carries the simulated time and the node, in place of the real time. */

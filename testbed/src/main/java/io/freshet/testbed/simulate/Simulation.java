@@ -45,6 +45,7 @@ final class Simulation {
     checker = new Checker(referee);
     cluster =
         new Cluster(world, referee, checker, trial.scenario().shape(trial.nodes(), world.random()));
+    cluster.machines().forEach(machine -> machine.setCores(trial.cores()));
     health = new Health(world, cluster);
     clients = new Clients(world, referee, checker, cluster);
     operator = new Operator(cluster);

@@ -10,8 +10,15 @@ import java.util.stream.Collectors;
  * Everything that decides a run.
  *
  * @param without the defences that are taken away, to show that the checks notice
+ * @param cores how many each node is told of
  */
-public record Trial(Scenario scenario, int nodes, long seed, Set<Defence> without) {
+public record Trial(Scenario scenario, int nodes, long seed, Set<Defence> without, int cores) {
+  static final int USUAL_CORES = 2;
+
+  public Trial(Scenario scenario, int nodes, long seed, Set<Defence> without) {
+    this(scenario, nodes, seed, without, USUAL_CORES);
+  }
+
   public Trial(Scenario scenario, int nodes, long seed) {
     this(scenario, nodes, seed, Set.of());
   }
@@ -29,6 +36,7 @@ public record Trial(Scenario scenario, int nodes, long seed, Set<Defence> withou
   public String replayCommand() {
     return "bin/freshet simulate --nodes %d --seed %d --scenario %s"
             .formatted(nodes, seed, label(scenario))
+        + (cores == USUAL_CORES ? "" : " --cores " + cores)
         + without.stream()
             .sorted()
             .map(defence -> " --without " + label(defence))
