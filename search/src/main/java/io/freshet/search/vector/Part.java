@@ -20,6 +20,9 @@ final class Part {
   /** Reading a slot apart from its neighbours does. */
   private static final int SLOTS_PER_PICK = 3;
 
+  /** Scanning one slot costs as much as so many in {@link SectionSketches}. */
+  private static final int COPIES_PER_SLOT = 2;
+
   final int number;
   final ShardScan shard;
   final Slots slots;
@@ -69,6 +72,10 @@ final class Part {
   /** What going through so many of its slots costs, in slots that are scanned. */
   long costOf(int count) {
     return (long) (costOfASlot * count);
+  }
+
+  long costOfASweep() {
+    return sections != null && sections.hasCopies ? inSections / COPIES_PER_SLOT : costOf(slots.size());
   }
 
   /** By cluster, what the target's cosine with its centre is very unlikely to exceed. */
@@ -184,6 +191,7 @@ final class Part {
       hasAll &= copy != null;
       pieces.addAll(copy == null ? List.of() : copy.pieces);
     }
+    own.hasCopies = hasAll;
     copied = hasAll ? pieces.iterator() : null;
   }
 

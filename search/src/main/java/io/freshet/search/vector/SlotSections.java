@@ -28,6 +28,9 @@ final class SlotSections {
   /** Names it in a cache, without keeping it. */
   final Object identity = new Object();
 
+  /** Whether the last sweep found copies of its sections. It is only a hint, so threads may race. */
+  boolean hasCopies;
+
   private final Run run;
   private final long[] words;
   private final int[] sizes = new int[Long.SIZE];

@@ -135,7 +135,7 @@ public final class VectorScan {
               parts));
       for (Part part : parts.subList(known, parts.size())) {
         inSections += part.inSections();
-        costOfAll += part.costOf(part.slots.size());
+        costOfAll += part.costOfASweep();
       }
       size += held.store().size();
       mostAccepted += sieve.mostAccepted();

@@ -76,6 +76,7 @@ final class QueryKinds {
             boosted(words(2))
                 .setAll(with("{'highlight':['catalog.title','catalog.description']}")));
     kinds.put("page-of-1000", () -> boosted(words(1)).put("limit", 1000));
+    kinds.put("deep-page", () -> boosted(words(1)).put("offset", 5000));
     kinds.put("everything", () -> with("{}"));
     kinds.put("range", () -> with("{'filter':{'quality.score':{'gte':0.9}}}"));
     kinds.put(
