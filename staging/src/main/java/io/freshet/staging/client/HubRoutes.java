@@ -42,7 +42,7 @@ final class HubRoutes {
   private static final Duration TIMEOUT = StagingMethods.SLOW_COMMIT_WAIT.plusMillis(800);
 
   /** A hub is probed once a call is this old, and given up if the probe is open as long again. */
-  private static final Duration SUSPICION = Duration.ofMillis(200);
+  private static final Duration SUSPICION = Duration.ofMillis(300);
 
   private static final Duration SHUN_TIME = Duration.ofSeconds(10);
 

@@ -18,7 +18,7 @@ import java.time.Duration;
 public final class CommitTick {
   public static final Duration TICK = Duration.ofMillis(40);
 
-  public static final Duration LONG_TICK = TICK.multipliedBy(3);
+  public static final Duration LONG_TICK = TICK.multipliedBy(6);
 
   /** For a takedown or a delete that comes within a tick of another. A lone one does not wait. */
   private static final Duration URGENT_TICK = TICK.dividedBy(2);
@@ -33,7 +33,7 @@ public final class CommitTick {
   private static final long CHANGES_WORTH_A_ROUND = 512;
 
   /** With fewer in each tick, rounds are most of what a fleet pays for its changes. */
-  private static final long CHANGES_WORTH_A_TICK = 64;
+  private static final long CHANGES_WORTH_A_TICK = 160;
 
   /** More than a request's worth go only when the pacer has seen time to spare. */
   private static final long PACED_ROWS_WORTH_A_ROUND = 300;
