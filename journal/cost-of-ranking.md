@@ -58,4 +58,4 @@ Not mended: a first one-letter prefix still merges all its postings whatever the
 Ranking's files are no smaller. On a real column, 30% of the major faults were records for exact cosines, 18% fetches and 31% words, and records held 1.7 GB of the page cache.
 
 By the kernel's source, reclaim ignores every use of a page through a mapping that is advised as random (`vma_has_recency`). Postings are mapped so, and thus age as cold records do.
-`-Dfreshet.rankingCountsAsUsed=true` drops the advice for ranking's files. A fault then reads the disk's `read_ahead_kb` around its page, which can be 8 MB. **Neither effect was measured,** so it is off.
+`-Dfreshet.rankingCountsAsUsed=true` drops the advice for ranking's files. A fault then reads the disk's `read_ahead_kb` around its page, which can be 8 MB. It is off, since [one pair of columns](dense-runs.md) could not tell its gain from the difference between machines.

@@ -135,3 +135,26 @@ During the second index the process grew to 4.5 GB, and each machine took 3,000 
 
 Loads and searches are cheaper again, and searches are kept compiled during a load. So the brief's size runs once more, with its import and with faults.
 Beside it, two columns show whether ranking's pages stay in memory better without the advice of random reads. Only a real machine's page cache can show that.
+
+**It does not hold.** The build was `3e6ff1c9`, and every check of the answers passed. The fleet loaded 73,100 items a second, and the columns 10,297 and 9,489.
+
+| The fleet, with 20,000 changes and 11,200 bulk rows a second | Searches answered, of 3,000 | Search p99; slowest | Freshness p99; worst |
+|---|---|---|---|
+| 15 minutes, from the seventh after the load. That made 10 million bulk rows | 2,602 | 1.0 s; 3.0 s | 1.8 s; 3.6 s |
+| 200 s, with a machine frozen, another killed, and then a zone frozen | 2,442 | 1.4 s; 4.5 s | 3.2 s; **6.6 s** |
+
+- The other searches were refused, though only 32 of 48 cores were busy. A search needs every shard, so one shard whose machines are slow or compacting probably sets the rate. That was not shown.
+- The killed node took requests after 39 s, but still ranked nothing after 80 s. So its shard had one search copy when the zone froze. We also attached a profiler to every node just then, which may have added to the 6.6 s.
+- Workers took 0.3 of a core on each machine, half of it in the kernel. On a column, most of that was staging's reads of cold rows for changes.
+
+The columns were offered 5,000 searches a second from the end of the load. Each cell has the searches answered, their p99, and the freshness p99. The searches' times include the load's own backlog.
+
+| | Default | `rankingCountsAsUsed`, with the disk reading ahead 64 KB |
+|---|---|---|
+| The first four minutes | 1,533; 4.1 s; **9.7 s** | 1,908; 8.1 s; **11.2 s** |
+| The next four | 4,037; 9.1 s; 434 ms | 4,715; 9.4 s; 535 ms |
+| The next four | 4,197; 2.7 s; 1.3 s | 4,693; 2.8 s; 538 ms |
+| Two minutes, with 3,500 offered | 3,074; 2.6 s; 571 ms | 3,433; 1.6 s; 570 ms |
+| Three more | 4,149; 21 s; 445 ms | 4,779; 6.5 s; 603 ms |
+
+The switch answered 12 to 24% more in each. These were different machines, whose speeds can differ by more, and it needs a setting of the disk. So it stays off.

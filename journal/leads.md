@@ -48,7 +48,7 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | `audit --sources` takes minutes on a small schema with children |
 | | `TermIndex.install` moves a whole merge on the writer, which probably caused a generation of 1.7 s |
 | Faults | On overloaded cores, `faults --fault freeze-connector` took 5.6 s for PostgreSQL's changes at `392c7bd6`, and failed. One run of a later build on quiet cores took 1.5 s. That does not show the cause |
-| | `kill-shard-leader` broke the 5 s twice on a busy machine, in [a build for many cores](many-cores.md) |
+| | `kill-shard-leader` broke the 5 s twice on a busy machine, in [a build for many cores](many-cores.md). One run of `baaff20a` with default settings passed. That does not show the cause |
 | | In `crash-in-move`, an index is closed under running searches, which log an error |
 | Starts | A flood of searches on nodes that are still compiling took freshness to 1.2 to 1.6 s, where an earlier build had 0.8 s once |
 | Searches | A plain search costs about 20% more CPU since scoring changed, for a cause that was not found |

@@ -5,6 +5,7 @@ What the models that worked on each area would do next, and the traps that they 
 | Area | Next | Traps |
 |---|---|---|
 | Wrong answers | Two remain where Debezium's events cannot tell two histories apart: see the README. Ask Kafka Connect before an empty topic counts as read. A row in doubt could be pending. | Dropping a row in doubt makes reads go back. |
+| The brief's size | Find why 24 machines refuse an eighth of 3,000 searches with a third of their cores idle. The full size must wait for that. | Sample every machine during the run, since the slowest shard decides. |
 | A dense column | Keep records out of the page cache: vector searches read them for exact distances. The first four minutes after a load or a start are still bad. | Measure with a fixed rate, and not with `--queries max`. Hosts take up to a third of the CPU. |
 | Room | A second index starves searches on a full machine. Values are still stored twice a machine. | Erasure rewrites every index each 15 days, which was not tried on a full machine. |
 | First loads | [Build once and ship the files](first-loads.md). A restore would use it at `PortionWriter.store`. | One machine that indexes for three [keeps most of its work](loaded-tables.md), so the work must be divided. |
