@@ -158,3 +158,8 @@ The columns were offered 5,000 searches a second from the end of the load. Each 
 | Three more | 4,149; 21 s; 445 ms | 4,779; 6.5 s; 603 ms |
 
 The switch answered 12 to 24% more in each. These were different machines, whose speeds can differ by more, and it needs a setting of the disk. So it stays off.
+
+## Why does the brief's size refuse searches with idle cores?
+
+The simulator does not show it, and one large machine has neither scarce pages nor machines of uneven speed. So the 24 machines are loaded once more, and kept while each step of a search is timed on every node,
+and mends are tried on the same machines. Two columns beside them, of three shards and of one, take the trials of starts and of the page cache.
