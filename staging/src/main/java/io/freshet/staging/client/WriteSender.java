@@ -5,7 +5,6 @@ import io.freshet.model.Outcome;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.rules.ChangeCodec;
-import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.Redirect;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
@@ -56,11 +55,10 @@ final class WriteSender {
    * nothing was, and speaks only for the last copy, so it becomes an {@link UnavailableException}.
    */
   static WriteReply afterDoubt(WriteRequest request, WriteReply reply) {
-    Batch batch = request.getBatch();
-    boolean refused = !reply.getThrottled().isEmpty();
-    if (batch.hasLinks() || batch.hasSplit()) {
-      return reply; // No user hears of these, and their senders repeat them.
+    if (request.getBatch().getChanges().isEmpty()) {
+      return reply; // Only changes have outcomes. Whoever sends anything else repeats it.
     }
+    boolean refused = !reply.getThrottled().isEmpty();
     ByteReader decisions = new ByteReader(reply.getDecisions());
     while (!refused && decisions.hasMore()) {
       Outcome outcome = ChangeCodec.readResult(decisions, 0, 0).outcome();
