@@ -20,7 +20,7 @@ final class CommittedEntries {
   /** Each holds what it has read until its turn. */
   static final int MOST_READ_AHEAD = 8;
 
-  /** A new leader reads for those that wait on its loop, which more than these would stall. */
+  /** A new leader serves once none waits, and more than these would keep writers waiting. */
   private static final int MOST_WITHOUT_BACKLOG = 32;
 
   interface Applier {
@@ -56,13 +56,6 @@ final class CommittedEntries {
     waiting.add(new Waiting(index, entry));
     bytes += entry.size();
     applyWhileRead();
-  }
-
-  /** Applies as many as the machine has room for, at the price of reading on the loop. */
-  void applyWhileRoom() {
-    while (!waiting.isEmpty() && !machine.isFull()) {
-      applyFirst();
-    }
   }
 
   /** Applies those that have been read. Call it often, since room comes with no other event. */

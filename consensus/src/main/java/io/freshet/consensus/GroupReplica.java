@@ -208,10 +208,13 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
     if (tick % 2 == 0 && reconciler != null) {
       reconciler.round(desired);
     }
-    if (tick % 10 == 0
-        && running != null
+    if (running != null
         && running.raft().isServing()
-        && (services.log().isNearlyFull() || services.log().isStuck() || running.isFull())) {
+        && (running.hasBacklog()
+            || (tick % 10 == 0
+                && (services.log().isNearlyFull()
+                    || services.log().isStuck()
+                    || running.isFull())))) {
       handOver(_ -> true);
     }
     if (tick % 10 == 0 && !hearsLeader() && wouldKeep(services.env().self())) {

@@ -196,11 +196,14 @@ final class RaftDriver {
     }
   }
 
-  /** Voters that lose their leader at one moment stand one after another, lest the vote split. */
+  /**
+   * Voters that lose their leader at one moment stand one after another, lest the vote split. Those
+   * with a backlog come last.
+   */
   private void standInTurn() {
     int rank = voters().stream().filter(voter -> !voter.equals(leader)).toList().indexOf(self);
     loop.schedule(
-        TURN.multipliedBy(Math.max(0, rank)),
+        TURN.multipliedBy(Math.max(0, rank) + (host.hasBacklog() ? voters().size() : 0)),
         () -> {
           if (state.role() != RaftRole.LEADER && node.isLeaderHeartbeatTimeoutElapsed()) {
             scheduler.heartbeat();

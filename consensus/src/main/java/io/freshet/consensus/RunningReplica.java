@@ -154,9 +154,6 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
 
   @Override
   public void changed() {
-    if (raft.isServing()) {
-      committed.applyWhileRoom();
-    }
     onChange.run();
   }
 
