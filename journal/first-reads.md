@@ -39,7 +39,10 @@ A restored owner has a checkpoint, so it was no witness either, and a restore wi
 ## A late partition
 
 The snapshot's last row was first taken to speak for all partitions, so a takedown in a slower one came after its item. The first read now asks for [the evidence that a sweep does](late-partitions.md).
-That costs a first load 10 s, or Connect's next commit, if a partition is quiet. A topic whose rows all stall still looks empty.
+That costs a first load 10 s, or Connect's next commit, if a partition is quiet. 
+A topic whose rows all stall looks empty, and another topic's last row does not speak for it. So with `connect`, each partition must show the snapshot's end itself, or Connect must have committed it.
+An offset from before the snapshot that the other topics show does not count. Real PostgreSQL and MySQL connectors commit such an offset even if their last table is empty.
+Without `connect`, one more case is decidable: a topic that has shown a first row, and ends amid its table's rows, waits for its last.
 
 ## A near miss
 

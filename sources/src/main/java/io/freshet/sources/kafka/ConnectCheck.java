@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import tools.jackson.databind.JsonNode;
 
 /** Asks Kafka Connect about the Debezium connectors that fill a source's topics. */
@@ -43,6 +44,11 @@ final class ConnectCheck {
         "give the source Kafka Connect's address, as in connect: {url: \"http://connect:8083\"}");
   }
 
+  static String unanswered(IOException failure) {
+    return "cannot ask Kafka Connect whether it has sent the whole snapshot: "
+        + Activity.describe(failure);
+  }
+
   List<Problem> check(Secrets secrets, List<String> topics) {
     List<Connector> connectors;
     try {
@@ -59,19 +65,32 @@ final class ConnectCheck {
         .toList();
   }
 
-  /** Connect commits an offset only once the brokers have every event before it. */
   boolean hasCommitted(Secrets secrets, Snapshot snapshot) throws IOException {
+    long taken = snapshot.last().place().sourceMillis();
+    return hasCommitted(secrets, snapshot.topic(), _ -> taken) && taken != 0;
+  }
+
+  /**
+   * Whether the topic has all that its connectors' snapshots hold for it. Connect commits an offset
+   * only once the brokers have every event before it.
+   *
+   * @param takenAt the database's time of the snapshot, by the name that its events give their
+   *     connector; 0 if any snapshot will do
+   */
+  boolean hasCommitted(Secrets secrets, String topic, ToLongFunction<String> takenAt)
+      throws IOException {
     HttpService connect = new HttpService(address, secrets);
-    List<Connector> writers = writersOf(snapshot.topic(), connectors(connect));
+    List<Connector> writers = writersOf(topic, connectors(connect));
     boolean anyRuns = writers.stream().anyMatch(Connector::isRunning);
     if (writers.isEmpty()) {
-      throw new IOException("it has no Debezium connector that writes " + snapshot.topic());
+      throw new IOException("it has no Debezium connector that writes " + topic);
     }
     for (Connector writer : writers) {
       String path = "/connectors/" + HttpService.segment(writer.name()) + "/offsets";
+      long taken = takenAt.applyAsLong(writer.settings().getOrDefault("topic.prefix", ""));
       if ((writer.isRunning() || !anyRuns)
           && connect.getBelow(path).findValues("offset").stream()
-              .noneMatch(offset -> isPast(offset, snapshot))) {
+              .noneMatch(offset -> isPast(offset, taken))) {
         return false;
       }
     }
@@ -82,15 +101,14 @@ final class ConnectCheck {
    * PostgreSQL's connector dates an offset in microseconds, and MySQL's in seconds. Only the log's
    * events have a server's id, and one of the snapshot's own second may be from before it.
    */
-  private static boolean isPast(JsonNode offset, Snapshot snapshot) {
-    long taken = snapshot.last().place().sourceMillis();
+  private static boolean isPast(JsonNode offset, long taken) {
     boolean endsASnapshot =
         offset.path("snapshot_completed").asBoolean(false)
             || offset.path("last_snapshot_record").asBoolean(false);
     boolean isOfTheLog = !endsASnapshot && offset.path("server_id").asLong(0) != 0;
     return (endsASnapshot || offset.path("snapshot").asString("false").equals("false"))
-        && taken != 0
-        && (offset.path("ts_usec").asLong(-1) >= taken * 1000
+        && (taken == 0
+            || offset.path("ts_usec").asLong(-1) >= taken * 1000
             || offset.path("ts_sec").asLong(-1) >= taken / 1000 + (isOfTheLog ? 1 : 0));
   }
 

@@ -9,9 +9,11 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Backoff;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.FirstReads;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A Kafka source's part in the {@link FirstReads}, as topics have no order among each other.
@@ -80,25 +82,52 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
     if (!tails.isDebezium(source.name)) {
       return true;
     }
-    if (!tails.isEmpty(source.name)) {
-      return snapshots.hasEndedFirst() || tails.isPastSnapshot(source.name);
+    List<Gap> gaps = new FirstReads(context).gapsOf(source.name, group);
+    boolean isEmpty = tails.isEmpty(source.name);
+    if (isEmpty && !gaps.isEmpty() && gaps.stream().allMatch(Gap::accepted)) {
+      return true;
+    }
+    if (source.connectCheck != null) {
+      return tails.isEveryPartitionPastSnapshot(source) || isDelivered(source.connectCheck, tails);
+    }
+    if (!isEmpty) {
+      awaitPresentEnds();
+      return snapshots.hasEndedFirst()
+          || (tails.isPastSnapshot(source.name)
+              && !(tails.endsAmidRows(source.name) && snapshots.hasMarkedStart()));
     }
     // An empty table and one whose turn in the snapshot is still to come look the same.
     List<String> owners = waitingOwners().stream().filter(tails::isDebezium).toList();
     if (owners.stream().anyMatch(tails::isPastSnapshot)) {
       return true;
     }
-    List<Gap> gaps = new FirstReads(context).gapsOf(source.name, group);
     if (gaps.isEmpty()) {
       return owners.isEmpty();
-    }
-    if (gaps.stream().allMatch(Gap::accepted)) {
-      return true;
     }
     activity.problem(
         "its topic is empty. If the table is empty too, run `freshet sources accept-gap %s`"
             .formatted(source.name));
     return false;
+  }
+
+  /** An offset from before a snapshot that other topics show says nothing of that snapshot. */
+  private boolean isDelivered(ConnectCheck connect, TopicTails tails) {
+    Map<String, Long> taken = tails.snapshotTimes();
+    try {
+      for (String topic : source.topics) {
+        if (!connect.hasCommitted(
+            activity.secrets(), topic, name -> taken.getOrDefault(name, 0L))) {
+          activity.problem(
+              "waiting for Kafka Connect to commit the end of its snapshot. If all the connector's"
+                  + " tables are empty, give it a heartbeat.interval.ms");
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      activity.problem(ConnectCheck.unanswered(e));
+      return false;
+    }
   }
 
   private List<String> waitingOwners() throws InterruptedException {

@@ -60,9 +60,7 @@ final class SnapshotArrival {
     try {
       return source.connectCheck.hasCommitted(activity.secrets(), snapshot);
     } catch (IOException e) {
-      activity.problem(
-          "cannot ask Kafka Connect whether it has sent the whole snapshot: "
-              + Activity.describe(e));
+      activity.problem(ConnectCheck.unanswered(e));
       return false;
     }
   }

@@ -165,6 +165,11 @@ final class SnapshotLog {
                 table.judged() != null || (table.rows() != null && table.rows().last() != null));
   }
 
+  /** Whether a first row was read, which shows that this Debezium marks each table's last too. */
+  boolean hasMarkedStart() throws InterruptedException {
+    return tables().stream().anyMatch(each -> each.rows() != null && each.rows().first() != null);
+  }
+
   Set<Snapshot.Marker> unjudgedEnds() throws InterruptedException {
     Set<Snapshot.Marker> ends = new HashSet<>();
     for (Table table : tables()) {

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import tools.jackson.core.JacksonException;
@@ -23,13 +24,29 @@ final class TopicTails implements AutoCloseable {
   /** Enough to reach past a tombstone and a transaction's marker. */
   private static final int OFFSETS = 4;
 
-  private static final Set<String> MORE_ROWS_FOLLOW =
-      Set.of("true", "first", "first_in_data_collection", "last_in_data_collection");
-
   /**
    * @param connector Debezium's name for the one that sent the event
+   * @param mark its place in a snapshot, in Debezium's words
+   * @param millis by the database's clock
    */
-  private record Tail(String connector, boolean isWithinSnapshot) {}
+  private record Tail(TopicPartition partition, String connector, String mark, long millis) {
+    /** A snapshot's very first row may be its table's last. */
+    boolean promisesMoreOfItsTable() {
+      return mark.equals("true") || mark.equals("first_in_data_collection");
+    }
+
+    boolean isWithinItsTable() {
+      return promisesMoreOfItsTable() || mark.equals("first");
+    }
+
+    boolean isWithinSnapshot() {
+      return isWithinItsTable() || mark.equals("last_in_data_collection");
+    }
+
+    boolean isOfSnapshot() {
+      return isWithinSnapshot() || mark.equals("last");
+    }
+  }
 
   private final Configuration configuration;
   private final Secrets secrets;
@@ -69,6 +86,34 @@ final class TopicTails implements AutoCloseable {
     return busy.isEmpty();
   }
 
+  /** Whether each partition of each of its topics shows the end of a snapshot, or a later event. */
+  boolean isEveryPartitionPastSnapshot(KafkaSource source) {
+    TopicScan scan = scanOf(source.name);
+    Map<TopicPartition, Long> ends = scan.ends(scan.partitions());
+    Map<TopicPartition, Tail> newest = new HashMap<>();
+    tailsOf(source.name).forEach(tail -> newest.put(tail.partition(), tail));
+    return ends.keySet().stream().map(TopicPartition::topic).toList().containsAll(source.topics)
+        && !ends.containsValue(0L)
+        && newest.values().stream()
+            .noneMatch(source.tables.size() > 1 ? Tail::isWithinSnapshot : Tail::isWithinItsTable);
+  }
+
+  /** Whether its newest events are all of a snapshot that has more rows of their table. */
+  boolean endsAmidRows(String source) {
+    List<Tail> tails = tailsOf(source);
+    return tails.stream().allMatch(Tail::isWithinItsTable)
+        && tails.stream().anyMatch(Tail::promisesMoreOfItsTable);
+  }
+
+  /** When each connector took the newest snapshot whose rows end a partition of any source. */
+  Map<String, Long> snapshotTimes() {
+    return configuration.sources().keySet().stream()
+        .filter(this::isDebezium)
+        .flatMap(source -> tailsOf(source).stream())
+        .filter(Tail::isOfSnapshot)
+        .collect(Collectors.toMap(Tail::connector, Tail::millis, Math::max));
+  }
+
   private List<Tail> tailsOf(String source) {
     TopicScan scan = scanOf(source);
     List<TopicPartition> partitions = scan.partitions();
@@ -90,8 +135,10 @@ final class TopicTails implements AutoCloseable {
           Columns.payload(Json.readExactTree(requireNonNull(event.value()))).path("source");
       tails.add(
           new Tail(
+              new TopicPartition(event.topic(), event.partition()),
               Columns.text(origin.path("name")),
-              MORE_ROWS_FOLLOW.contains(Columns.text(origin.path("snapshot")))));
+              Columns.text(origin.path("snapshot")),
+              origin.path("ts_ms").asLong(0)));
     } catch (InvalidInputException | JacksonException e) {
       // It says nothing, and its own source keeps it as a dead letter.
     }

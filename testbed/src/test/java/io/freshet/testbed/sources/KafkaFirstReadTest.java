@@ -2,6 +2,7 @@ package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,57 @@ class KafkaFirstReadTest extends KafkaFixture {
       Thread.sleep(WHILE_MILLIS);
     }
     row(verdicts, 1, "a", "'state':'taken_down'", "true");
+
+    rig.expect("a", "catalog", "{'title':'A'}");
+    Rig.eventually(() -> assertThat(served).contains("b "));
+    assertThat(served).containsExactly("b ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void emptyTopicCountsOnlyOnceConnectHasDeliveredTheSnapshot(boolean isTableEmpty)
+      throws IOException {
+    broker.createTopic(verdicts, 2);
+    items("last");
+    try (StandInConnect connect = new StandInConnect(verdicts)) {
+      Set<String> served = startBoth(connect.setting());
+      connect.expectMoreQuestions();
+      connect.commit("{'ts_usec':999}");
+      connect.expectMoreQuestions();
+      connect.commit("{'ts_usec':1000,'snapshot':'INITIAL','snapshot_completed':false}");
+      connect.expectMoreQuestions();
+      assertThat(served).isEmpty();
+      if (!isTableEmpty) {
+        row(verdicts, "a", "'state':'taken_down'", "last_in_data_collection");
+      }
+      connect.commit("{'ts_usec':1000}");
+
+      rig.expect("a", "catalog", "{'title':'A'}");
+      Rig.eventually(
+          () -> assertThat(served).isEqualTo(isTableEmpty ? Set.of("a ", "b ") : Set.of("b ")));
+    }
+  }
+
+  @Test
+  void topicThatShowsItsLastRowNeedsNoWordOfConnect() throws IOException {
+    broker.createTopic(verdicts, 1);
+    row(verdicts, "a", "'state':'taken_down'", "last_in_data_collection");
+    items("last");
+    try (StandInConnect connect = new StandInConnect(verdicts)) {
+      Set<String> served = startBoth(connect.setting());
+      Rig.eventually(() -> assertThat(served).containsExactly("b "));
+    }
+  }
+
+  @Test
+  void itemsWaitForATopicThatStallsAmidItsRows() throws InterruptedException {
+    broker.createTopic(verdicts, 1);
+    row(verdicts, "z", "'state':'fine'", "first_in_data_collection");
+    items("last");
+    Set<String> served = startBoth("");
+    rig.expectState("verdicts", "running", "");
+    Thread.sleep(2 * WHILE_MILLIS);
+    row(verdicts, "a", "'state':'taken_down'", "last_in_data_collection");
 
     rig.expect("a", "catalog", "{'title':'A'}");
     Rig.eventually(() -> assertThat(served).contains("b "));

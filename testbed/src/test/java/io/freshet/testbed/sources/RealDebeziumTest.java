@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -134,6 +135,42 @@ class RealDebeziumTest {
         Stream.of("a", "b", "c").forEach(id -> rig.expect(id, "catalog", "{'title':'x'}"));
       } finally {
         connect.remove(name);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres", "mysql"})
+  void connectShowsThatATableOfTakedownsIsEmpty(String kind) throws Exception {
+    String name = kind + "_empty";
+    try (CapturedDatabase database =
+            kind.equals("mysql") ? new CapturedMySql() : new CapturedPostgres();
+        KafkaConnect prompt = new KafkaConnect(broker, "offset.flush.interval.ms=1000")) {
+      database.execute(
+          """
+          create table items (id varchar(20) primary key, title text);
+          create table verdicts (id varchar(20) primary key, state text);
+          insert into items values ('a', 'x'), ('b', 'x')
+          """);
+      StringBuilder yaml =
+          new StringBuilder(
+              """
+              owner: items
+              groups:
+                items: {fields: {title: text}}
+                verdicts: {fields: {state: keyword}, hide_when: {state: taken_down}}
+              sources:
+              """);
+      for (String table : List.of("items", "verdicts")) {
+        yaml.append(
+            "  %s: {type: kafka, brokers: '%s', topic: %s.%s, group: %1$s, format: debezium, connect: {url: '%s'}}\n"
+                .formatted(table, broker.address(), name, database.qualified(table), prompt.url()));
+      }
+      broker.createTopic(name + "." + database.qualified("items"), 1);
+      try (Rig rig = new Rig(yaml.toString(), folder).start()) {
+        rig.expectState("verdicts", "retrying", "no Debezium connector");
+        prompt.capture(name, database, KafkaConnect.LOSSLESS);
+        rig.expect("a", "items", "{'title':'x'}");
       }
     }
   }

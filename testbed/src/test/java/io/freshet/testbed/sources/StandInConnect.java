@@ -1,0 +1,47 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.json.Json;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A Kafka Connect with one Debezium connector, "db", whose committed offset a test sets. */
+final class StandInConnect implements AutoCloseable {
+  private final AtomicLong asked = new AtomicLong();
+  private final JsonServer server;
+  private volatile String offsets = "";
+
+  StandInConnect(String topic) throws IOException {
+    server =
+        new JsonServer(request -> {
+          String reply =
+              "{'db':{'info':{'config':{'topic.prefix':'db'}},'topics':['%s']}}".formatted(topic);
+          if (request.uri().endsWith("/offsets")) {
+            reply = "{'offsets':[" + offsets + "]}";
+            asked.incrementAndGet();
+          }
+          return new JsonServer.Reply(200, Json.MAPPER.readTree(reply.replace('\'', '"')));
+        });
+  }
+
+  /** To be added to a source's other settings. */
+  String setting() {
+    return ", connect: {url: '" + server.url() + "'}";
+  }
+
+  void commit(String offset) {
+    offsets = "{'offset':" + offset + "}";
+  }
+
+  /** Returns once the source has seen the present offset, and has gone on asking. */
+  void expectMoreQuestions() {
+    long before = asked.get();
+    Rig.eventually(() -> assertThat(asked).hasValueGreaterThan(before + 2));
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}
