@@ -208,7 +208,7 @@ final class MountedDisk implements Disk {
     }
   }
 
-  private void beforeWrite() {
+  void beforeWrite() {
     checkMounted();
     device.beforeWrite();
     checkMounted();

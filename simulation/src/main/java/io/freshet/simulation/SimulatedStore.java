@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An open store on a simulated disk. */
 final class SimulatedStore implements KeyValueStore {
+  /** As much less than a real store's as a simulated heap is. */
+  private static final long LEAST_BYTES_OF_A_TABLE = 64 << 10;
+
   private final MountedDisk disk;
   private final StoreContent content;
   private final Runnable onClose;
@@ -53,6 +56,36 @@ final class SimulatedStore implements KeyValueStore {
       @Override
       public void close() {
         gathered.clear();
+      }
+    };
+  }
+
+  /**
+   * As in the real store, a table follows a sync and is durable at once. A crash may follow each.
+   */
+  @Override
+  public Batch newBatchOfNewKeys(long expectedBytes) {
+    Batch batch = newBatch(expectedBytes);
+    if (expectedBytes < LEAST_BYTES_OF_A_TABLE) {
+      return batch;
+    }
+    return new Batch() {
+      @Override
+      public void add(List<Write> writes) {
+        batch.add(writes);
+      }
+
+      @Override
+      public void write() {
+        sync();
+        batch.write();
+        content.sync();
+        disk.beforeWrite();
+      }
+
+      @Override
+      public void close() {
+        batch.close();
       }
     };
   }

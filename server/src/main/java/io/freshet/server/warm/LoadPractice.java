@@ -22,10 +22,6 @@ final class LoadPractice {
 
   private static final int SEARCHES_A_SAMPLE = 500;
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(15);
-  private static final long LEAST_ITEMS_GAINED = 5_000;
-
-  /** A shorter load would notice the compiler's work. */
-  private static final int LOOKS_OF_A_LONG_LOAD = 5;
 
   private static final double IDLE_CORES = 0.4;
 
@@ -36,23 +32,17 @@ final class LoadPractice {
   }
 
   void run() throws InterruptedException {
-    long items = Long.MAX_VALUE;
-    int growingLooks = 0;
-    boolean wasLoaded = false;
+    LoadWatch load = new LoadWatch();
     boolean isIdle = false;
     for (int searches = 0; searches < SEARCHES; ) {
       Optional<Integer> shard = ownShard();
-      long before = items;
-      items =
-          shard
-              .flatMap(own -> backend.attempt(backend.staging().status(own)).join())
-              .map(Staging.ShardStatus::items)
-              .orElse(before);
-      growingLooks = items - before >= LEAST_ITEMS_GAINED ? growingLooks + 1 : 0;
-      wasLoaded |= growingLooks > 0;
+      shard
+          .flatMap(own -> backend.attempt(backend.staging().status(own)).join())
+          .map(Staging.ShardStatus::items)
+          .ifPresentOrElse(load::saw, load::sawNothing);
       long began = System.nanoTime();
       long cpuBefore = Warming.cpuNanos();
-      if (shard.isPresent() && (growingLooks >= LOOKS_OF_A_LONG_LOAD || (wasLoaded && isIdle))) {
+      if (shard.isPresent() && load.callsForPractice(isIdle)) {
         search(Sample.of(backend, shard.get()));
         searches += SEARCHES_A_SAMPLE;
       } else {

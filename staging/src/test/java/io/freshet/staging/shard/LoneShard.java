@@ -38,6 +38,10 @@ final class LoneShard {
 
   void cutPower() {
     node.crash();
+    restart();
+  }
+
+  void restart() {
     env = node.restart();
     store = env.disk().openStore("shard");
     shard = open();
