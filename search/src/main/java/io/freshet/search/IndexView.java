@@ -13,7 +13,7 @@ public interface IndexView {
    */
   @Nullable ItemRecord get(ItemId id);
 
-  /** Takes a reference, unless the last one is gone. A new view has one. */
+  /** Takes a reference, unless the last one is gone or the index is closed. A new view has one. */
   boolean tryRetain();
 
   /** Gives a reference back. It is cheap enough for the loop. */

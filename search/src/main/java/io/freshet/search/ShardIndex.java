@@ -124,7 +124,7 @@ public interface ShardIndex extends AutoCloseable {
   /** A view of everything applied. It is asked for only while the progress is exact. */
   IndexView openView();
 
-  /** Makes the index durable and frees it. Views that queries still hold may then fail. */
+  /** Makes the index durable, and frees it once its last view has been released. */
   @Override
   void close();
 }

@@ -337,7 +337,7 @@ final class ColumnarIndex implements ShardIndex {
     verify(progress.isExact(), "a view needs exact progress, not %s", progress);
     Snapshot snapshot = columns.snapshot();
     return new ColumnarView(
-        progress.newest(), snapshot, records, fields.view(), vectors.view(snapshot), this::fail);
+        progress.newest(), snapshot, records, fields.view(), vectors.view(snapshot), retired.views(), this::fail);
   }
 
   private RuntimeException fail(RuntimeException cause) {
@@ -365,7 +365,7 @@ final class ColumnarIndex implements ShardIndex {
   private void saveForClosing() throws IOException {
     checkpointNow();
     if (failure == null) {
-      retired.removeBefore(durableSnapshot);
+      retired.removeBefore(Math.min(columns.forgetReleased(), durableSnapshot));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.upkeep.OpenViews;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.ImmutableIntArray;
@@ -38,6 +39,7 @@ final class ColumnarView implements SearchView {
   private final long sequence;
   private final RecordStore records;
   private final VectorIndex.View vectors;
+  private final OpenViews open;
   private final Consumer<RuntimeException> onDamage;
   private final Column.Reader locations;
   private final List<SegmentView> segments;
@@ -52,17 +54,20 @@ final class ColumnarView implements SearchView {
       RecordStore records,
       FieldIndexes.View fields,
       VectorIndex.View vectors,
+      OpenViews open,
       Consumer<RuntimeException> onDamage) {
     this.sequence = sequence;
     this.snapshot = snapshot;
     this.records = records;
     this.fields = fields;
     this.vectors = vectors;
+    this.open = open;
     this.onDamage = onDamage;
     hashes = records.hashes().at(snapshot);
     locations = fields.textLocations().at(snapshot);
     segments = fields.text();
     segmentIds = segments.stream().mapToInt(SegmentView::id).toArray();
+    open.add();
   }
 
   private ColumnarView(ColumnarView whole, List<SegmentView> narrowed) {
@@ -71,6 +76,7 @@ final class ColumnarView implements SearchView {
     records = whole.records;
     fields = whole.fields;
     vectors = whole.vectors;
+    open = whole.open;
     onDamage = whole.onDamage;
     hashes = whole.hashes;
     locations = whole.locations;
@@ -107,7 +113,7 @@ final class ColumnarView implements SearchView {
 
   @Override
   public boolean tryRetain() {
-    return references.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    return !open.isClosing() && references.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }
 
   @Override
@@ -115,6 +121,7 @@ final class ColumnarView implements SearchView {
     if (references.decrementAndGet() == 0) {
 
       snapshot.release();
+      open.remove();
     }
   }
 

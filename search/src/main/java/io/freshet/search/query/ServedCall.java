@@ -146,7 +146,7 @@ final class ServedCall {
     } catch (RefusedException e) {
       answer.complete(QueryReply.newBuilder().setRefusal(e.refusal()).build());
     } catch (IOException | RuntimeException e) {
-      // A dropped replica closes under its queries. Another replica answers, so the node stays up.
+      // A query may meet damage. Another replica answers, so the node stays up.
       LOG.warn("A query failed on shards {}", views.keySet(), e);
       answer.completeExceptionally(new UnavailableException("the query failed: " + e));
     }

@@ -411,6 +411,6 @@ final class VectorStore implements Closeable {
     Stream.concat(Stream.ofNullable(ofLog), Stream.ofNullable(ofRuns))
         .flatMap(merging -> Stream.ofNullable(merging.job.abandon()))
         .forEach(written -> written.ifPresent(runs::add));
-    IOUtils.close(runs);
+    space.retired().views().closeOnceUnread(runs);
   }
 }

@@ -99,6 +99,26 @@ class ShardIndexTest {
   }
 
   @Test
+  void aRunningSearchOutlastsItsIndexButNoNewOneBegins() throws IOException {
+    ModelShard shard = new ModelShard(new Random(7), 3000);
+    try (ShardIndexes indexes = indexes()) {
+      ViewCheck running;
+      try (ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+        advance(index, shard.change(6000)).view().release();
+      }
+      try (ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+        running = advance(index, shard.change(100));
+        advance(index, shard.change(6000)).view().release();
+      }
+      indexes.delete(0, ModelShard.CONFIGURATION.index());
+
+      running.run(shard);
+      assertThat(running.view().tryRetain()).isFalse();
+      running.view().release();
+    }
+  }
+
+  @Test
   void piecesSurviveARestartAndOlderRecordsAreSkipped() throws IOException {
     ModelShard shard = new ModelShard(new Random(4), 400);
     ModelShard.State first = shard.change(2000);

@@ -366,6 +366,6 @@ final class RecordLog implements Closeable {
   @Override
   public void close() throws IOException {
     sealing.forEach(Job::abandon);
-    IOUtils.close(files);
+    space.retired().views().closeOnceUnread(files);
   }
 }

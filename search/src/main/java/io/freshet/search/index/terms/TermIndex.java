@@ -480,6 +480,6 @@ public final class TermIndex implements Closeable {
     Stream.concat(drains.stream(), merges.stream())
         .flatMap(rewrite -> Stream.ofNullable(rewrite.result().abandon()))
         .forEach(written -> segments.add(written.segment()));
-    IOUtils.close(stored());
+    space.retired().views().closeOnceUnread(stored());
   }
 }

@@ -53,10 +53,16 @@ public final class Retired implements Closeable {
   private final ArrayDeque<Job<IORunnable>> removals = new ArrayDeque<>();
   private final Columns columns;
   private final Executor background;
+  private final OpenViews views;
 
   public Retired(Columns columns, Executor background) {
     this.columns = columns;
     this.background = background;
+    views = new OpenViews(background);
+  }
+
+  public OpenViews views() {
+    return views;
   }
 
   public void add(Stored stored) {
@@ -97,7 +103,7 @@ public final class Retired implements Closeable {
   public void close() throws IOException {
     List<Closeable> open = new ArrayList<>();
     removals.forEach(removal -> open.add(removal::await));
-    waiting.forEach(entry -> open.add(entry.stored()));
+    open.add(() -> views.closeOnceUnread(waiting.stream().map(Entry::stored).toList()));
     IOUtils.close(open);
   }
 
