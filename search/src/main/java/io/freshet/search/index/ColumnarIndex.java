@@ -337,7 +337,13 @@ final class ColumnarIndex implements ShardIndex {
     verify(progress.isExact(), "a view needs exact progress, not %s", progress);
     Snapshot snapshot = columns.snapshot();
     return new ColumnarView(
-        progress.newest(), snapshot, records, fields.view(), vectors.view(snapshot), retired.views(), this::fail);
+        progress.newest(),
+        snapshot,
+        records,
+        fields.view(),
+        vectors.view(snapshot),
+        retired.views(),
+        this::fail);
   }
 
   private RuntimeException fail(RuntimeException cause) {

@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import io.freshet.search.index.upkeep.OpenViews;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.ImmutableIntArray;
@@ -17,6 +16,7 @@ import io.freshet.search.index.records.RecordStore;
 import io.freshet.search.index.records.StoredRecord;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
+import io.freshet.search.index.upkeep.OpenViews;
 import io.freshet.search.vector.VectorIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;

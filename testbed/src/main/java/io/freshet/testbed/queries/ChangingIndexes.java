@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 final class ChangingIndexes implements AutoCloseable {
   static final Configuration CONFIGURATION = Configuration.parse(Quillmarket.yaml());
   private static final int GENERATION = 2000;
+  private static final int RARE_ITEMS = 3328;
+  private static final int RARE_ITEMS_PER_VECTOR = 13;
   private static final long FIRST_BULK_VERSION = 1L << 40;
 
   private final Catalogue catalogue;
@@ -111,7 +113,24 @@ final class ChangingIndexes implements AutoCloseable {
     while (sequence < (1 + load.changesAnItem) * items) {
       change(GENERATION);
     }
+    addRareCategory();
     isLoaded = true;
+  }
+
+  /** As many items as a run's probes have. As there, few of them have a vector. */
+  private void addRareCategory() {
+    List<ItemRecord> records = new ArrayList<>();
+    for (int item = -RARE_ITEMS; item < 0; item++) {
+      Row row = Row.EMPTY;
+      sequence++;
+      for (Group group : List.of(Group.CATALOG, Group.MODERATION, Group.EMBEDDING)) {
+        if (group != Group.EMBEDDING || item % RARE_ITEMS_PER_VECTOR == 0) {
+          row = row.with(cell(Write.put(item, group, /* version= */ 2), sequence));
+        }
+      }
+      records.add(builder.build(ItemId.of(Items.id(item)), row));
+    }
+    apply(records);
   }
 
   /** The CPU that applying a generation and opening its views has taken since the load. */

@@ -108,6 +108,18 @@ final class QueryKinds {
         () -> vector.get().setAll(with("{'boost':{'quality.score':{'weight':0.5,'max':1}}}")));
     kinds.put("vector-boost-when", () -> vector.get().setAll(with(BOOST_WHEN)));
     kinds.put("vector-unfiltered", () -> vector.get().without("filter"));
+    kinds.put(
+        "vector-rare",
+        () ->
+            vector
+                .get()
+                .set("filter", with("{}").put("catalog.category", Catalogue.PROBE_CATEGORY)));
+    kinds.put(
+        "vector-of-creator",
+        () ->
+            vector
+                .get()
+                .set("filter", with("{}").put("catalog.creator_id", "c" + dice.nextInt(100_000))));
     kinds.put("hybrid", () -> vector.get().put("q", words(2)));
   }
 
