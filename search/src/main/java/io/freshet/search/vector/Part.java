@@ -23,6 +23,9 @@ final class Part {
   /** Scanning one slot costs as much as so many in {@link SectionSketches}. */
   private static final int COPIES_PER_SLOT = 2;
 
+  /** And as passing over so many of other sections. */
+  private static final int PASSED_PER_SLOT = 32;
+
   final int number;
   final ShardScan shard;
   final Slots slots;
@@ -54,7 +57,7 @@ final class Part {
     this.sections = picks ? sections : null;
     this.wantedSections = wantedSections;
     inSections = picks ? wanted : slots.size();
-    costOfASlot = picks ? (float) SLOTS_PER_PICK * wanted / slots.size() : 1;
+    costOfASlot = picks ? (float) SLOTS_PER_PICK * wanted / slots.size() + 1f / PASSED_PER_SLOT : 1;
     this.number = number;
     this.shard = shard;
     this.slots = slots;

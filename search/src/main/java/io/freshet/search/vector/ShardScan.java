@@ -21,14 +21,14 @@ final class ShardScan {
 
   private final VectorStore.View store;
   private final Column.Reader locations;
+  private final int ordinalLimit;
   private final int dimensions;
   private final Sieve sieve;
   private final Part[] parts;
 
   /** The sieve's answer for all items, once it has been asked. */
-  private long @Nullable [] accepted;
+  private @Nullable Accepted accepted;
 
-  private int nextAccepted;
   private float[] margins = {};
   private int[] levels = {};
 
@@ -40,6 +40,7 @@ final class ShardScan {
       int source,
       VectorStore.View store,
       Column.Reader locations,
+      int ordinalLimit,
       int dimensions,
       Sieve sieve,
       Function<Clusters, Probe> newProbe,
@@ -49,6 +50,7 @@ final class ShardScan {
     this.source = source;
     this.store = store;
     this.locations = locations;
+    this.ordinalLimit = ordinalLimit;
     this.dimensions = dimensions;
     this.sieve = sieve;
     IdentityHashMap<Clusters, Probe> probes = new IdentityHashMap<>();
@@ -80,18 +82,14 @@ final class ShardScan {
   }
 
   long @Nullable [] accepted() {
-    return accepted;
+    return accepted == null ? null : accepted.bits();
   }
 
   /** Asks the sieve about all items, and says how many it accepts. */
   int sieveAll() throws IOException {
-    long[] bits = sieve.amongAll().toLongArray();
-    accepted = bits;
-    int count = 0;
-    for (long word : bits) {
-      count += Long.bitCount(word);
-    }
-    return count;
+    accepted = new Accepted(ordinalLimit);
+    sieve.forEachAccepted(accepted::add);
+    return accepted.size();
   }
 
   IntPredicate among(int[] ordinals) throws IOException {
@@ -114,7 +112,7 @@ final class ShardScan {
    */
   boolean visitAccepted(float wanted, long[] sketches, Pool hopeful) {
     int[] ordinals = new int[Part.LONGEST_READ];
-    int items = takeAccepted(ordinals);
+    int items = requireNonNull(accepted).take(ordinals);
     long[] found = new long[items];
     locations.get(ordinals, items, found);
     int[] addresses = ordinals;
@@ -135,17 +133,5 @@ final class ShardScan {
           store.slotOf(addresses[i]), wanted, sketches, i * words, hopeful);
     }
     return items > 0;
-  }
-
-  /** It takes whole words of bits. */
-  private int takeAccepted(int[] into) {
-    long[] bits = requireNonNull(accepted);
-    int count = 0;
-    for (; nextAccepted < bits.length && count <= into.length - Long.SIZE; nextAccepted++) {
-      for (long word = bits[nextAccepted]; word != 0; word &= word - 1) {
-        into[count++] = nextAccepted * Long.SIZE + Long.numberOfTrailingZeros(word);
-      }
-    }
-    return count;
   }
 }

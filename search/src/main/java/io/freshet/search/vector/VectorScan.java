@@ -1,5 +1,6 @@
 package io.freshet.search.vector;
 
+import java.util.function.IntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -72,8 +73,8 @@ public final class VectorScan {
     /** Which of these items may be returned. The answer is asked only about them. */
     IntPredicate among(int[] ordinals) throws IOException;
 
-    /** The ordinals of all items that may be returned. */
-    BitSet amongAll() throws IOException;
+    /** Gives the ordinal of each item that may be returned, once. */
+    void forEachAccepted(IntConsumer action) throws IOException;
 
     /** About how many items may be returned, or more. It decides only how they are found. */
     long mostAccepted();
@@ -127,6 +128,7 @@ public final class VectorScan {
               source,
               held.store(),
               held.locations().at(view.snapshot),
+              view.snapshot.items(),
               dimensions,
               sieve,
               of -> new Probe(target, of, missesNone),
@@ -331,7 +333,7 @@ public final class VectorScan {
   }
 
   private double costOfSievingAll(Funnel funnel) {
-    return (double) size / ITEMS_PER_SLOT + SLOTS_PER_ACCEPTED * likelyAccepted(funnel);
+    return Math.min((double) size / ITEMS_PER_SLOT, (double) SLOTS_PER_ACCEPTED * mostAccepted) + SLOTS_PER_ACCEPTED * likelyAccepted(funnel);
   }
 
   /** Returns what visiting the accepted items would cost, in slots. */

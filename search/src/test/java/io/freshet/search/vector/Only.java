@@ -1,5 +1,6 @@
 package io.freshet.search.vector;
 
+import java.util.function.IntConsumer;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -12,8 +13,8 @@ public record Only(int items, IntPredicate accepted) implements VectorScan.Sieve
   }
 
   @Override
-  public BitSet amongAll() {
-    return IntStream.range(0, items).filter(accepted).collect(BitSet::new, BitSet::set, BitSet::or);
+  public void forEachAccepted(IntConsumer action) {
+    IntStream.range(0, items).filter(accepted).forEach(action);
   }
 
   @Override

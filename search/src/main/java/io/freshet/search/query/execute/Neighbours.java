@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import java.util.function.IntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -218,25 +219,22 @@ final class Neighbours {
       implements VectorScan.Sieve {
     @Override
     public IntPredicate among(int[] ordinals) throws IOException {
-      Set<Integer> accepted = new HashSet<>();
-      filter.searchAmong(
-          view,
-          segments,
-          ordinals,
-          segment ->
-              (docs, count) -> {
-                for (int i = 0; i < count; i++) {
-                  accepted.add(segment.ordinal(docs[i]));
-                }
-              });
+      Set<Integer> accepted = HashSet.newHashSet(ordinals.length);
+      filter.searchAmong(view, segments, ordinals, segment -> ordinalsTo(accepted::add, segment));
       return accepted::contains;
     }
 
     @Override
-    public BitSet amongAll() throws IOException {
-      BitSet accepted = new BitSet(view.ordinalLimit());
-      filter.search(segments, segment -> Ordinals.into(accepted, segment));
-      return accepted;
+    public void forEachAccepted(IntConsumer action) throws IOException {
+      filter.search(segments, segment -> ordinalsTo(action, segment));
+    }
+
+    private static MatchCollector ordinalsTo(IntConsumer action, Segment segment) {
+      return (docs, count) -> {
+        for (int i = 0; i < count; i++) {
+          action.accept(segment.ordinal(docs[i]));
+        }
+      };
     }
 
     @Override
