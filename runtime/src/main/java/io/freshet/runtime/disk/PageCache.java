@@ -5,11 +5,15 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.google.common.base.Throwables;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The page cache belongs to what ranking reads, so other files give back what they took of it. */
@@ -31,6 +35,30 @@ public final class PageCache {
   }
 
   private PageCache() {}
+
+  /**
+   * How large it can be now, on this machine or in this container. Unlimited if that is unknown.
+   */
+  public static long mostBytes() {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    try {
+      return Math.min(
+          figure("/proc/meminfo", "MemAvailable:"),
+          memory - figure("/proc/self/status", "RssAnon:"));
+    } catch (IOException _) {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  private static long figure(String file, String name) throws IOException {
+    for (String line : Files.readAllLines(Path.of(file))) {
+      if (line.startsWith(name)) {
+        return Long.parseLong(line.replaceAll("\\D", "")) << 10;
+      }
+    }
+    throw new IOException(file + " has no " + name);
+  }
 
   /**
    * Frees the pages among a file's first bytes that are on the disk, and that nobody has read

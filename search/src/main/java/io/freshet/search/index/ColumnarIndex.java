@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,10 @@ final class ColumnarIndex implements ShardIndex {
   private static final Duration BETWEEN_UPKEEP = Duration.ofMillis(200);
 
   private static final Duration BETWEEN_MEASURES = Duration.ofSeconds(5);
+
+  /** For so many measures after a search, ranking's files are kept in the page cache. */
+  private static final int MEASURES_KEPT = 4;
+
   private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
 
   private final NodeResources node;
@@ -93,6 +98,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private long upkeepNanos;
   private long measuredAt;
+  private int measuresToKeep;
   private long bytesSinceUpkeep;
 
   ColumnarIndex(NodeResources node, Path folder, Configuration configuration) throws IOException {
@@ -222,10 +228,20 @@ final class ColumnarIndex implements ShardIndex {
     if (upkeepNanos - measuredAt >= BETWEEN_MEASURES.toNanos()) {
       measuredAt = upkeepNanos;
       node.bytesByField.put(folder, fields.bytesByField());
+      keepCachedIfSearched();
     }
     if (checkpoint == null && isCheckpointDue()) {
       checkpoint = startCheckpoint();
     }
+  }
+
+  /** So a second index takes nothing from the one that serves. */
+  private void keepCachedIfSearched() {
+    measuresToKeep =
+        retired.views().takeWasSearched() ? MEASURES_KEPT : Math.max(0, measuresToKeep - 1);
+    node.keeper.keep(
+        folder,
+        measuresToKeep > 0 ? Stream.concat(fields.files(), vectors.files()).toList() : List.of());
   }
 
   private void upkeep() throws IOException {
@@ -379,6 +395,7 @@ final class ColumnarIndex implements ShardIndex {
     node.openIndexes.decrementAndGet();
     account(0);
     node.bytesByField.remove(folder);
+    node.keeper.keep(folder, List.of());
     IOUtils.close(fields, records, retired, vectors, columns::close);
   }
 }

@@ -113,7 +113,7 @@ final class ColumnarView implements SearchView {
 
   @Override
   public boolean tryRetain() {
-    return !open.isClosing() && references.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    return open.admitSearch() && references.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }
 
   @Override

@@ -32,6 +32,7 @@ import io.freshet.search.vector.VectorIndex;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -42,6 +43,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -536,6 +538,10 @@ final class FieldIndexes implements Closeable {
         pending.view(),
         filters.view(text),
         foreign);
+  }
+
+  Stream<Path> files() {
+    return termIndexes.stream().flatMap(TermIndex::files);
   }
 
   @Override

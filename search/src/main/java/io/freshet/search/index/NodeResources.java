@@ -1,8 +1,10 @@
 package io.freshet.search.index;
 
 import io.freshet.model.config.FieldRef;
+import io.freshet.runtime.disk.PageCache;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.search.index.upkeep.Buffers;
+import io.freshet.search.index.upkeep.CacheKeeper;
 import io.freshet.search.index.upkeep.Lanes;
 import java.nio.file.Path;
 import java.util.Map;
@@ -33,6 +35,7 @@ final class NodeResources {
   final Lanes lanes;
   final Buffers logBuffers;
   final LongSupplier nanoTime;
+  final CacheKeeper keeper = new CacheKeeper(PageCache::mostBytes);
   final AtomicInteger openIndexes = new AtomicInteger();
 
   /** What the indexes hold for their items, and cannot write to the disk instead. */

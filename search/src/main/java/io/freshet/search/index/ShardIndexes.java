@@ -40,6 +40,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   private final Path root;
   private final List<ExecutorService> threads = new ArrayList<>();
   private final NodeResources resources;
+  private final Thread keeper;
 
   public ShardIndexes(Environment environment) {
     this(environment.disk().folder(FOLDER), environment.heapBytes(), environment.level()::current);
@@ -59,6 +60,8 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
             lane(named("index-checkpoints")),
             keep(Executors.newFixedThreadPool(2, named("index-urgent"))));
     resources = new NodeResources(lanes, System::nanoTime, heapBytes, level);
+    keeper = named("index-cache").newThread(resources.keeper::run);
+    keeper.start();
   }
 
   private static ThreadFactory named(String name) {
@@ -181,6 +184,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   /** Close the indexes first. */
   @Override
   public void close() {
+    keeper.interrupt();
     threads.forEach(ExecutorService::close);
   }
 

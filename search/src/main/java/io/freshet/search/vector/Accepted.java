@@ -1,6 +1,5 @@
 package io.freshet.search.vector;
 
-import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 

@@ -94,7 +94,7 @@ final class Run implements Slots, Retired.Stored {
   static Run open(Path path, List<Run> others) throws IOException {
     MappedFiles.check(path);
     IndexInput in = null;
-    try (Directory folder = MappedFiles.forRanking(requireNonNull(path.getParent()))) {
+    try (Directory folder = MappedFiles.in(requireNonNull(path.getParent()))) {
       in = folder.openInput(path.getFileName().toString(), IOContext.DEFAULT);
 
       return new Run(path, in, others);

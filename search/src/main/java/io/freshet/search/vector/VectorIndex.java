@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.IOUtils;
@@ -141,6 +142,10 @@ public final class VectorIndex implements Closeable {
   /** The heap that it takes for its items. */
   public long bytes() {
     return sections.bytes();
+  }
+
+  public Stream<Path> files() {
+    return runs().stream().map(Run::path);
   }
 
   private List<Run> runs() {

@@ -1,6 +1,5 @@
 package io.freshet.search.vector;
 
-import java.util.function.IntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -8,10 +7,10 @@ import io.freshet.model.config.FieldRef;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongToDoubleFunction;
 import org.apache.lucene.util.hnsw.FloatHeap;
@@ -333,7 +332,8 @@ public final class VectorScan {
   }
 
   private double costOfSievingAll(Funnel funnel) {
-    return Math.min((double) size / ITEMS_PER_SLOT, (double) SLOTS_PER_ACCEPTED * mostAccepted) + SLOTS_PER_ACCEPTED * likelyAccepted(funnel);
+    return Math.min((double) size / ITEMS_PER_SLOT, (double) SLOTS_PER_ACCEPTED * mostAccepted)
+        + SLOTS_PER_ACCEPTED * likelyAccepted(funnel);
   }
 
   /** Returns what visiting the accepted items would cost, in slots. */

@@ -1,7 +1,6 @@
 package io.freshet.search.vector;
 
 import java.util.function.IntConsumer;
-import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 

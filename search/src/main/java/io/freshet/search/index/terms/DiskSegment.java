@@ -81,7 +81,7 @@ final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored 
    */
   static DiskSegment open(Path path, boolean check) throws IOException {
     IndexInput in = null;
-    try (Directory folder = MappedFiles.forRanking(requireNonNull(path.getParent()))) {
+    try (Directory folder = MappedFiles.in(requireNonNull(path.getParent()))) {
       in = folder.openInput(path.getFileName().toString(), IOContext.DEFAULT);
       if (check) {
         MappedFiles.check(path);

@@ -466,6 +466,10 @@ public final class TermIndex implements Closeable {
     return segments.stream().filter(segment -> segment.contents instanceof DiskSegment).toList();
   }
 
+  public Stream<Path> files() {
+    return stored().stream().map(DiskSegment::path);
+  }
+
   private List<DiskSegment> stored() {
     return onDisk().stream().map(segment -> (DiskSegment) segment.contents).toList();
   }

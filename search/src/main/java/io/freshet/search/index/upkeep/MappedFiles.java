@@ -31,15 +31,6 @@ public final class MappedFiles {
   /** Each file is read as one segment, and Lucene would cut it at 16 GiB. */
   private static final long MAX_PIECE_BYTES = 1L << 40;
 
-  /**
-   * Linux ignores the use of pages that are mapped for random reads, so records push out postings.
-   * Without that advice postings should stay, but each fault reads far around its page. It is off
-   * because neither was measured. Try it where ranking's files fit in the page cache and the
-   * records do not. See journal/cost-of-ranking.md.
-   */
-  private static final boolean RANKING_COUNTS_AS_USED =
-      Boolean.getBoolean("freshet.rankingCountsAsUsed");
-
   private static final int MADV_WILLNEED = 3;
   private static final int READ_BYTES = 256 << 10;
 
@@ -82,17 +73,8 @@ public final class MappedFiles {
    * pushes as much out of the page cache.
    */
   public static MMapDirectory in(Path folder) throws IOException {
-    return in(folder, ReadAdvice.RANDOM);
-  }
-
-  /** The same for the files that ranking reads. */
-  public static MMapDirectory forRanking(Path folder) throws IOException {
-    return in(folder, RANKING_COUNTS_AS_USED ? ReadAdvice.NORMAL : ReadAdvice.RANDOM);
-  }
-
-  private static MMapDirectory in(Path folder, ReadAdvice advice) throws IOException {
     MMapDirectory directory = new MMapDirectory(folder, NoLockFactory.INSTANCE, MAX_PIECE_BYTES);
-    directory.setReadAdvice((_, _) -> Optional.of(advice));
+    directory.setReadAdvice((_, _) -> Optional.of(ReadAdvice.RANDOM));
     return directory;
   }
 

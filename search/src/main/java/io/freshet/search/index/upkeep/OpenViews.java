@@ -18,6 +18,7 @@ public final class OpenViews {
   private final List<Closeable> lingering = new ArrayList<>();
   private int count;
   private volatile boolean isClosing;
+  private volatile boolean wasSearched;
 
   OpenViews(Executor background) {
     this.background = background;
@@ -40,9 +41,17 @@ public final class OpenViews {
     }
   }
 
-  /** Whether the index has begun to close, after which no search may begin. */
-  public boolean isClosing() {
-    return isClosing;
+  /** A search is about to begin. False if it may not, since the index has begun to close. */
+  public boolean admitSearch() {
+    wasSearched = true;
+    return !isClosing;
+  }
+
+  /** Whether a search has begun since the last call. It may overlook one. */
+  public boolean takeWasSearched() {
+    boolean was = wasSearched;
+    wasSearched = false;
+    return was;
   }
 
   /** Closes some files of a closing index, now or after its last view. */

@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import java.util.function.IntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -21,10 +20,10 @@ import io.freshet.search.vector.VectorScan;
 import io.freshet.search.vector.VectorScan.Candidate;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,0 +1,133 @@
+package io.freshet.search.index.upkeep;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.collect.Comparators;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps what ranking reads in the page cache. Linux ignores every use of a page through a mapping
+ * for random reads, and would drop postings as readily as a record that was read once. So while the
+ * cache is too small for everything, this reads ranking's files now and then, without copying them.
+ * That marks them as used, and brings back in large pieces whatever was dropped. Any thread may
+ * call. See journal/who-owns-the-page-cache.md.
+ */
+public final class CacheKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(CacheKeeper.class);
+
+  private static final Duration LEAST_REST = Duration.ofSeconds(10);
+
+  /** This bounds its CPU on a large machine, and its reads if other processes take the cache. */
+  private static final int REST_PER_ROUND = 20;
+
+  private static final Path NOWHERE = Path.of("/dev/null");
+
+  /** The rest is for what passes through: logs, merges and compactions. */
+  private static final double MOST_SHARE_KEPT = 0.88;
+
+  /** With the same items' records and staging, a node's files are about so many times ranking's. */
+  private static final int ALL_FILES_PER_RANKING = 5;
+
+  record Kept(Path path, long bytes) {}
+
+  private final Map<Path, List<Path>> byIndex = new ConcurrentHashMap<>();
+  private final LongSupplier cacheBytes;
+
+  /**
+   * @param cacheBytes how large the page cache can be at the moment
+   */
+  public CacheKeeper(LongSupplier cacheBytes) {
+    this.cacheBytes = cacheBytes;
+  }
+
+  /** Replaces what an index has said before. */
+  public void keep(Path index, List<Path> files) {
+    byIndex.compute(index, (_, _) -> files.isEmpty() ? null : files);
+  }
+
+  /** Keeps the files until its thread is interrupted. */
+  public void run() {
+    try {
+      for (Duration took = Duration.ZERO; ; ) {
+        Thread.sleep(Comparators.max(LEAST_REST, took.multipliedBy(REST_PER_ROUND)));
+        long began = System.nanoTime();
+        makeRound();
+        took = Duration.ofNanos(System.nanoTime() - began);
+      }
+    } catch (InterruptedException closing) {
+      LOG.debug("The indexes are closed");
+    }
+  }
+
+  /** A failure costs only speed. */
+  void makeRound() {
+    try (FileChannel nowhere = FileChannel.open(NOWHERE, WRITE)) {
+      for (Kept file : choose()) {
+        read(file, nowhere);
+      }
+    } catch (IOException e) {
+      LOG.debug("Ranking's files were not kept in the page cache", e);
+    }
+  }
+
+  /**
+   * The starts of files that fit in the cache together. They are the same in each round, or one
+   * round would push out what the last has read.
+   */
+  List<Kept> choose() throws IOException {
+    List<Kept> files = smallestFirst();
+    long cache = cacheBytes.getAsLong();
+    if (ALL_FILES_PER_RANKING * files.stream().mapToLong(Kept::bytes).sum() <= cache) {
+      return List.of();
+    }
+    List<Kept> chosen = new ArrayList<>();
+    long room = (long) (MOST_SHARE_KEPT * cache);
+    for (Kept file : files) {
+      if (room > 0) {
+        chosen.add(new Kept(file.path(), Math.min(room, file.bytes())));
+      }
+      room -= file.bytes();
+    }
+    return chosen;
+  }
+
+  /** A file that two indexes share counts once. */
+  private List<Kept> smallestFirst() throws IOException {
+    Map<Object, Kept> files = new HashMap<>();
+    for (Path path : byIndex.values().stream().flatMap(List::stream).toList()) {
+      try {
+        BasicFileAttributes found = Files.readAttributes(path, BasicFileAttributes.class);
+        files.put(found.fileKey(), new Kept(path, found.size()));
+      } catch (NoSuchFileException _) {
+        // It has been merged since.
+      }
+    }
+    return files.values().stream().sorted(Comparator.comparingLong(Kept::bytes)).toList();
+  }
+
+  private static void read(Kept kept, WritableByteChannel into) throws IOException {
+    try (FileChannel file = FileChannel.open(kept.path())) {
+      for (long at = 0, step = 1; at < kept.bytes() && step > 0; at += step) {
+        step = file.transferTo(at, kept.bytes() - at, into);
+      }
+    } catch (NoSuchFileException _) {
+      // It has been merged since.
+    }
+  }
+}
