@@ -165,12 +165,12 @@ public final class FurtherCopies {
         requiredOn.getOrDefault(node, 0)
             + furtherOn.getOrDefault(node, 0)
             + leads.getOrDefault(node, 0);
-    return (duties + 1) / speeds.relative(member);
+    return (duties + 1) / speeds.power(member);
   }
 
   private double speedOfCopies(Shard shard) {
     return shard.getSearch().getWantedList().stream()
-        .mapToDouble(node -> speeds.relative(layout.member(node)))
+        .mapToDouble(node -> speeds.power(layout.member(node)))
         .sum();
   }
 }

@@ -238,7 +238,10 @@ final class ShardPlanner {
         .build();
   }
 
-  /** Prefers the replica whose node would lead the least for its speed, and counts the choice. */
+  /**
+   * Prefers the replica whose node would lead the least for its cores and their speed, and counts
+   * the choice.
+   */
   private Copies withLeastBusyLeader(Copies copies) {
     List<String> wanted = new ArrayList<>(copies.getWantedList());
     if (layout.shards().isEmpty()
@@ -258,7 +261,7 @@ final class ShardPlanner {
   }
 
   private double burdenOfLeading(String node) {
-    return (leads.getOrDefault(node, 0) + 1) / speeds.relative(layout.member(node));
+    return (leads.getOrDefault(node, 0) + 1) / speeds.power(layout.member(node));
   }
 
   private List<String> nextAssemblers(List<String> present, Copies replicas) {

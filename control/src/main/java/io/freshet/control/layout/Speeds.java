@@ -3,6 +3,7 @@ package io.freshet.control.layout;
 import io.freshet.control.wire.Member;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.function.ToIntFunction;
 
 /**
  * How the machines' speeds compare. A published speed, and the mark of a slow machine, both change
@@ -14,11 +15,16 @@ public final class Speeds {
   private static final double SLOW_UNTIL = 0.8;
 
   private final int median;
+  private final int medianCores;
 
   public Speeds(Collection<Member> members) {
-    int[] known =
-        members.stream().mapToInt(Member::getSpeed).filter(speed -> speed > 0).sorted().toArray();
-    median = known.length == 0 ? 1 : known[known.length / 2];
+    median = medianOf(members, Member::getSpeed);
+    medianCores = medianOf(members, Member::getCores);
+  }
+
+  private static int medianOf(Collection<Member> members, ToIntFunction<Member> figure) {
+    int[] known = members.stream().mapToInt(figure).filter(value -> value > 0).sorted().toArray();
+    return known.length == 0 ? 1 : known[known.length / 2];
   }
 
   /** The speed to publish after a new measurement. */
@@ -29,6 +35,16 @@ public final class Speeds {
   /** A node whose speed is not known counts as typical. */
   double relative(Member member) {
     return member.getSpeed() == 0 ? 1 : (double) member.getSpeed() / median;
+  }
+
+  /** Its cores against a typical machine's. A node that has not told them counts as typical. */
+  double size(Member member) {
+    return member.getCores() == 0 ? 1 : (double) member.getCores() / medianCores;
+  }
+
+  /** How much all its cores do together, against a typical machine. */
+  double power(Member member) {
+    return relative(member) * size(member);
   }
 
   Comparator<Member> fastestFirst() {

@@ -20,12 +20,17 @@ import org.jspecify.annotations.Nullable;
  * Chooses the nodes for one kind of duty, one set of copies at a time, keeping count of the load.
  *
  * <p>A place is better if fewer other copies share its failure domain, then if its node is not
- * full, then if it is among the favoured nodes, then if its node has less load for its speed. A
- * copy moves only to a strictly better place, so the moves come to an end.
+ * full, then if it is among the favoured nodes, then if its node has less load for its speed and
+ * cores. A copy moves only to a strictly better place, so the moves come to an end.
  */
 final class Spread {
   private record Place(
-      boolean unusable, int clashes, boolean full, boolean unfavoured, int burden, String node) {}
+      boolean unusable,
+      int clashes,
+      boolean full,
+      boolean unfavoured,
+      double burden,
+      String node) {}
 
   /** A slow node gets about half as much, but its first copy before another gets a second. */
   private static final int BURDEN = 4;
@@ -43,9 +48,10 @@ final class Spread {
           .thenComparingInt(Place::clashes)
           .thenComparing(Place::full)
           .thenComparing(Place::unfavoured)
-          .thenComparingInt(Place::burden);
+          .thenComparingDouble(Place::burden);
 
   private final Layout layout;
+  private final Speeds speeds;
   private final Role role;
   private final Pace pace;
   private final Map<String, Integer> loads = new HashMap<>();
@@ -69,8 +75,9 @@ final class Spread {
       Pace pace,
       Stream<? extends List<String>> duties,
       Comparator<String> ties) {
-    this.candidates = new TreeSet<>(Comparator.comparingInt(this::turn).thenComparing(ties));
+    this.candidates = new TreeSet<>(Comparator.comparingDouble(this::turn).thenComparing(ties));
     this.layout = layout;
+    this.speeds = new Speeds(layout.members().values());
     this.role = role;
     this.pace = pace;
     duties.flatMap(List::stream).forEach(node -> loads.merge(node, 1, Integer::sum));
@@ -226,14 +233,18 @@ final class Spread {
   }
 
   /** Slow machines get their first data in turn, or the last shards would have no other. */
-  private int turn(String node) {
+  private double turn(String node) {
     boolean holdsData = role == Role.STAGING || role == Role.SEARCH;
     return holdsData && load(node) == 0 ? 0 : burden(node, load(node));
   }
 
-  /** What a node would bear with one copy beside this load. */
-  private int burden(String node, int load) {
-    return (load + 1) * (layout.member(node).getSlow() ? BURDEN_IF_SLOW : BURDEN);
+  /**
+   * What a node would bear with one copy beside this load. The first weighs the same on any size,
+   * so a small machine is not left idle.
+   */
+  private double burden(String node, int load) {
+    Member member = layout.member(node);
+    return (load / speeds.size(member) + 1) * (member.getSlow() ? BURDEN_IF_SLOW : BURDEN);
   }
 
   private void replace(List<String> nodes, String from, String to, Needs needs) {

@@ -78,6 +78,7 @@ public final class Heartbeats {
             .setZone(
                 settings.zone().isEmpty() ? address.replaceFirst(":\\d+$", "") : settings.zone())
             .setUrl(settings.url())
+            .setCores(env.workers().cores())
             .setRelease(env.level().release().name())
             .setOldestLevel(env.level().release().oldestLevel())
             .setNewestLevel(env.level().release().newestLevel())
