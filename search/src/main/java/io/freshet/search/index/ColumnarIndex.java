@@ -129,7 +129,7 @@ final class ColumnarIndex implements ShardIndex {
         progress = new Progress(description.varint(), description.varint());
       }
       records.open(description);
-      fields.open(description, configuration, records::latest);
+      fields.open(description, configuration, records);
       if (description != null) {
         progress = new Progress(progress.oldest(), progress.newest(), description.fixed64());
         inherited =

@@ -18,6 +18,7 @@ import io.freshet.model.config.FieldType;
 import io.freshet.packing.CodedText;
 import io.freshet.packing.Vocabulary;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.records.RecordStore;
 import io.freshet.search.index.records.StoredRecord;
 import io.freshet.search.index.terms.Audience;
 import io.freshet.search.index.terms.FieldLengths;
@@ -160,20 +161,22 @@ final class FieldIndexes implements Closeable {
   }
 
   /** Opens what {@link #checkpoint} described, if anything, and refills the overlays. */
-  void open(@Nullable ByteReader saved, Configuration configuration, Records records)
+  void open(@Nullable ByteReader saved, Configuration configuration, RecordStore records)
       throws IOException {
     text.weigh(IndexedField.weights(configuration));
     BitSet lostText = text.open(saved, this::audience);
     for (int left = saved == null ? 0 : saved.varint32(); left > 0; left--) {
       IndexedField field = IndexedField.readFrom(requireNonNull(saved));
       FieldRef ref = field.ref();
-      for (int ordinal : add(field, saved).stream().toArray()) {
-        set(ordinal, ref, records.of(ordinal).value(ref.group()));
-      }
+      records.readEach(
+          add(field, saved),
+          new int[] {ref.group()},
+          (ordinal, record) -> set(ordinal, ref, record.value(ref.group())));
     }
-    for (int ordinal : lostText.stream().toArray()) {
-      indexText(ordinal, TextChange.SHORT_FIELDS, records.of(ordinal)::codedValue);
-    }
+    records.readEach(
+        lostText,
+        textGroups,
+        (ordinal, record) -> indexText(ordinal, TextChange.SHORT_FIELDS, record::codedValue));
   }
 
   void checkpoint(ByteWriter out) {

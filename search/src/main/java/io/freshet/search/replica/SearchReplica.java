@@ -305,7 +305,16 @@ final class SearchReplica {
   }
 
   private ShardIndex openIndex(Configuration configuration) {
+    long began = loop.nanoTime();
     ShardIndex open = indexes.open(shard, configuration);
+    long millis = Duration.ofNanos(loop.nanoTime() - began).toMillis();
+    if (millis >= 1000) {
+      LOG.info(
+          "The search index of shard {} opened in {} ms, at sequence {}",
+          shard,
+          millis,
+          open.progress().oldest());
+    }
     index = open;
     isReplacement = indexes.hasSetAside(shard, indexNumber);
     lastDelete = open.progress().newest();

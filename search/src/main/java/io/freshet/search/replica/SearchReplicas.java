@@ -332,6 +332,9 @@ public final class SearchReplicas implements Views {
 
   private void report(int shard, boolean isReady) {
     if (isReady ? ready.add(shard) : ready.remove(shard)) {
+      if (isReady) {
+        LOG.info("The search replica of shard {} has caught up", shard);
+      }
       readiness.searchReady(shard, isReady);
     }
   }

@@ -18,7 +18,9 @@ import io.freshet.search.ShardIndex;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -246,6 +248,33 @@ class ShardIndexTest {
         ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
       assertThat(ids.stream().map(index.openView()::get))
           .containsExactly(records.get(3), records.get(2));
+    }
+  }
+
+  @Test
+  void afterARestartACountersChangeReadsNoRecord() throws IOException {
+    for (long sequence = 1; sequence <= 2; sequence++) {
+      ItemRecord record =
+          new ItemRecord(ItemId.of("a"), Visibility.VISIBLE, row(sequence, 1, Fields.of(sequence)));
+      try (ShardIndexes indexes = indexes();
+          ShardIndex index = indexes.open(0, ModelShard.CONFIGURATION)) {
+        if (sequence == 2) {
+          spoilRecords();
+        }
+        index.apply(ModelShard.CONFIGURATION, List.of(record), new Progress(sequence, sequence));
+        assertThat(((SearchView) index.openView()).size()).isOne();
+      }
+    }
+  }
+
+  /** A read of one then fails the index. */
+  private void spoilRecords() throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      List<Path> records = all.filter(file -> file.getParent().endsWith("records")).toList();
+      assertThat(records).isNotEmpty();
+      for (Path file : records) {
+        Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.Role;
 import io.freshet.control.Warmth;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.search.replica.Loading;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.WarmUp;
 import io.freshet.server.security.NodeCredentials;
@@ -19,13 +20,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides how warm a node is. It is cold while it is {@link Connecting}, warming during its {@link
- * Rehearsal}, and then ready for good.
+ * Rehearsal} and while its search copies catch up, and then ready for good.
  */
 public final class Warming implements WarmUp, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Warming.class);
@@ -34,6 +37,11 @@ public final class Warming implements WarmUp, AutoCloseable {
   private static final long LEAST_FREE_BYTES = 2L << 30;
 
   private static final Duration CLEARING_UP = Duration.ofSeconds(5);
+
+  private static final Duration LOOK_PERIOD = Duration.ofMillis(100);
+
+  /** A copy that needs longer is being filled anew, and the gateway need not wait for that. */
+  private static final Duration WAIT_FOR_COPIES = Duration.ofSeconds(30);
 
   /** Clients that have sent so many requests did not wait, and warm the node by themselves. */
   private static final int REQUESTS_OF_REAL_TRAFFIC = 1000;
@@ -55,13 +63,14 @@ public final class Warming implements WarmUp, AutoCloseable {
   public record Plan(Duration longest, Path folder, @Nullable NodeCredentials credentials) {
     public static final int USUAL_SECONDS = 35;
 
-    /** A node that was slow to start still gets half, which gains most (journal/cold-start.md). */
+    /** A node that was slow to start still gets a third (journal/dense-restarts.md). */
     Duration leftAfter(Duration uptime) {
-      return Comparators.max(longest.minus(uptime), longest.dividedBy(2));
+      return Comparators.max(longest.minus(uptime), longest.dividedBy(3));
     }
   }
 
   private final Backend backend;
+  private final Supplier<Loading> loading;
   private final AtomicInteger requests = new AtomicInteger();
   private volatile Warmth warmth = Warmth.COLD;
   private volatile boolean open;
@@ -69,7 +78,8 @@ public final class Warming implements WarmUp, AutoCloseable {
   private volatile @Nullable Thread thread;
   private volatile @Nullable Thread rehearsal;
 
-  public Warming(Backend backend) {
+  public Warming(Backend backend, Supplier<Loading> loading) {
+    this.loading = loading;
     this.backend = backend;
   }
 
@@ -144,7 +154,11 @@ public final class Warming implements WarmUp, AutoCloseable {
       whole = Connecting.await(backend);
       if (plan.longest().isPositive()) {
         enter.accept(Warmth.WARMING);
+        // A rehearsal would take the cores and the compiler from an index that is opening.
+        awaitCopies(copies -> copies.opening() == 0);
         rehearse(plan);
+        // A ready node gets its leaderships back, and a rolling restart goes on to the next.
+        awaitCopies(copies -> !whole || copies.behind().isEmpty());
       }
     } finally {
       enter.accept(Warmth.READY);
@@ -154,6 +168,14 @@ public final class Warming implements WarmUp, AutoCloseable {
         whole ? "and the cluster answers" : "although a part of the cluster does not answer");
     if (plan.longest().isPositive()) {
       stayWarm();
+    }
+  }
+
+  /** It gives up once clients have been let in, since no other gateway is ready for them. */
+  private void awaitCopies(Predicate<Loading> done) throws InterruptedException {
+    long deadline = System.nanoTime() + WAIT_FOR_COPIES.toNanos();
+    while (!done.test(loading.get()) && !open && System.nanoTime() - deadline < 0) {
+      Thread.sleep(LOOK_PERIOD);
     }
   }
 

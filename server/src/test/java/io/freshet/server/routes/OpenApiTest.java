@@ -42,7 +42,7 @@ class OpenApiTest {
     List<String> served =
         Api.routes(
                 unused,
-                new Warming(unused),
+                new Warming(unused, null),
                 null,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                 EnumSet.allOf(Role.class))

@@ -9,20 +9,26 @@ import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.search.replica.Loading;
 import io.freshet.server.routes.Backend;
 import io.freshet.staging.Staging;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -55,6 +61,8 @@ class WarmingTest {
       {"id":"i%1$d","group":"moderation","version":1,"fields":{"state":"ok"}}
       {"id":"i%1$d","group":"embedding","version":1,"fields":{"vector":[1,%1$d]}}
       """;
+
+  private static final Supplier<Loading> CAUGHT_UP = () -> new Loading(true, 0, Set.of());
 
   @TempDir static Path folder;
   private static Understudy real;
@@ -150,7 +158,7 @@ class WarmingTest {
   void nodeRehearsesBeforeItIsReadyAndLeavesNoTrace() throws Exception {
     Fence before = backend.staging().fence().get();
     Path files = folder.resolve("large");
-    try (Warming warming = new Warming(backend)) {
+    try (Warming warming = new Warming(backend, CAUGHT_UP)) {
       assertThatThrownBy(warming::admit).isInstanceOf(UnavailableException.class);
       warming.start(new Warming.Plan(Duration.ofSeconds(3), files, null), published::add);
 
@@ -166,9 +174,34 @@ class WarmingTest {
   }
 
   @Test
+  void nodeRehearsesOnceItsIndexesAreOpenAndIsReadyOnceTheyHaveCaughtUp() throws Exception {
+    Path files = folder.resolve("restarted");
+    List<Boolean> hadFiles = new CopyOnWriteArrayList<>();
+    Loading opening = new Loading(true, 1, Set.of(0));
+    Loading behind = new Loading(true, 0, Set.of(0));
+    Queue<Loading> states =
+        new ConcurrentLinkedQueue<>(
+            List.of(opening, opening, behind, behind, behind, new Loading(true, 0, Set.of())));
+    Supplier<Loading> copies =
+        () -> {
+          hadFiles.add(Files.exists(files));
+          return states.remove();
+        };
+
+    try (Warming warming = new Warming(backend, copies)) {
+      warming.start(new Warming.Plan(Duration.ofSeconds(1), files, null), published::add);
+
+      assertThat(next()).isEqualTo(Warmth.WARMING);
+      assertThat(next()).isEqualTo(Warmth.READY);
+      assertThat(states).isEmpty();
+      assertThat(hadFiles).startsWith(false, false, false);
+    }
+  }
+
+  @Test
   void withoutRehearsalNodeIsReadyAtOnceAndRemovesWhatACrashLeft() throws Exception {
     Path files = Files.createDirectories(folder.resolve("small/node-0")).getParent();
-    try (Warming warming = new Warming(backend)) {
+    try (Warming warming = new Warming(backend, CAUGHT_UP)) {
       warming.start(new Warming.Plan(Duration.ZERO, files, null), published::add);
       assertThat(next()).isEqualTo(Warmth.READY);
       assertThat(files).doesNotExist();

@@ -107,11 +107,11 @@ final class ListedChanges {
     return list;
   }
 
-  private static long endOfListAfter(long sequence) {
+  static long endOfListAfter(long sequence) {
     return (sequence / CHANGES_A_LIST + 1) * CHANGES_A_LIST;
   }
 
-  private static byte[] keyAfter(long sequence) {
+  static byte[] keyAfter(long sequence) {
     char place = (char) (sequence / CHANGES_A_LIST % LISTS);
     return ByteBuffer.allocate(1 + Character.BYTES).put(PREFIX).putChar(place).array();
   }

@@ -3,6 +3,7 @@ package io.freshet.staging.shard;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
@@ -26,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows that changed after a sequence, as one fenced snapshot. */
@@ -39,6 +41,12 @@ public final class RowFetcher {
   /** Each holds the loop for some microseconds. */
   private static final int MAX_STORE_READS = 2000;
 
+  /** One worker's reads of a disk would hardly outrun a busy shard's changes. */
+  private static final int LISTS_AT_ONCE = 4;
+
+  /** The rows of the listed changes in (from, through]. */
+  private record Followed(long from, long through, ByteString rows) {}
+
   /** What a scan sends. */
   public enum Extent {
     /** Of the large values, only those that changed. */
@@ -50,11 +58,14 @@ public final class RowFetcher {
 
   private final Environment env;
   private final Executor scanner;
+  private final List<Executor> listWorkers;
   private final int maxReplyBytes;
 
   public RowFetcher(Environment env) {
     this.env = env;
     this.scanner = env.workers().serial("staging-scan");
+    this.listWorkers =
+        Stream.generate(() -> env.workers().serial("staging-lists")).limit(LISTS_AT_ONCE).toList();
     this.maxReplyBytes = Math.clamp(env.bytesFor(HeapShare.FETCH_REPLY), 1024, 16 << 20);
   }
 
@@ -67,9 +78,12 @@ public final class RowFetcher {
   public CompletableFuture<FetchReply> fetch(Shard shard, long after, int limit) {
     List<Need> lacking = new ArrayList<>();
     FetchReply reply = noticedAfter(shard, after, limit, lacking);
-    return lacking.isEmpty()
-        ? completedFuture(reply)
-        : shard.readAhead(lacking).thenApply(_ -> noticedAfter(shard, after, limit, null));
+    if (lacking.isEmpty()) {
+      return completedFuture(reply);
+    }
+    // Changes that come meanwhile have their rows in memory. Older ones beyond the reply may not.
+    int read = reply.getThrough() < reply.getAsOf() ? (int) (reply.getThrough() - after) : limit;
+    return shard.readAhead(lacking).thenApply(_ -> noticedAfter(shard, after, read, null));
   }
 
   /** The same for a replica that may be so far behind that only the store lists the changes. */
@@ -82,44 +96,77 @@ public final class RowFetcher {
     int[] sentWhole = groupsSentWhole(shard);
     return shard
         .writeBack()
-        .thenCompose(_ -> {
-          KeyValueStore.Snapshot snapshot = shard.store.snapshot();
-          return Futures.supply(
-              env.loop(), scanner, () -> listedAfter(shard.values, snapshot, after, sentWhole));
-        })
+        .thenCompose(_ -> followLists(shard.values, shard.store.snapshot(), after, sentWhole))
         .thenApply(read -> read.setConfiguration(shard.configurationVersion()).build());
   }
 
-  /** Follows one list, on the scanning worker, and closes the snapshot. */
-  private FetchReply.Builder listedAfter(
-      StoredValues values, KeyValueStore.Snapshot opened, long after, int[] sentWhole) {
+  /** Follows a list on each of their workers, and closes the snapshot. */
+  private CompletableFuture<FetchReply.Builder> followLists(
+      StoredValues values, KeyValueStore.Snapshot snapshot, long after, int[] sentWhole) {
+    List<CompletableFuture<Followed>> lists = new ArrayList<>();
+    long next = after;
+    for (Executor worker : listWorkers) {
+      long from = next;
+      lists.add(
+          Futures.supply(
+              env.loop(), worker, () -> followList(values, snapshot, after, from, sentWhole)));
+      next = ListedChanges.endOfListAfter(from);
+    }
+    return CompletableFuture.allOf(lists.toArray(CompletableFuture[]::new))
+        .handle((_, _) -> Futures.supply(env.loop(), scanner, () -> join(snapshot, after, lists)))
+        .thenCompose(joined -> joined);
+  }
+
+  /** Joins them as far as none is missing or cut short, and closes the snapshot. */
+  private static FetchReply.Builder join(
+      KeyValueStore.Snapshot opened, long after, List<CompletableFuture<Followed>> lists) {
     try (KeyValueStore.Snapshot snapshot = opened) {
-      ByteWriter out = new ByteWriter(1 << 12);
+      ByteString rows = ByteString.EMPTY;
       long through = after;
-      for (ListedChanges.Listed change : ListedChanges.after(snapshot, after)) {
-        ItemId id = change.previous() <= after ? change.id() : null;
-        // A row that a split has taken is gone from the store.
-        byte[] row = id == null || Parents.isParent(id) ? null : snapshot.get(RowKeys.row(id));
-        if (id != null && row != null) {
-          write(
-              out,
-              id,
-              Row.wrap(row),
-              after,
-              sentWhole,
-              group -> values.unpack(requireNonNull(snapshot.get(RowKeys.largeValue(id, group)))));
-        }
-        through = change.sequence();
-        if (out.size() > maxReplyBytes / 8) {
-          break;
+      for (Followed list : Lists.transform(lists, CompletableFuture::join)) {
+        if (list.from() == through) {
+          rows = rows.concat(list.rows());
+          through = list.through();
         }
       }
       return FetchReply.newBuilder()
           .setAsOf(ShardFormat.stateOf(snapshot.get(ShardFormat.STATE_KEY)).getSequence())
           .setTooOld(through == after)
           .setThrough(through)
-          .setRows(out.toByteString());
+          .setRows(rows);
     }
+  }
+
+  /**
+   * Follows the list that goes on at {@code from}, for a replica that has all up to {@code after}.
+   */
+  private Followed followList(
+      StoredValues values,
+      KeyValueStore.Snapshot snapshot,
+      long after,
+      long from,
+      int[] sentWhole) {
+    ByteWriter out = new ByteWriter(1 << 12);
+    long through = from;
+    for (ListedChanges.Listed change : ListedChanges.after(snapshot, from)) {
+      ItemId id = change.previous() <= after ? change.id() : null;
+      // A row that a split has taken is gone from the store.
+      byte[] row = id == null || Parents.isParent(id) ? null : snapshot.get(RowKeys.row(id));
+      if (id != null && row != null) {
+        write(
+            out,
+            id,
+            Row.wrap(row),
+            after,
+            sentWhole,
+            group -> values.unpack(requireNonNull(snapshot.get(RowKeys.largeValue(id, group)))));
+      }
+      through = change.sequence();
+      if (out.size() > maxReplyBytes / 8) {
+        break;
+      }
+    }
+    return new Followed(from, through, out.toByteString());
   }
 
   /**

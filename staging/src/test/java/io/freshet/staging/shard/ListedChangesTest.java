@@ -11,6 +11,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.KeyValueStore;
 import io.freshet.staging.wire.FetchReply;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -111,6 +112,28 @@ class ListedChangesTest {
   private Map<ItemId, Fields> titlesChangedAfter(long from) {
     return Maps.transformValues(
         Maps.filterValues(changedAt, at -> at > from), ListedChangesTest::titleOf);
+  }
+
+  @Test
+  void oneReplyFollowsSeveralLists() {
+    long from = lone.shard.sequence();
+    put(IntStream.range(0, 3000));
+    lone.reopen();
+
+    assertThat(catchUp(from).getThrough()).isEqualTo(lone.shard.sequence());
+  }
+
+  @Test
+  void aReplyEndsWhereAListIsMissing() {
+    long from = lone.shard.sequence();
+    long endOfFirst = ListedChanges.endOfListAfter(from);
+    put(IntStream.range(0, 3000));
+    lone.reopen(() ->
+        lone.store.write(
+            List.of(new KeyValueStore.Write(ListedChanges.keyAfter(endOfFirst), null))));
+
+    assertThat(catchUp(from).getThrough()).isEqualTo(endOfFirst);
+    assertThat(catchUp(endOfFirst).getTooOld()).isTrue();
   }
 
   @Test

@@ -1,35 +1,42 @@
 package io.freshet.search.index.records;
 
+import static com.google.common.base.Verify.verify;
+
 import io.freshet.model.ItemId;
+import io.freshet.search.index.column.Column;
+import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.column.ItemMemory;
 import io.freshet.search.index.column.Longs;
 import java.security.SecureRandom;
 import java.util.Arrays;
 
 /**
- * What the writer must know of each item's record to amend it without reading a file. It is not
- * saved: after a restart a note is blank until its record has been read once.
+ * What the writer must know of each item's record to amend it without reading a file.
  *
- * <p>A note is two longs: the row's sequence, and the id's fingerprint with the marks of its {@link
- * Amendment} and whether it is hidden. Two ids are taken for one only if their 32-bit hashes and
- * their 51-bit fingerprints both agree. The fingerprint's key is secret, so nobody can look for
- * such a pair.
+ * <p>The row's sequence, the marks of its {@link Amendment} and whether it is hidden lie in a
+ * column, and so outlast a restart. The id's fingerprint is worked out again in each run. Two ids
+ * are taken for one only if their 32-bit hashes and their 61-bit fingerprints both agree. The
+ * fingerprint's key is secret, so nobody can look for such a pair.
  */
 final class RecordNotes {
+  static final long NO_FINGERPRINT = 0;
+
   private static final int PAGE_BITS = 12;
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
   private static final long HIDDEN = 1 << Amendment.MARK_BITS;
-  private static final long FINGERPRINT_MASK = -2 * HIDDEN;
+  private static final int SEQUENCE_SHIFT = Amendment.MARK_BITS + 1;
   private static final int PRIME_BITS = 61;
   private static final long PRIME = (1L << PRIME_BITS) - 1;
   private static final int BYTES_PER_TERM = 7;
   private static final long KEY = new SecureRandom().nextLong(1, PRIME);
 
   private final ItemMemory memory;
-  private long[] pages = {};
+  private final Column lastChanges;
+  private long[] fingerprints = {};
 
-  RecordNotes(ItemMemory memory) {
-    this.memory = memory;
+  RecordNotes(Columns columns) {
+    memory = columns.memory();
+    lastChanges = columns.column("last change");
   }
 
   /**
@@ -46,7 +53,7 @@ final class RecordNotes {
       }
       sum = timesKey(sum) + term;
     }
-    return (timesKey(sum) << (Long.SIZE - PRIME_BITS)) & FINGERPRINT_MASK;
+    return timesKey(sum) + 1;
   }
 
   /** Modulo the prime, except that the result may be a few above it. */
@@ -58,50 +65,55 @@ final class RecordNotes {
   }
 
   void makeRoomFor(int ordinal) {
-    while (ordinal >>> PAGE_BITS >= pages.length) {
-      pages = Arrays.copyOf(pages, pages.length + 1);
-      pages[pages.length - 1] = memory.allocate(2 << PAGE_BITS);
+    while (ordinal >>> PAGE_BITS >= fingerprints.length) {
+      fingerprints = Arrays.copyOf(fingerprints, fingerprints.length + 1);
+      fingerprints[fingerprints.length - 1] = memory.allocate(1 << PAGE_BITS);
     }
   }
 
-  void put(int ordinal, long fingerprint, LastChange last, int marks) {
-    long page = pages[ordinal >>> PAGE_BITS];
-    Longs.set(page, 2 * (ordinal & PAGE_MASK), last.sequence());
-    Longs.set(
-        page, 2 * (ordinal & PAGE_MASK) + 1, fingerprint | (last.hidden() ? HIDDEN : 0) | marks);
+  /** {@link #NO_FINGERPRINT} until one has been put in this run. */
+  long fingerprintAt(int ordinal) {
+    return Longs.get(fingerprints[ordinal >>> PAGE_BITS], ordinal & PAGE_MASK);
+  }
+
+  void putFingerprint(int ordinal, long fingerprint) {
+    Longs.set(fingerprints[ordinal >>> PAGE_BITS], ordinal & PAGE_MASK, fingerprint);
+  }
+
+  void put(int ordinal, LastChange last, int marks) {
+    verify(last.sequence() >>> (Long.SIZE - SEQUENCE_SHIFT) == 0, "a sequence is too high");
+    lastChanges.set(
+        ordinal, (last.sequence() << SEQUENCE_SHIFT) | (last.hidden() ? HIDDEN : 0) | marks);
   }
 
   /** The item's record has been packed anew. */
   void clearMarks(int ordinal) {
-    Longs.set(
-        pages[ordinal >>> PAGE_BITS], 2 * (ordinal & PAGE_MASK) + 1, packed(ordinal) & -HIDDEN);
+    lastChanges.set(ordinal, lastChanges.get(ordinal) & -HIDDEN);
   }
 
   void erase(int ordinal) {
-    Longs.set(pages[ordinal >>> PAGE_BITS], 2 * (ordinal & PAGE_MASK) + 1, 0);
+    lastChanges.set(ordinal, 0);
+    putFingerprint(ordinal, NO_FINGERPRINT);
+  }
+
+  /** Brings a note into the cache, and returns a number that means nothing. */
+  long touch(int ordinal) {
+    return fingerprintAt(ordinal) + lastChanges.touch(ordinal);
   }
 
   boolean isBlank(int ordinal) {
-    return packed(ordinal) == 0;
-  }
-
-  boolean isOf(int ordinal, long fingerprint) {
-    return (packed(ordinal) & FINGERPRINT_MASK) == fingerprint;
+    return lastChanges.get(ordinal) == 0;
   }
 
   long sequence(int ordinal) {
-    return Longs.get(pages[ordinal >>> PAGE_BITS], 2 * (ordinal & PAGE_MASK));
+    return lastChanges.get(ordinal) >>> SEQUENCE_SHIFT;
   }
 
   boolean isHidden(int ordinal) {
-    return (packed(ordinal) & HIDDEN) != 0;
+    return (lastChanges.get(ordinal) & HIDDEN) != 0;
   }
 
   int marks(int ordinal) {
-    return (int) (packed(ordinal) & (HIDDEN - 1));
-  }
-
-  private long packed(int ordinal) {
-    return Longs.get(pages[ordinal >>> PAGE_BITS], 2 * (ordinal & PAGE_MASK) + 1);
+    return (int) (lastChanges.get(ordinal) & (HIDDEN - 1));
   }
 }

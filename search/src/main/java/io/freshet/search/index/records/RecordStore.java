@@ -21,6 +21,8 @@ import io.freshet.search.index.records.LogCleaner.Policy;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -77,6 +79,11 @@ public final class RecordStore implements Closeable {
     }
   }
 
+  /** Takes one item's record after another. */
+  public interface Reader {
+    void read(int ordinal, StoredRecord record) throws IOException;
+  }
+
   // About what an amendment takes without its cells, and what each adds.
   private static final int AMENDMENT_BYTES = LogFile.HEADER_BYTES + 8;
   private static final int CELL_BYTES = 16;
@@ -111,7 +118,7 @@ public final class RecordStore implements Closeable {
   public RecordStore(Workspace space) {
     this.space = space;
     ordinals = new OrdinalTable(space.columns().memory());
-    notes = new RecordNotes(space.columns().memory());
+    notes = new RecordNotes(space.columns());
     vacancies = new Vacancies(space.columns());
     hashes = space.columns().column("id hash");
     packed = log("records", new Policy(0.85, 0.4, 1 << 20, this::repack));
@@ -185,7 +192,8 @@ public final class RecordStore implements Closeable {
     hashes.set(ordinal, Integer.toUnsignedLong(record.id().hash()));
     ordinals.add(record.id().hash(), ordinal);
     notes.makeRoomFor(ordinal);
-    notes.put(ordinal, none.fingerprint, LastChange.of(record), 0);
+    notes.putFingerprint(ordinal, none.fingerprint);
+    notes.put(ordinal, LastChange.of(record), 0);
     ids.put(ordinal, record.id());
     ByteWriter out = emptyEntry();
     boolean hidden = record.visibility() == Visibility.HIDDEN;
@@ -232,7 +240,7 @@ public final class RecordStore implements Closeable {
     }
     Amendment.write(record, marks, emptyEntry());
     amendments.put(ONLY_SLOT, ordinal, entry);
-    notes.put(ordinal, held.fingerprint, LastChange.of(record), marks);
+    notes.put(ordinal, LastChange.of(record), marks);
     if (addedBytes > 0) {
       packed.noteOutdated(ONLY_SLOT, ordinal, addedBytes);
     }
@@ -315,28 +323,16 @@ public final class RecordStore implements Closeable {
     }
     for (int ordinal : guesses) {
       if (ordinal >= 0) {
-        sum += notes.sequence(ordinal) + amendments.touch(ONLY_SLOT, ordinal);
+        sum += notes.touch(ordinal) + amendments.touch(ONLY_SLOT, ordinal);
         sum += space.columns().touch(ordinal);
       }
     }
     touched = sum;
-    prefetchWhereBlank(guesses);
     Held[] found = new Held[guesses.length];
     for (int i = 0; i < found.length; i++) {
       found[i] = find(records.get(i).id(), guesses[i]);
     }
     return found;
-  }
-
-  /** After a start, an item's note is made from its record, which is seldom in memory. */
-  private void prefetchWhereBlank(int[] guesses) {
-    for (int ordinal : guesses) {
-      if (ordinal >= 0 && notes.isBlank(ordinal)) {
-        packed.willRead(ONLY_SLOT, ordinal, prefetcher);
-        amendments.willRead(ONLY_SLOT, ordinal, prefetcher);
-      }
-    }
-    prefetcher.run();
   }
 
   private Held find(ItemId id, int guess) {
@@ -349,15 +345,15 @@ public final class RecordStore implements Closeable {
   }
 
   private boolean isOf(int ordinal, long fingerprint) {
-    if (notes.isBlank(ordinal)) {
-      if (isVacant(ordinal)) {
-        return false;
+    if (notes.fingerprintAt(ordinal) == RecordNotes.NO_FINGERPRINT && !isVacant(ordinal)) {
+      notes.putFingerprint(ordinal, RecordNotes.fingerprint(latestId(ordinal)));
+      if (notes.isBlank(ordinal)) {
+        // The index was saved without its notes.
+        StoredRecord stored = latest(ordinal);
+        notes.put(ordinal, stored.lastChange(), stored.marks());
       }
-      StoredRecord stored = latest(ordinal);
-      notes.put(
-          ordinal, RecordNotes.fingerprint(latestId(ordinal)), stored.lastChange(), stored.marks());
     }
-    return notes.isOf(ordinal, fingerprint);
+    return notes.fingerprintAt(ordinal) == fingerprint;
   }
 
   /** Reads where an item's value of a group may be, and returns a number that means nothing. */
@@ -367,7 +363,7 @@ public final class RecordStore implements Closeable {
 
   /** Has the next {@link #prefetch} bring into the cache what holds these groups' values. */
   public void willRead(int ordinal, int[] groups) {
-    int marks = notes.marks(ordinal);
+    int marks = knownMarks(ordinal);
     boolean allApart = true;
     for (int group : groups) {
       boolean isMarked = (marks & Amendment.markOf(group)) != 0;
@@ -385,6 +381,21 @@ public final class RecordStore implements Closeable {
 
   public void prefetch() {
     prefetcher.run();
+  }
+
+  /** Gives some items' records to one who wants these groups. Their reads of the disk overlap. */
+  public void readEach(BitSet items, int[] groups, Reader reader) throws IOException {
+    int[] all = items.stream().toArray();
+    for (int from = 0; from < all.length; from += LISTED_AT_ONCE) {
+      int[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + LISTED_AT_ONCE));
+      for (int ordinal : some) {
+        willRead(ordinal, groups);
+      }
+      prefetch();
+      for (int ordinal : some) {
+        reader.read(ordinal, latest(ordinal));
+      }
+    }
   }
 
   /** The item's ordinal, or -1 if the snapshot has no such item. It reads no record. */
