@@ -257,6 +257,12 @@
         </exclusions>
       </dependency>
       <dependency>
+        <!-- Libraries ask for two versions, and bin/package needs the testbed to have the product's. -->
+        <groupId>org.jetbrains</groupId>
+        <artifactId>annotations</artifactId>
+        <version>26.1.0</version>
+      </dependency>
+      <dependency>
         <groupId>com.google.api.grpc</groupId>
         <artifactId>proto-google-common-protos</artifactId>
         <version>2.63.1</version>
