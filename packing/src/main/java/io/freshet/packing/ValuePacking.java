@@ -22,7 +22,14 @@ public record ValuePacking(WordCoder words, Compressor compressor) {
   private static final double SHARE_WORTH_COMPRESSING = 0.6;
 
   /** Where a packed value lies. */
-  public record Packed(byte[] bytes, int from, int to) {}
+  public record Packed(byte[] bytes, int from, int to) {
+    /** The value's size once it is unpacked. */
+    public int plainBytes() {
+      ByteReader in = new ByteReader(bytes, from);
+      in.varint();
+      return in.varint32();
+    }
+  }
 
   /**
    * @param coded the value as {@link WordCoder} codes it, if that is known

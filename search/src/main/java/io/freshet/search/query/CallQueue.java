@@ -41,6 +41,7 @@ final class CallQueue {
   private final DiskWaits diskWaits;
   private final int turns;
   private final int costlyTurns;
+  private final Deque<Waiting> reservedReads = new ArrayDeque<>();
   private final Deque<Waiting> reads = new ArrayDeque<>();
   private final Deque<Waiting> searches = new ArrayDeque<>();
   private final Deque<Waiting> costly = new ArrayDeque<>();
@@ -64,6 +65,12 @@ final class CallQueue {
     fillTurn();
   }
 
+  /** Its gateway holds memory for the reply, and refuses other reads until it has come. */
+  synchronized void addReservedRead(Deadline deadline, Runnable work) {
+    reservedReads.add(new Waiting(nanoClock.getAsLong(), deadline, 0, work));
+    fillTurn();
+  }
+
   synchronized void addSearch(Deadline deadline, int lot, Runnable work) {
     searches.add(new Waiting(nanoClock.getAsLong(), deadline, lot, work));
     fillTurn();
@@ -74,13 +81,17 @@ final class CallQueue {
   }
 
   private void fillTurn() {
-    if (quickTurnsTaken < quickTurns() && !(reads.isEmpty() && searches.isEmpty())) {
+    if (quickTurnsTaken < quickTurns()
+        && !(reservedReads.isEmpty() && reads.isEmpty() && searches.isEmpty())) {
       quickTurnsTaken++;
       threads.execute(new Turn());
     }
   }
 
   private @Nullable Waiting nextQuick() {
+    if (!reservedReads.isEmpty()) {
+      return reservedReads.remove();
+    }
     if (!reads.isEmpty() || searches.isEmpty()) {
       return reads.poll();
     }

@@ -6,6 +6,7 @@ import io.freshet.runtime.DiskWaits;
 import io.freshet.runtime.Environment;
 import io.freshet.search.IndexView;
 import io.freshet.search.Views;
+import io.freshet.search.index.records.LargeReads;
 import io.freshet.search.query.StepTimes.Step;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.QueryReply;
@@ -54,7 +55,9 @@ public final class QueryServer {
             "freshet.query.threads.per.core",
             environment.workers().diskWaits(),
             DiskWaits::queriesACore);
-    this.workshop = new ServedCall.Workshop(clock, queue, ranker, waits);
+    this.workshop =
+        new ServedCall.Workshop(
+            clock, queue, ranker, waits, new LargeReads(environment.heapBytes()));
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
     environment

@@ -2,6 +2,7 @@ package io.freshet.search.query;
 
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexView;
+import io.freshet.search.index.records.LargeReads;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.execute.RefusedException;
@@ -37,7 +38,8 @@ final class ServedCall {
   private static final int MOST_BYTES_OF_A_MEMBER = 256 << 10;
 
   /** What a node's calls share. */
-  record Workshop(LongSupplier clock, CallQueue queue, Ranker ranker, RecentWaits waits) {}
+  record Workshop(
+      LongSupplier clock, CallQueue queue, Ranker ranker, RecentWaits waits, LargeReads reads) {}
 
   private interface Work {
     void answer(QueryReply.Builder reply) throws IOException;
@@ -108,7 +110,11 @@ final class ServedCall {
   private void startFetch(FetchQuestion question) {
     Deadline deadline = newDeadline();
     Work work = reply -> fetch(question.getFetch(), question.getItemsList(), deadline, reply);
-    node.queue().addRead(deadline, () -> runAlone(deadline, work));
+    if (question.getFetch().getMaxBytes() > 0) {
+      node.queue().addReservedRead(deadline, () -> runAlone(deadline, work));
+    } else {
+      node.queue().addRead(deadline, () -> runAlone(deadline, work));
+    }
   }
 
   private void startRankings(RankBatch batch) {
@@ -212,7 +218,7 @@ final class ServedCall {
     List<ShardItem> held =
         items.stream().filter(item -> views.containsKey(item.getShard())).toList();
     if (!held.isEmpty()) {
-      new RecordFetcher(fetch, deadline).fetchInto(reply, held, views);
+      new RecordFetcher(fetch, deadline).fetchInto(reply, held, views, node.reads());
     }
   }
 

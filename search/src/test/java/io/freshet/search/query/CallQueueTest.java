@@ -26,6 +26,13 @@ class CallQueueTest {
   }
 
   @Test
+  void aReadThatHoldsMemoryPassesOtherReads() {
+    queue.addRead(deadline(5000), () -> ran.add("read"));
+    queue.addReservedRead(deadline(5000), () -> ran.add("reserved"));
+    assertThat(runAll()).containsExactly("reserved", "read");
+  }
+
+  @Test
   void afterALongWaitSearchesGoByLot() {
     search(3, 5000);
     search(2, 5000);

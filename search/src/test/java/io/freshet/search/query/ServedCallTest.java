@@ -3,6 +3,7 @@ package io.freshet.search.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.freshet.search.index.records.LargeReads;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryReply.Refusal;
 import io.freshet.search.query.wire.QueryRequest;
@@ -66,7 +67,8 @@ class ServedCallTest {
         };
     CallQueue queue = new CallQueue(clock::get, threads::add, 1);
     return new ServedCall(
-            new ServedCall.Workshop(clock::get, queue, ranker, new RecentWaits()),
+            new ServedCall.Workshop(
+                clock::get, queue, ranker, new RecentWaits(), new LargeReads(1 << 30)),
             request.build(),
             new TreeMap<>(),
             QueryReply.newBuilder(),

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ class SmallHeapTest {
     for (Socket socket : sockets) {
       socket.close();
     }
+    assertThat(cluster.isRunning(0)).as(Files.readString(cluster.log(0))).isTrue();
     await().atMost(Duration.ofMinutes(1)).until(() -> node.get("/v1/items/large0").status() == 200);
   }
 

@@ -126,6 +126,7 @@ final class LogFile implements Retired.Stored {
   byte[] read(int offset, int slot, int ordinal) {
     MemorySegment bytes = content;
     int length = bytes.get(INT, (long) offset + LENGTH);
+    LargeReads.willTake(length);
     byte[] entry = new byte[fits(bytes, offset, length) ? length : 0];
     MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, entry, 0, entry.length);
     VarHandle.loadLoadFence();

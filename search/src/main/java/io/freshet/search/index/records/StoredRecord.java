@@ -105,7 +105,9 @@ public final class StoredRecord {
     Row row = bareRow();
     for (Cell cell : row.cellsLeftOutAfter(-1)) {
       if (groups.test(cell.group())) {
-        row = row.with(cell.withFields(logs.packing().unpack(leftOut(cell.group()))));
+        Packed value = leftOut(cell.group());
+        LargeReads.willTake(value.plainBytes());
+        row = row.with(cell.withFields(logs.packing().unpack(value)));
       }
     }
     return new ItemRecord(id, lastChange().visibility(), row);

@@ -11,6 +11,7 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
+import io.freshet.search.index.records.LargeReads;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.FieldId;
@@ -79,7 +80,10 @@ public final class RecordFetcher {
    * room the rest needs.
    */
   public void fetchInto(
-      QueryReply.Builder reply, List<ShardItem> items, Map<Integer, IndexView> views) {
+      QueryReply.Builder reply,
+      List<ShardItem> items,
+      Map<Integer, IndexView> views,
+      LargeReads reads) {
     long room = Math.max(UNRESERVED_BYTES, fetch.getMaxBytes());
     long bytes = 0;
     Queue<Supplier<@Nullable ItemRecord>> requested = new ArrayDeque<>();
@@ -88,7 +92,9 @@ public final class RecordFetcher {
         ShardItem next = items.get(i + requested.size());
         requested.add(request(requireNonNull(views.get(next.getShard())), next.getId()));
       }
-      FetchedItem item = toWire(items.get(i).getId(), requested.remove().get()).orElse(null);
+      deadline.check();
+      ByteString id = items.get(i).getId();
+      FetchedItem item = reads.readOne(() -> toWire(id, requested.remove().get())).orElse(null);
       if (item == null) {
         continue;
       }
@@ -108,6 +114,7 @@ public final class RecordFetcher {
    * @throws RefusedException if the time is up
    */
   public Optional<FetchedItem> fetch(IndexView view, ByteString id) {
+    deadline.check();
     return toWire(id, request(view, id).get());
   }
 
@@ -120,7 +127,6 @@ public final class RecordFetcher {
   }
 
   private Optional<FetchedItem> toWire(ByteString id, @Nullable ItemRecord record) {
-    deadline.check();
     if (record == null
         || (record.visibility() != ItemRecord.Visibility.VISIBLE && !fetch.getUnserved())) {
       return Optional.empty();

@@ -5,6 +5,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.ItemLookup;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
@@ -21,23 +22,41 @@ public final class ExplainRoutes {
   private final Backend backend;
   private final ReadTurns turns;
 
+  /** Apart from {@link #turns}, so that a search that is down holds up no read of staging. */
+  private final ReadTurns explanations;
+
   public ExplainRoutes(Backend backend, ReadTurns turns) {
     this.turns = turns;
     this.backend = backend;
+    explanations = new ReadTurns(backend.environment().loop());
   }
 
   public List<Route> routes() {
     return List.of(Route.get("/v1/explain/{id}", this::explain));
   }
 
-  /** Staging is read last, so that it is never behind what is shown as served. */
+  /** Both reads share a turn, or a burst's first reads would leave no memory for any second. */
   private CompletableFuture<Reply> explain(Call call) {
     ItemId id = ItemId.of(call.path("id"));
+    return explanations.take(backend.map().shardOf(id), () -> explain(id, call.memory()));
+  }
+
+  /** Staging is read last, so that it is never behind what is shown as served. */
+  private CompletableFuture<Reply> explain(ItemId id, Reservation memory) {
     return backend
         .queries()
         .inspect(id)
-        .thenCompose(served ->
-            turns.row(backend, id, call.memory()).thenCompose(row -> explain(id, row, served)));
+        .thenCompose(served -> {
+          ItemRecord record = served.record();
+          long servedBytes = record == null ? 0 : record.row().bytes().length;
+          memory.holdForReply(servedBytes);
+          return turns
+              .row(backend, id, memory)
+              .thenCompose(row -> {
+                memory.holdForReply(servedBytes + row.bytes().length);
+                return explain(id, row, served);
+              });
+        });
   }
 
   private CompletableFuture<Reply> explain(ItemId id, Row row, ItemLookup found) {
