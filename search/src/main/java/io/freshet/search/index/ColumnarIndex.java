@@ -118,7 +118,7 @@ final class ColumnarIndex implements ShardIndex {
       columns.close();
       throw e;
     }
-    records = new RecordStore(space);
+    records = new RecordStore(space, node.keeper::isCacheFull);
     vectors = new VectorIndex(space);
     node.openIndexes.incrementAndGet();
     fields = new FieldIndexes(space, vectors, records.words().vocabulary(), node.overlayBudget(0));

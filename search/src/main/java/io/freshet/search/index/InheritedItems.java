@@ -78,9 +78,11 @@ final class InheritedItems {
   List<ItemRecord> revise(List<ItemRecord> batch) throws IOException {
     List<ItemRecord> others = new ArrayList<>();
     Held[] found = records.findAll(batch);
+    Stream.of(found).filter(this::isInherited).forEach(held -> records.willRead(held.ordinal()));
+    records.prefetch();
     for (int i = 0; i < found.length; i++) {
       Held held = found[i];
-      boolean isInherited = !held.isNew() && marks.get(held.ordinal()) != 0;
+      boolean isInherited = isInherited(held);
       if (isInherited) {
         marks.set(held.ordinal(), 0);
       }
@@ -91,6 +93,10 @@ final class InheritedItems {
       }
     }
     return others;
+  }
+
+  private boolean isInherited(Held held) {
+    return !held.isNew() && marks.get(held.ordinal()) != 0;
   }
 
   private void revise(Held held, ItemRecord record) throws IOException {

@@ -1,7 +1,6 @@
 package io.freshet.search.index;
 
 import io.freshet.model.config.FieldRef;
-import io.freshet.runtime.disk.PageCache;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.search.index.upkeep.Buffers;
 import io.freshet.search.index.upkeep.CacheKeeper;
@@ -35,7 +34,7 @@ final class NodeResources {
   final Lanes lanes;
   final Buffers logBuffers;
   final LongSupplier nanoTime;
-  final CacheKeeper keeper = new CacheKeeper(PageCache::mostBytes);
+  final CacheKeeper keeper;
   final AtomicInteger openIndexes = new AtomicInteger();
 
   /** What the indexes hold for their items, and cannot write to the disk instead. */
@@ -49,7 +48,13 @@ final class NodeResources {
   /** The level whose formats are written. */
   final IntSupplier level;
 
-  NodeResources(Lanes lanes, LongSupplier nanoTime, long heapBytes, IntSupplier level) {
+  NodeResources(
+      Lanes lanes,
+      LongSupplier nanoTime,
+      long heapBytes,
+      LongSupplier cacheBytes,
+      IntSupplier level) {
+    keeper = new CacheKeeper(cacheBytes);
     this.level = level;
     this.lanes = lanes;
     this.nanoTime = nanoTime;

@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.disk.PageCache;
 import io.freshet.runtime.level.Release;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
@@ -59,7 +60,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
             lane(task -> new PoliteThread("index-merges", task)),
             lane(named("index-checkpoints")),
             keep(Executors.newFixedThreadPool(2, named("index-urgent"))));
-    resources = new NodeResources(lanes, System::nanoTime, heapBytes, level);
+    resources = new NodeResources(lanes, System::nanoTime, heapBytes, PageCache::mostBytes, level);
     keeper = named("index-cache").newThread(resources.keeper::run);
     keeper.start();
   }

@@ -54,7 +54,18 @@ class ShardIndexTest {
     Random random = new Random(seed);
     ModelShard shard =
         hasLongTexts ? new ModelShard(random, 200).withLongTexts() : new ModelShard(random, 600);
-    SteppedNode node = new SteppedNode(random, heapBytes);
+    checkViewsWhileItChanges(shard, new SteppedNode(random, heapBytes), random);
+  }
+
+  @Test
+  void soItDoesWhenRecordsAreReadPastThePageCache() throws IOException {
+    Random random = new Random(8);
+    checkViewsWhileItChanges(
+        new ModelShard(random, 600), new SteppedNode(random, 30_000).withAFullPageCache(), random);
+  }
+
+  private void checkViewsWhileItChanges(ModelShard shard, SteppedNode node, Random random)
+      throws IOException {
     List<ViewCheck> open = new ArrayList<>();
     try (ShardIndex index = node.open(folder)) {
       for (int generation = 0; generation < 120; generation++) {

@@ -20,6 +20,7 @@ final class SteppedNode {
   final NodeResources resources;
   private final Random random;
   private long now;
+  private long cacheBytes = Long.MAX_VALUE;
 
   SteppedNode(Random random, long heapBytes) {
     this.random = random;
@@ -33,7 +34,14 @@ final class SteppedNode {
                 lanes.get(4)::add),
             () -> now,
             heapBytes,
+            () -> cacheBytes,
             Release.THIS::newestLevel);
+  }
+
+  SteppedNode withAFullPageCache() {
+    cacheBytes = 0;
+    resources.keeper.makeRound();
+    return this;
   }
 
   ShardIndex open(Path folder) throws IOException {

@@ -1,8 +1,10 @@
 package io.freshet.search.index.records;
 
+import io.freshet.runtime.disk.DirectReads;
 import io.freshet.search.index.upkeep.MappedFiles;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Notices when a shard's records no longer fit in the page cache. While they do not, whoever will
@@ -20,12 +22,45 @@ final class ColdReads {
   private static final Duration BETWEEN_PROBES = Duration.ofMillis(100);
   private static final int REQUESTS_AFTER_A_MISS = 16_384;
 
+  /** An entry that is wanted again within about so many others is worth a page of the cache. */
+  private static final int REMEMBERED = 1 << 13;
+
+  private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+  private final BooleanSupplier isCacheFull;
+  private final int[] lately = new int[REMEMBERED];
   private int probesLeft;
   private long probedAtNanos = System.nanoTime();
   private int requestsLeft;
 
+  ColdReads(BooleanSupplier isCacheFull) {
+    this.isCacheFull = isCacheFull;
+  }
+
+  /** Whether ranking's files leave hardly any of the page cache. */
+  boolean isCacheFull() {
+    return isCacheFull.getAsBoolean();
+  }
+
+  /** Adds an entry to this thread's {@link UncachedEntries}, unless it is better read in place. */
+  boolean requestUncached(LogFile file, int offset, int length) {
+    if (!file.isOnlyOnDisk() || length > DirectReads.LONGEST_RANGE) {
+      return false;
+    }
+    UncachedEntries entries = UncachedEntries.ofThisThread();
+    if (!entries.has(file, offset)) {
+      int mark = Long.hashCode((file.id << Integer.SIZE | offset) * SPREAD);
+      if (lately[mark & (REMEMBERED - 1)] == mark) {
+        return false;
+      }
+      lately[mark & (REMEMBERED - 1)] = mark;
+      entries.request(file, offset, length);
+    }
+    return true;
+  }
+
   boolean areLikely() {
-    return requestsLeft > 0 || probesLeft > 0;
+    return requestsLeft > 0 || probesLeft > 0 || isCacheFull();
   }
 
   /** Some short reads, which began at this time, have ended. */

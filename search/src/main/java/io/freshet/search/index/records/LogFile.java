@@ -58,6 +58,7 @@ final class LogFile implements Retired.Stored {
   private @Nullable IndexInput mapping;
   private boolean closed;
   private int durable;
+  private volatile boolean wasLoaded;
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -133,13 +134,22 @@ final class LogFile implements Retired.Stored {
     if (!bytes.equals(content)) {
       return read(offset, slot, ordinal);
     }
-    if (entry.length == 0
-        || intAt(entry, 0) != checksum(entry, length)
-        || intAt(entry, SLOT) != slot
-        || intAt(entry, ORDINAL) != ordinal) {
+    if (!isSound(entry, slot, ordinal)) {
       throw damaged(offset);
     }
     return entry;
+  }
+
+  static boolean isSound(byte[] entry, int slot, int ordinal) {
+    return entry.length > 0
+        && intAt(entry, 0) == checksum(entry, entry.length)
+        && intAt(entry, SLOT) == slot
+        && intAt(entry, ORDINAL) == ordinal;
+  }
+
+  /** Whether it is full, and nobody has loaded it. Any thread may call. */
+  boolean isOnlyOnDisk() {
+    return content.isMapped() && !wasLoaded;
   }
 
   private static int intAt(byte[] entry, int offset) {
@@ -222,6 +232,7 @@ final class LogFile implements Retired.Stored {
     if (!closed && content.isMapped() && !content.isLoaded()) {
       MappedFiles.load(path);
     }
+    wasLoaded = true;
     return this;
   }
 

@@ -60,6 +60,7 @@ final class RecordLog implements Closeable {
   private final List<LogFile> files = new ArrayList<>();
   private final ArrayDeque<Job<MemorySegment>> sealing = new ArrayDeque<>();
   private volatile Column[] addresses = new Column[0];
+  private volatile boolean bypassesCache;
   private long nextId = 1;
   private @Nullable LogFile last;
   private final byte[] shortEntry = new byte[LONGEST_LENGTH];
@@ -83,6 +84,10 @@ final class RecordLog implements Closeable {
     if (address == 0) {
       return null;
     }
+    byte[] uncached = bypassesCache ? uncached(address) : null;
+    if (uncached != null && LogFile.isSound(uncached, slot, ordinal)) {
+      return uncached;
+    }
     if (snapshot == null) {
       return recentFile(address).read(offset(address), slot, ordinal);
     }
@@ -90,6 +95,17 @@ final class RecordLog implements Closeable {
     byte[] entry = file(address).read(offset(address), slot, ordinal);
     coldReads.noteReadSince(start);
     return entry;
+  }
+
+  /** It is read by the file's path, which another index may take once this one has closed. */
+  private byte @Nullable [] uncached(long address) {
+    byte[] entry = UncachedEntries.ofThisThread().get(file(address), offset(address));
+    return space.retired().views().isClosing() ? null : entry;
+  }
+
+  private boolean requestUncached(long address) {
+    return bypassesCache
+        && coldReads.requestUncached(file(address), offset(address), shortLength(address));
   }
 
   /** As {@link Column#touch}, for the item's address. */
@@ -111,7 +127,7 @@ final class RecordLog implements Closeable {
   /** The same for one slot. False if the item has no entry there. */
   boolean request(int slot, int ordinal, Snapshot snapshot) {
     long address = addressOf(slot, ordinal, snapshot);
-    if (address != 0) {
+    if (address != 0 && !requestUncached(address)) {
       coldReads.request(file(address).content(), offset(address), shortLength(address));
     }
     return address != 0;
@@ -125,7 +141,7 @@ final class RecordLog implements Closeable {
   /** Has the item's latest entry brought into the cache. False if it has none. */
   boolean willRead(int slot, int ordinal, Prefetcher prefetcher) {
     long address = addressOf(slot, ordinal);
-    if (address != 0) {
+    if (address != 0 && !requestUncached(address)) {
       prefetcher.add(recentFile(address), offset(address), shortLength(address));
     }
     return address != 0;
@@ -233,6 +249,7 @@ final class RecordLog implements Closeable {
   }
 
   void upkeep(long nowNanos) throws IOException {
+    bypassesCache = coldReads.isCacheFull() && !fitsInCache();
     collectSealed();
     cleaner.run(nowNanos);
     for (Path unused : spares.takeExpired(nowNanos)) {

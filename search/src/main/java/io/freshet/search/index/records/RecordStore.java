@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IORunnable;
@@ -99,8 +100,8 @@ public final class RecordStore implements Closeable {
 
   private final Vacancies vacancies;
   private final RecordNotes notes;
-  private final ColdReads coldReads = new ColdReads();
-  private final Prefetcher prefetcher = new Prefetcher(coldReads);
+  private final ColdReads coldReads;
+  private final Prefetcher prefetcher;
   private final RecordLog packed;
   private final RecordLog amendments;
   private final RecordLog values;
@@ -115,7 +116,12 @@ public final class RecordStore implements Closeable {
   @SuppressWarnings("unused")
   private long touched;
 
-  public RecordStore(Workspace space) {
+  /**
+   * @param isCacheFull whether ranking's files leave hardly any of the page cache
+   */
+  public RecordStore(Workspace space, BooleanSupplier isCacheFull) {
+    coldReads = new ColdReads(isCacheFull);
+    prefetcher = new Prefetcher(coldReads);
     this.space = space;
     ordinals = new OrdinalTable(space.columns().memory());
     notes = new RecordNotes(space.columns());
@@ -249,14 +255,7 @@ public final class RecordStore implements Closeable {
   /** Moves records out of a file, and packs into each what has changed in it. */
   private void repack(RecordLog log, int[] slots, int[] items, int count) throws IOException {
     for (int i = 0; i < count; i++) {
-      if (amendments.willRead(ONLY_SLOT, items[i], prefetcher)) {
-        int marks = knownMarks(items[i]);
-        for (int group = 0; group < values.slots(); group++) {
-          if ((marks & Amendment.markOf(group)) != 0) {
-            values.willRead(group, items[i], prefetcher);
-          }
-        }
-      }
+      willReadChanges(items[i]);
     }
     prefetcher.run();
     for (int i = 0; i < count; i++) {
@@ -379,6 +378,23 @@ public final class RecordStore implements Closeable {
     }
   }
 
+  /** The same for the whole record. */
+  public void willRead(int ordinal) {
+    packed.willRead(ONLY_SLOT, ordinal, prefetcher);
+    willReadChanges(ordinal);
+  }
+
+  private void willReadChanges(int ordinal) {
+    if (amendments.willRead(ONLY_SLOT, ordinal, prefetcher)) {
+      int marks = knownMarks(ordinal);
+      for (int group = 0; group < values.slots(); group++) {
+        if ((marks & Amendment.markOf(group)) != 0) {
+          values.willRead(group, ordinal, prefetcher);
+        }
+      }
+    }
+  }
+
   public void prefetch() {
     prefetcher.run();
   }
@@ -421,10 +437,15 @@ public final class RecordStore implements Closeable {
 
   /** The record of an item that the snapshot has. */
   public StoredRecord at(int ordinal, Snapshot snapshot) {
+    return new StoredRecord(logs, ordinal, snapshot, StoredRecord.UNKNOWN_MARKS);
+  }
+
+  /** The same for one of several records that this thread is about to read. */
+  public StoredRecord request(int ordinal, Snapshot snapshot) {
     if (coldReads.areLikely()) {
       logs.all().forEach(log -> log.request(ordinal, snapshot));
     }
-    return new StoredRecord(logs, ordinal, snapshot, StoredRecord.UNKNOWN_MARKS);
+    return at(ordinal, snapshot);
   }
 
   /** A value that is known to be large. It lies in one entry, so no amendment is read. */

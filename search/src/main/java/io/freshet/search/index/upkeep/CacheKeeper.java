@@ -44,10 +44,14 @@ public final class CacheKeeper {
   /** With the same items' records and staging, a node's files are about so many times ranking's. */
   private static final int ALL_FILES_PER_RANKING = 5;
 
+  /** With more of the cache taken, a record is seldom still there when it is wanted again. */
+  private static final double FULL_SHARE = 0.67;
+
   record Kept(Path path, long bytes) {}
 
   private final Map<Path, List<Path>> byIndex = new ConcurrentHashMap<>();
   private final LongSupplier cacheBytes;
+  private volatile boolean isCacheFull;
 
   /**
    * @param cacheBytes how large the page cache can be at the moment
@@ -59,6 +63,11 @@ public final class CacheKeeper {
   /** Replaces what an index has said before. */
   public void keep(Path index, List<Path> files) {
     byIndex.compute(index, (_, _) -> files.isEmpty() ? null : files);
+  }
+
+  /** Whether ranking's files left hardly any of the page cache in the last round. */
+  public boolean isCacheFull() {
+    return isCacheFull;
   }
 
   /** Keeps the files until its thread is interrupted. */
@@ -76,7 +85,7 @@ public final class CacheKeeper {
   }
 
   /** A failure costs only speed. */
-  void makeRound() {
+  public void makeRound() {
     try (FileChannel nowhere = FileChannel.open(NOWHERE, WRITE)) {
       for (Kept file : choose()) {
         read(file, nowhere);
@@ -93,7 +102,9 @@ public final class CacheKeeper {
   List<Kept> choose() throws IOException {
     List<Kept> files = smallestFirst();
     long cache = cacheBytes.getAsLong();
-    if (ALL_FILES_PER_RANKING * files.stream().mapToLong(Kept::bytes).sum() <= cache) {
+    long bytes = files.stream().mapToLong(Kept::bytes).sum();
+    isCacheFull = bytes >= FULL_SHARE * cache;
+    if (ALL_FILES_PER_RANKING * bytes <= cache) {
       return List.of();
     }
     List<Kept> chosen = new ArrayList<>();

@@ -47,6 +47,10 @@ public final class OpenViews {
     return !isClosing;
   }
 
+  public boolean isClosing() {
+    return isClosing;
+  }
+
   /** Whether a search has begun since the last call. It may overlook one. */
   public boolean takeWasSearched() {
     boolean was = wasSearched;
