@@ -1,5 +1,6 @@
 package io.freshet.runtime;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,16 @@ public interface KeyValueStore extends AutoCloseable {
   }
 
   byte @Nullable [] get(byte[] key);
+
+  /**
+   * As {@link #get} for each of some <em>rows</em>, whose keys start with 'r' and four bytes of a
+   * hash. It costs less where the disk must be read.
+   */
+  default List<byte @Nullable []> getRows(List<byte[]> keys) {
+    List<byte @Nullable []> rows = new ArrayList<>(keys.size());
+    keys.forEach(key -> rows.add(get(key)));
+    return rows;
+  }
 
   /** Visits the keys in [from, to), in order, as they were at one moment. */
   void scan(byte[] from, byte @Nullable [] to, Visitor visitor);

@@ -18,9 +18,11 @@ import java.nio.file.Path;
 
 /** The page cache belongs to what ranking reads, so other files give back what they took of it. */
 public final class PageCache {
+  private static final int POSIX_FADV_WILLNEED = 3;
+  private static final int POSIX_FADV_DONTNEED = 4;
+
   private static final class Linux {
     static final int O_RDONLY = 0;
-    static final int POSIX_FADV_DONTNEED = 4;
     static final MethodHandle OPEN = find("open", ADDRESS, JAVA_INT);
     static final MethodHandle CLOSE = find("close", JAVA_INT);
     static final MethodHandle FADVISE =
@@ -65,19 +67,53 @@ public final class PageCache {
    * through a mapping. It is only advice, so it never fails.
    */
   public static void release(Path file, long bytes) {
+    try (OpenFile open = open(file)) {
+      open.advise(0, bytes, POSIX_FADV_DONTNEED);
+    }
+  }
+
+  /** If that fails, the advice is ignored. */
+  static OpenFile open(Path file) {
     if (!System.getProperty("os.name").equals("Linux")) {
-      return;
+      return OpenFile.NONE;
     }
     try (Arena arena = Arena.ofConfined()) {
-      int handle =
-          (int) Linux.OPEN.invokeExact(arena.allocateFrom(file.toString()), Linux.O_RDONLY);
-      if (handle >= 0) {
-        int _ = (int) Linux.FADVISE.invokeExact(handle, 0L, bytes, Linux.POSIX_FADV_DONTNEED);
-        int _ = (int) Linux.CLOSE.invokeExact(handle);
-      }
+      return new OpenFile(
+          (int) Linux.OPEN.invokeExact(arena.allocateFrom(file.toString()), Linux.O_RDONLY));
     } catch (Throwable failure) {
-      Throwables.throwIfUnchecked(failure);
-      throw new IllegalStateException(failure);
+      throw unchecked(failure);
     }
+  }
+
+  /** A file about which advice is given. It must be closed once, and not be used afterwards. */
+  record OpenFile(int handle) implements AutoCloseable {
+    static final OpenFile NONE = new OpenFile(-1);
+
+    /** Has the kernel start to read a range. */
+    void willNeed(long from, long to) {
+      advise(from, to - from, POSIX_FADV_WILLNEED);
+    }
+
+    private void advise(long from, long bytes, int advice) {
+      try {
+        int _ = handle < 0 ? 0 : (int) Linux.FADVISE.invokeExact(handle, from, bytes, advice);
+      } catch (Throwable failure) {
+        throw unchecked(failure);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        int _ = handle < 0 ? 0 : (int) Linux.CLOSE.invokeExact(handle);
+      } catch (Throwable failure) {
+        throw unchecked(failure);
+      }
+    }
+  }
+
+  private static RuntimeException unchecked(Throwable failure) {
+    Throwables.throwIfUnchecked(failure);
+    return new IllegalStateException(failure);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.UnsignedInts;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.StoreException;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +51,10 @@ final class RocksStore implements KeyValueStore {
   private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
   private final NativeGuard guard = new NativeGuard();
   private final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
+
+  /** The shard caches the row itself, and the rest of its block is seldom wanted. */
+  private final ReadOptions uncached = new ReadOptions().setFillCache(false);
+
   private final CompactRangeOptions onRequest =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
   private final CompactRangeOptions ofEveryTable =
@@ -65,7 +71,7 @@ final class RocksStore implements KeyValueStore {
       Consumer<RocksStore> onClose) {
     this.loader = loader;
     this.scrub = new TableScrub(database, options);
-    this.tables = new Tables(folder, database, guard);
+    this.tables = new Tables(folder, database, options, guard);
     this.folder = folder;
     this.database = database;
     this.onClose = onClose;
@@ -73,8 +79,34 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    tables.noteRead();
+    tables.noteReads(1);
     return this.<byte @Nullable []>use("read", () -> database.get(key));
+  }
+
+  @Override
+  public List<byte @Nullable []> getRows(List<byte[]> keys) {
+    if (keys.isEmpty() || tables.coldRows.isEmpty()) {
+      return KeyValueStore.super.getRows(keys);
+    }
+    tables.noteReads(keys.size());
+    if (keys.size() > 1) {
+      // In the order in which RocksDB will read them.
+      int[] hashes = keys.stream().mapToInt(RowBlocks::hashOf).toArray();
+      UnsignedInts.sort(hashes);
+      tables.coldRows.request(hashes);
+    }
+    return use("read", () -> readAll(keys));
+  }
+
+  /** The call for many keys gives null for one that it failed to read, so those are asked again. */
+  private List<byte @Nullable []> readAll(List<byte[]> keys) throws RocksDBException {
+    List<byte @Nullable []> rows = new ArrayList<>(database.multiGetAsList(uncached, keys));
+    for (int i = 0; i < rows.size(); i++) {
+      if (rows.get(i) == null) {
+        rows.set(i, database.get(uncached, keys.get(i)));
+      }
+    }
+    return rows;
   }
 
   @Override
@@ -202,6 +234,8 @@ final class RocksStore implements KeyValueStore {
       snapshots.forEach(RocksSnapshot::close);
       database.close();
       withoutLog.close();
+      uncached.close();
+      tables.coldRows.close();
       onRequest.close();
       ofEveryTable.close();
       onClose.accept(this);

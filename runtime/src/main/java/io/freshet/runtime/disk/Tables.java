@@ -1,5 +1,6 @@
 package io.freshet.runtime.disk;
 
+import com.google.common.collect.Lists;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 
 /** The table files of one store, as {@link StoreUpkeep}'s thread sees them. */
@@ -24,6 +26,9 @@ final class Tables {
   /** A read asks every table that waits, which costs what waiting saves for so many keys. */
   private static final int LOADED_KEYS_PER_READ = 20;
 
+  final ColdRows coldRows = new ColdRows();
+
+  private final Options options;
   private final LongAdder reads = new LongAdder();
   private final Path folder;
   private final RocksDB database;
@@ -32,7 +37,8 @@ final class Tables {
   private CompactionPlan inForce = CompactionPlan.USUAL;
   private volatile long loadsUntilNanos = System.nanoTime();
 
-  Tables(Path folder, RocksDB database, NativeGuard guard) {
+  Tables(Path folder, RocksDB database, Options options, NativeGuard guard) {
+    this.options = options;
     this.folder = folder;
     this.database = database;
     this.guard = guard;
@@ -42,9 +48,19 @@ final class Tables {
     return files().stream().mapToLong(File::length).sum();
   }
 
-  /** Takes all but a share of them out of the page cache, also those still being written. */
+  /**
+   * Takes all but a share of them out of the page cache, also those still being written. It first
+   * learns where their rows lie.
+   */
   void keepCached(double share) {
     List<LiveFileMetaData> live = use("list the tables of", database::getLiveFilesMetaData);
+    List<Path> paths = Lists.transform(live, table -> Path.of(table.path() + table.fileName()));
+    use(
+        "read the tables of",
+        () -> {
+          coldRows.follow(paths, options);
+          return true;
+        });
     double room = share * bytes();
     Set<String> kept = new HashSet<>();
     for (LiveFileMetaData table : live.stream().sorted(BY_FIRST_KEY).toList()) {
@@ -59,8 +75,8 @@ final class Tables {
   }
 
   /** Any thread may call. */
-  void noteRead() {
-    reads.increment();
+  void noteReads(int keys) {
+    reads.add(keys);
   }
 
   /** Any thread may call. */

@@ -13,6 +13,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.Loop;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,8 @@ final class ReadAhead {
   /** Reads of one disk overlap. */
   private static final int WORKERS = 4;
 
-  /** Fewer reads from the page cache take less time than waking another thread. */
-  private static final int LEAST_READS_OF_A_WORKER = 32;
+  /** One worker's reads of rows overlap too, and share one wait for the disk. */
+  private static final int LEAST_READS_OF_A_WORKER = 128;
 
   /** What one item lacks. A worker fills it in. */
   private static final class Lack {
@@ -127,8 +128,16 @@ final class ReadAhead {
 
   private boolean fill(List<Lack> lacks, long valueBytes) {
     long room = valueBytes;
+    Iterator<byte @Nullable []> read =
+        store
+            .getRows(
+                lacks.stream()
+                    .filter(lack -> lack.lacksRow)
+                    .map(lack -> RowKeys.row(lack.id))
+                    .toList())
+            .iterator();
     for (Lack lack : lacks) {
-      byte[] stored = lack.lacksRow ? store.get(RowKeys.row(lack.id)) : null;
+      byte[] stored = lack.lacksRow ? read.next() : null;
       lack.row = stored == null ? lack.row : Row.wrap(stored);
       for (Need need : lack.row.sequence() == 0 ? List.<Need>of() : lack.needs) {
         for (Cell cell : need.leftOutOf(lack.row)) {

@@ -1,0 +1,100 @@
+package io.freshet.runtime.disk;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks the kernel for the blocks of many rows at once. RocksDB would wait for the disk once for
+ * each, and a wait costs far more CPU than a read. See journal/cold-rows.md.
+ */
+final class ColdRows implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ColdRows.class);
+
+  /** After a start all tables are new, and must not take the disk from the indexes. */
+  private static final long BYTES_READ_AT_A_TIME = 64 << 20;
+
+  private record Table(RowBlocks blocks, PageCache.OpenFile file) {}
+
+  private final Map<Path, Table> known = new HashMap<>();
+
+  /** Those that have rows. */
+  private volatile List<Table> tables = List.of();
+
+  /** Forgets the tables that have gone, and reads some new ones. One thread calls it at a time. */
+  void follow(Collection<Path> live, Options options) {
+    keepOnly(Set.copyOf(live));
+    long bytes = 0;
+    for (Path table : live) {
+      if (bytes < BYTES_READ_AT_A_TIME && !known.containsKey(table)) {
+        RowBlocks blocks = read(table, options);
+        known.put(
+            table,
+            new Table(
+                blocks, blocks.bytes() > 0 ? PageCache.open(table) : PageCache.OpenFile.NONE));
+        bytes += blocks.bytes();
+      }
+    }
+    publish();
+  }
+
+  private static RowBlocks read(Path table, Options options) {
+    try {
+      return RowBlocks.read(table, options);
+    } catch (IOException | RocksDBException | RuntimeException e) {
+      // A compaction may have removed it, and the store's own reads find any damage.
+      LOG.debug("The rows of {} will be read one by one", table, e);
+      return RowBlocks.NONE;
+    }
+  }
+
+  private synchronized void keepOnly(Set<Path> live) {
+    for (Path table : new ArrayList<>(known.keySet())) {
+      Table gone = live.contains(table) ? null : known.remove(table);
+      if (gone != null) {
+        gone.file.close();
+      }
+    }
+    publish();
+  }
+
+  private void publish() {
+    tables = known.values().stream().filter(table -> table.blocks.bytes() > 0).toList();
+  }
+
+  boolean isEmpty() {
+    return tables.isEmpty();
+  }
+
+  /**
+   * It does not wait for the disk, and returns how many blocks it asked for. Any thread may call.
+   */
+  synchronized int request(int[] hashes) {
+    int asked = 0;
+    for (Table table : tables) {
+      RowBlocks blocks = table.blocks;
+      for (int hash : hashes) {
+        if (blocks.mayHold(hash)) {
+          int block = blocks.blockOf(hash);
+          table.file.willNeed(blocks.offsetOf(block), blocks.offsetOf(block + 1));
+          asked++;
+        }
+      }
+    }
+    return asked;
+  }
+
+  @Override
+  public void close() {
+    keepOnly(Set.of());
+  }
+}
