@@ -1,9 +1,9 @@
 package io.freshet.server.routes.write;
 
-import java.nio.ByteOrder;
+import java.io.ByteArrayOutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteOrder;
 
 /** Cuts a stream of chunks into lines. Only a line that spans two chunks is copied. */
 final class LineSplitter {
