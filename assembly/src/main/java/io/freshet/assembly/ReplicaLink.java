@@ -1,5 +1,6 @@
 package io.freshet.assembly;
 
+import java.util.concurrent.CompletableFuture;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
@@ -57,7 +58,7 @@ final class ReplicaLink {
   /**
    * A scan for the rows changed after a sequence.
    *
-   * @param fence the least that each page must reflect
+   * @param fence the least that the next page must reflect
    * @param through the oldest sequence that any of its pages so far reflects
    */
   private record Scan(long incarnation, long after, long fence, long through, ByteString next) {
@@ -76,6 +77,9 @@ final class ReplicaLink {
   private final Straggling straggling = new Straggling();
   private @Nullable ReplicaState state;
   private @Nullable Scan scan;
+
+  /** A scan's page goes only once the one before it has been accepted. */
+  private CompletableFuture<Boolean> lastAnswer = CompletableFuture.completedFuture(true);
 
   /** The replica will hold everything up to here once it has taken what is in flight. */
   private long promised = OUT_OF_STEP;
@@ -176,7 +180,9 @@ final class ReplicaLink {
    */
   void step(long front, @Nullable BuildPace pace) {
     long now = env.loop().nanoTime();
-    if (fetching || !inFlight.isEmpty() || now - pausedUntilNanos < 0) {
+    // Staging reads a scan's next page while the replica takes the last.
+    int mostInFlight = scan != null && pace == null && state != null ? 1 : 0;
+    if (fetching || inFlight.size() > mostInFlight || now - pausedUntilNanos < 0) {
       return;
     }
     if (pace != null
@@ -221,9 +227,10 @@ final class ReplicaLink {
         env.loop(),
         source
             .catchUp(request)
+            .thenCombine(lastAnswer, (reply, _) -> reply)
             .handle((reply, failure) -> {
               fetching = false;
-              if (failure != null || !index.isKnownTo(reply)) {
+              if (failure != null || !index.isKnownTo(reply) || !Objects.equals(running, scan)) {
                 pause();
               } else if (running != null) {
                 publishPage(running, reply);
@@ -269,7 +276,7 @@ final class ReplicaLink {
         last
             ? null
             : new Scan(
-                running.incarnation(), running.after(), running.fence(), through, page.getNext());
+                running.incarnation(), running.after(), page.getAsOf(), through, page.getNext());
     publishPiece(
         piece.setIncarnation(running.incarnation()).setThrough(last ? through : running.after()));
   }
@@ -286,8 +293,7 @@ final class ReplicaLink {
         new Sent(++sentCount, lastSentNanos, publication.getGeneration().getRecords().size());
     inFlight.add(sent);
     Duration timeout = PUBLISH_TIMEOUT.plusMillis(bytesInFlight() / BYTES_PER_EXTRA_MILLISECOND);
-    Futures.guard(
-        env.loop(),
+    lastAnswer =
         env.rpc()
             .call(node, method, publication, timeout)
             .handle((reply, failure) -> {
@@ -309,7 +315,8 @@ final class ReplicaLink {
               }
               changed.run();
               return true;
-            }));
+            });
+    Futures.guard(env.loop(), lastAnswer);
   }
 
   private long bytesInFlight() {

@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.consensus.wire.Page;
@@ -30,7 +31,7 @@ final class CopyTarget {
   record Copy(Stores.Open store, Checkpoint checkpoint) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(CopyTarget.class);
-  private static final long BYTES_PER_SECOND = 32 << 20;
+  private static final long BYTES_PER_SECOND = 48 << 20;
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(3);
   private static final int ATTEMPTS_FOR_A_PAGE = 4;
   private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(300);
@@ -86,6 +87,9 @@ final class CopyTarget {
     private final Consumer<Page> arrived;
     private final Consumer<Copy> receiver;
 
+    /** The last page is written while the source reads the next. */
+    private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+
     Transfer(
         NodeId source,
         Stores.Open store,
@@ -111,8 +115,8 @@ final class CopyTarget {
             arrived.accept(page);
             Outcomes.handle(
                 env.loop(),
-                stores.worker().call(() -> write(page)),
-                next -> proceed(request.toBuilder().setFrom(next).build(), page, began),
+                written.thenCompose(_ -> stores.worker().call(() -> decode(page))),
+                pairs -> proceed(request, page, pairs, began),
                 this::abandon);
           },
           failure -> {
@@ -124,17 +128,18 @@ final class CopyTarget {
           });
     }
 
-    /** Returns the lowest key after the page. */
-    private ByteString write(Page page) {
-      Pairs pairs;
+    private Pairs decode(Page page) {
       try {
         if (CopySource.checksum(page.getPairs()) != page.getChecksum()) {
           throw new IOException("a page from " + source + " fails its checksum");
         }
-        pairs = Pairs.parseFrom(page.getPairs());
+        return Pairs.parseFrom(page.getPairs());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+
+    private void write(Pairs pairs) {
       List<KeyValueStore.Write> batch = new ArrayList<>();
       for (int i = 0; i < pairs.getKeysCount(); i++) {
         batch.add(
@@ -142,18 +147,18 @@ final class CopyTarget {
                 pairs.getKeys(i).toByteArray(), pairs.getValues(i).toByteArray()));
       }
       store.data().write(batch);
-      return page.getLast()
-          ? ByteString.EMPTY
-          : pairs.getKeysList().getLast().concat(ByteString.copyFrom(new byte[1]));
     }
 
-    private void proceed(PageRequest next, Page page, long began) {
+    private void proceed(PageRequest request, Page page, Pairs pairs, long began) {
+      written = stores.worker().run(() -> write(pairs));
       if (page.getLast()) {
         Checkpoint checkpoint = page.getCheckpoint();
         Outcomes.handle(
-            env.loop(), stores.sync(store, checkpoint), _ -> finish(checkpoint), this::abandon);
+            env.loop(), written.thenCompose(_ -> stores.sync(store, checkpoint)), _ -> finish(checkpoint), this::abandon);
         return;
       }
+      ByteString from = pairs.getKeysList().getLast().concat(ByteString.copyFrom(new byte[1]));
+      PageRequest next = request.toBuilder().setFrom(from).build();
       long due = began + page.getPairs().size() * 1_000_000_000L / BYTES_PER_SECOND;
       Duration rest = Duration.ofNanos(Math.max(0, due - env.loop().nanoTime()));
       env.loop().schedule(rest, () -> fetch(next, 1));

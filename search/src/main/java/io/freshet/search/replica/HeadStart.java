@@ -21,14 +21,20 @@ import org.slf4j.LoggerFactory;
 /**
  * Starts an empty replica from other files, which is far cheaper than indexing every row again: a
  * second index from those of the first on this node, and any index from a peer's. The replica then
- * catches up as after a restart. If nobody gives them, staging fills it. It is tried once, so files
- * that turn out to be damaged are not fetched again. On the loop only.
+ * catches up as after a restart. If nobody gives them, staging fills it. A replica that has been left far behind
+ * starts over in the same way. It is tried again only once the replica has come further, so files that turn out to be damaged are not fetched again. On the loop only.
  */
 final class HeadStart {
   private static final Logger LOG = LoggerFactory.getLogger(HeadStart.class);
 
   /** A shard with fewer changes than this is indexed in a few seconds. */
   static final long LEAST_CHANGES = 100_000;
+
+  /** A copy takes about as long as indexing this part of a shard's first load. */
+  private static final int PART_WORTH_A_COPY = 8;
+
+  private static final long LEAST_LAG_WORTH_A_COPY = 1_000_000;
+  private static final long LAG_ALWAYS_WORTH_A_COPY = 10_000_000;
 
   /** Fills a target, and completes with what to say of that in the log. */
   private interface Origin {
@@ -43,7 +49,10 @@ final class HeadStart {
   private final long index;
   private final ShardIndex.Factory indexes;
   private final Executor worker;
-  private boolean spent;
+
+  /** How far the replica had come at the last try. */
+  private long triedAt = -1;
+
   private boolean underWay;
 
   /**
@@ -63,12 +72,18 @@ final class HeadStart {
   }
 
   boolean wouldHelp(ReplicaState state, long cut, boolean hasSibling) {
-    return !spent && state.getNewest() == 0 && cut >= (hasSibling ? 1 : LEAST_CHANGES);
+    return triedAt < 0 && state.getNewest() == 0 && cut >= (hasSibling ? 1 : LEAST_CHANGES);
+  }
+
+  /** Whether a replica that is being given a scan would be whole sooner if it started over. */
+  boolean wouldBeatAScan(ReplicaState state, long cut) {
+    return state.getOldest() > Math.max(0, triedAt)
+        && cut - state.getOldest() >= Math.clamp(cut / PART_WORTH_A_COPY, LEAST_LAG_WORTH_A_COPY, LAG_ALWAYS_WORTH_A_COPY);
   }
 
   /** From now on, only staging fills the replica. */
   void forgo() {
-    spent = true;
+    triedAt = Long.MAX_VALUE;
   }
 
   /**
@@ -77,17 +92,19 @@ final class HeadStart {
    */
   void begin(
       SearchReplica replica,
+      ReplicaState state,
       @Nullable Sibling sibling,
       List<NodeId> peers,
       BooleanSupplier wanted) {
-    spent = true;
+    triedAt = state.getOldest();
     underWay = true;
     List<Origin> origins = new ArrayList<>();
     if (sibling != null) {
       origins.add(target -> inherit(sibling, target));
     }
     peers.forEach(peer -> origins.add(target -> fetch(peer, target, wanted)));
-    CompletableFuture<Boolean> copied = completedFuture(false);
+    // A full machine has no room for its old files beside the new ones.
+    CompletableFuture<Boolean> copied = triedAt == 0 ? completedFuture(false) : replica.rebuild(/* keepFiles= */ false).thenApply(_ -> false);
     for (Origin origin : origins) {
       copied =
           copied.thenCompose(done ->

@@ -251,7 +251,7 @@ public final class SearchReplicas implements Views {
           new UnavailableException(env.self() + " has no search replica of shard " + shard));
     }
     Trailing lag = trailingOf(key);
-    lag.heardOf(publication.getCut());
+    boolean aPeerIsCurrent = lag.heardOf(publication.getCut());
     HeadStart headStart = requireNonNull(headStarts.get(key));
     if (headStart.isUnderWay()) {
       return failedFuture(
@@ -273,7 +273,7 @@ public final class SearchReplicas implements Views {
             throw new UnavailableException("its first index of shard " + shard + " is not current");
           }
           HeadStart.Sibling sibling = new HeadStart.Sibling(serving, present, configuration);
-          headStart.begin(replica, sibling, List.of(), wanted);
+          headStart.begin(replica, state, sibling, List.of(), wanted);
         }
         return state;
       });
@@ -287,8 +287,12 @@ public final class SearchReplicas implements Views {
           && replica.equals(replicas.get(key))) {
         loading = loading.withBehind(shard, false);
         report(shard, !lag.isFarBehind());
-      } else if (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)) {
-        headStart.begin(replica, null, peersOf(shard, map), wanted);
+      } else if (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)
+          || (aPeerIsCurrent
+              && publication.getGeneration().getIncarnation() != 0
+              && headStart.wouldBeatAScan(state, publication.getCut()))) {
+        loading = loading.withBehind(shard, wanted.getAsBoolean() && map.placement(shard).serves());
+        headStart.begin(replica, state, null, peersOf(shard, map), wanted);
       }
     });
   }

@@ -11,8 +11,11 @@ final class Trailing {
   private long awaitedSinceNanos;
   private boolean farBehind;
 
-  void heardOf(long newCut) {
+  /** Returns whether the cut has moved on from one that was heard of before. */
+  boolean heardOf(long newCut) {
+    boolean hasMoved = cut > 0 && newCut > cut;
     cut = Math.max(cut, newCut);
+    return hasMoved;
   }
 
   /** Call it a few times a second. Only a cut that is reached in time ends being far behind. */
