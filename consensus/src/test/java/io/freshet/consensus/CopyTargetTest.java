@@ -50,7 +50,7 @@ class CopyTargetTest {
 
   @Test
   void copyKeepsToItsRate() {
-    copy(33, 0);
+    copy(49, 0);
     assertThat(copies).hasSize(1);
     assertThat(world.now()).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
   }

@@ -1,11 +1,17 @@
 package io.freshet.runtime;
 
+import java.util.function.Supplier;
 import java.util.concurrent.Executor;
 
 /** Threads for work that must not hold up the loop. A task that throws stops the node. */
 public interface Workers {
   /** A new executor that runs its tasks one at a time, in order. They may block on the disk. */
   Executor serial(String name);
+
+  /** Does some of a worker's task with a larger share of busy cores, where the system allows it. */
+  default <T> T hurry(Supplier<T> work) {
+    return work.get();
+  }
 
   /** The shared pool for queries, with threads for each core's quick searches and a costly one. */
   Executor queries();

@@ -1,5 +1,7 @@
 package io.freshet.runtime.system;
 
+import java.util.function.Supplier;
+import io.freshet.runtime.ThreadPriority;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.freshet.runtime.DiskWaits;
 import io.freshet.runtime.Loop;
@@ -36,6 +38,18 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public Executor serial(String name) {
     return guarded(name, MoreExecutors.newSequentialExecutor(blocking));
+  }
+
+  @Override
+  public <T> T hurry(Supplier<T> work) {
+    boolean raised = ThreadPriority.BRISK.take();
+    try {
+      return work.get();
+    } finally {
+      if (raised) {
+        var _ = ThreadPriority.USUAL.take();
+      }
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.freshet.search.replica;
 
+import java.util.function.Supplier;
+import io.freshet.runtime.Workers;
 import com.google.common.base.Throwables;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
@@ -52,6 +54,7 @@ final class SearchReplica {
   private final long indexNumber;
   private final ShardIndex.Factory indexes;
   private final Executor worker;
+  private final Workers workers;
   private final Shortage shortage;
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
 
@@ -60,6 +63,9 @@ final class SearchReplica {
   private ShardIndex.@Nullable CleanCopy cleanCopy;
   private long incarnation;
   private boolean forked;
+
+  /** Until the index that it found on the disk has reached the cut, or needs a scan. */
+  private boolean isStarting = true;
 
   /** The index could not write. It takes nothing more, but its views and its files are sound. */
   private boolean stalled;
@@ -80,6 +86,7 @@ final class SearchReplica {
     this.indexNumber = indexNumber;
     this.indexes = indexes;
     this.worker = worker;
+    this.workers = env.workers();
     this.incarnation = loop.random().nextLong(1, Long.MAX_VALUE / 2);
     this.closedUntilNanos = loop.nanoTime();
     this.mutedUntilNanos = closedUntilNanos;
@@ -88,11 +95,11 @@ final class SearchReplica {
   CompletableFuture<ReplicaState> receive(Publication publication, Configuration configuration) {
     views.moveCut(publication.getCut(), loop.nanoTime());
     if (!publication.hasGeneration()) {
-      return Futures.supply(loop, worker, () -> process(publication, configuration, null));
+      return Futures.supply(loop, worker, () -> take(publication, configuration, null));
     }
     Arrival arrival = new Arrival(publication.getGeneration().getThrough());
     arrivals.add(arrival);
-    return Futures.supply(loop, worker, () -> process(publication, configuration, arrival))
+    return Futures.supply(loop, worker, () -> take(publication, configuration, arrival))
         .whenComplete((_, _) -> {
           arrivals.remove(arrival);
           arrival.applied.complete(null);
@@ -241,6 +248,16 @@ final class SearchReplica {
       dropIndex();
       quietly(() -> indexes.deleteSetAside(shard, indexNumber));
     });
+  }
+
+  /** A start waits for this one thread, while the compiler and a rehearsal want the cores too. */
+  private ReplicaState take(
+      Publication publication, Configuration configuration, @Nullable Arrival arrival) {
+    isStarting &= publication.getGeneration().getIncarnation() == 0;
+    Supplier<ReplicaState> work = () -> process(publication, configuration, arrival);
+    ReplicaState state = isStarting ? workers.hurry(work) : work.get();
+    isStarting &= state.getOldest() > 0 && (publication.getCut() == 0 || state.getViewsCount() == 0);
+    return state;
   }
 
   private ReplicaState process(

@@ -192,12 +192,14 @@ public final class Column {
     pages = grown;
   }
 
-  /** Takes a page that is not sparse in place of an empty one. */
+  /** Takes a page in place of an empty one. */
   void restore(int number, long page) {
-    Page.forEach(page, (_, _) -> valueCounts[number]++);
+    valueCounts[number] = (short) Page.count(page);
     if (valueCounts[number] > 0) {
       pagesWithValues++;
       replace(number, page);
+    } else {
+      memory.free(page);
     }
   }
 

@@ -184,13 +184,13 @@ public final class ColumnFormat {
       DataInput in, ItemMemory memory, Column column, int from, int count, byte[] encoded)
       throws IOException {
     int kind = in.readVInt();
-    if (kind != SPARSE) {
-      long page =
-          kind == NARROW
-              ? readNarrow(in, memory, count, encoded)
-              : readDense(in, memory, count, encoded);
-      column.restore(from >>> PAGE_BITS, page);
+    if (kind == SPARSE) {
+      column.restore(from >>> PAGE_BITS, readSparse(in, memory, count));
+      return;
     }
+    column.restore(
+        from >>> PAGE_BITS,
+        kind == NARROW ? readNarrow(in, memory, count, encoded) : readDense(in, memory, count, encoded));
     long[] values = new long[in.readVInt()];
     long[] order = new long[values.length];
     for (int at = 0; at < values.length; at++) {
@@ -207,6 +207,19 @@ public final class ColumnFormat {
         column.set(from + index, values[(int) listed]);
       }
     }
+  }
+
+  private static long readSparse(DataInput in, ItemMemory memory, int count) throws IOException {
+    int values = in.readVInt();
+    long page = values == 0 ? Longs.EMPTY : memory.allocate(SparsePage.lengthFor(values));
+    for (int left = values; left > 0; left--) {
+      int index = in.readVInt();
+      long value = in.readLong();
+      if (index < count) {
+        SparsePage.put(page, index, value);
+      }
+    }
+    return page;
   }
 
   private static long readNarrow(DataInput in, ItemMemory memory, int count, byte[] encoded)

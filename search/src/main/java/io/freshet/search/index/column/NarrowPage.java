@@ -57,6 +57,21 @@ final class NarrowPage {
     return (Longs.get(page, 1 + (bit >>> 6)) >>> bit) & ((1L << width) - 1);
   }
 
+  /** How many of its codes are not 0. Each is folded into its lowest bit, a long at a time. */
+  static int count(long page) {
+    int width = widthOf(page);
+    long lowestBits = Long.divideUnsigned(-1, (1L << width) - 1);
+    int count = 0;
+    for (int at = 1; at < lengthFor(width); at++) {
+      long codes = Longs.get(page, at);
+      for (int shift = 1; shift < width; shift *= 2) {
+        codes |= codes >>> shift;
+      }
+      count += Long.bitCount(codes & lowestBits);
+    }
+    return count;
+  }
+
   static long lowestOf(long page) {
     return Longs.get(page, 0) + 1;
   }

@@ -83,6 +83,16 @@ final class Page {
     }
   }
 
+  /** How many of its values are not 0. */
+  static int count(long page) {
+    if (NarrowPage.is(page) && !Outliers.follow(page)) {
+      return NarrowPage.count(page);
+    }
+    int[] count = {0};
+    forEach(page, (_, _) -> count[0]++);
+    return count[0];
+  }
+
   /**
    * A copy of a page, of the kind that is smallest.
    *
