@@ -1,6 +1,5 @@
 package io.freshet.assembly;
 
-import java.util.concurrent.CompletableFuture;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.freshet.consensus;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.consensus.wire.Page;
@@ -16,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +154,10 @@ final class CopyTarget {
       if (page.getLast()) {
         Checkpoint checkpoint = page.getCheckpoint();
         Outcomes.handle(
-            env.loop(), written.thenCompose(_ -> stores.sync(store, checkpoint)), _ -> finish(checkpoint), this::abandon);
+            env.loop(),
+            written.thenCompose(_ -> stores.sync(store, checkpoint)),
+            _ -> finish(checkpoint),
+            this::abandon);
         return;
       }
       ByteString from = pairs.getKeysList().getLast().concat(ByteString.copyFrom(new byte[1]));

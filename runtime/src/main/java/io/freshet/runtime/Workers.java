@@ -1,7 +1,7 @@
 package io.freshet.runtime;
 
-import java.util.function.Supplier;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** Threads for work that must not hold up the loop. A task that throws stops the node. */
 public interface Workers {

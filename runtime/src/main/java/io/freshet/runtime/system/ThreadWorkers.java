@@ -1,10 +1,9 @@
 package io.freshet.runtime.system;
 
-import java.util.function.Supplier;
-import io.freshet.runtime.ThreadPriority;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.freshet.runtime.DiskWaits;
 import io.freshet.runtime.Loop;
+import io.freshet.runtime.ThreadPriority;
 import io.freshet.runtime.Workers;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -12,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -21,8 +21,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Starts an empty replica from other files, which is far cheaper than indexing every row again: a
  * second index from those of the first on this node, and any index from a peer's. The replica then
- * catches up as after a restart. If nobody gives them, staging fills it. A replica that has been left far behind
- * starts over in the same way. It is tried again only once the replica has come further, so files that turn out to be damaged are not fetched again. On the loop only.
+ * catches up as after a restart. If nobody gives them, staging fills it. A replica that has been
+ * left far behind starts over in the same way. It is tried again only once the replica has come
+ * further, so files that turn out to be damaged are not fetched again. On the loop only.
  */
 final class HeadStart {
   private static final Logger LOG = LoggerFactory.getLogger(HeadStart.class);
@@ -78,7 +79,8 @@ final class HeadStart {
   /** Whether a replica that is being given a scan would be whole sooner if it started over. */
   boolean wouldBeatAScan(ReplicaState state, long cut) {
     return state.getOldest() > Math.max(0, triedAt)
-        && cut - state.getOldest() >= Math.clamp(cut / PART_WORTH_A_COPY, LEAST_LAG_WORTH_A_COPY, LAG_ALWAYS_WORTH_A_COPY);
+        && cut - state.getOldest()
+            >= Math.clamp(cut / PART_WORTH_A_COPY, LEAST_LAG_WORTH_A_COPY, LAG_ALWAYS_WORTH_A_COPY);
   }
 
   /** From now on, only staging fills the replica. */
@@ -104,7 +106,10 @@ final class HeadStart {
     }
     peers.forEach(peer -> origins.add(target -> fetch(peer, target, wanted)));
     // A full machine has no room for its old files beside the new ones.
-    CompletableFuture<Boolean> copied = triedAt == 0 ? completedFuture(false) : replica.rebuild(/* keepFiles= */ false).thenApply(_ -> false);
+    CompletableFuture<Boolean> copied =
+        triedAt == 0
+            ? completedFuture(false)
+            : replica.rebuild(/* keepFiles= */ false).thenApply(_ -> false);
     for (Origin origin : origins) {
       copied =
           copied.thenCompose(done ->

@@ -1,13 +1,12 @@
 package io.freshet.search.replica;
 
-import java.util.function.Supplier;
-import io.freshet.runtime.Workers;
 import com.google.common.base.Throwables;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.Workers;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -256,7 +256,8 @@ final class SearchReplica {
     isStarting &= publication.getGeneration().getIncarnation() == 0;
     Supplier<ReplicaState> work = () -> process(publication, configuration, arrival);
     ReplicaState state = isStarting ? workers.hurry(work) : work.get();
-    isStarting &= state.getOldest() > 0 && (publication.getCut() == 0 || state.getViewsCount() == 0);
+    isStarting &=
+        state.getOldest() > 0 && (publication.getCut() == 0 || state.getViewsCount() == 0);
     return state;
   }
 

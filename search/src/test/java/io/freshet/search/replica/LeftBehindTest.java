@@ -1,11 +1,10 @@
 package io.freshet.search.replica;
 
-import java.util.Set;
-import io.freshet.control.NodeInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
@@ -13,17 +12,17 @@ import io.freshet.runtime.NodeId;
 import io.freshet.search.index.ShardIndexes;
 import io.freshet.search.replica.wire.Generation;
 import io.freshet.search.replica.wire.Publication;
+import io.freshet.search.replica.wire.ReplicaState;
 import io.freshet.simulation.World;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.freshet.search.replica.wire.ReplicaState;
 
 /** A replica that is given the pages of a scan, while its peer is current. */
 class LeftBehindTest {
@@ -50,7 +49,8 @@ class LeftBehindTest {
     TreeMap<NodeId, NodeInfo> nodes = new TreeMap<>();
     both.forEach(id -> nodes.put(id, new NodeInfo(id, Set.of(), "", "", true, false)));
     List<Placement> shards = List.of(new Placement(0, 0, both, both, both));
-    ClusterView view = new OneMap(new ClusterMap(1, "", nodes, shards, CONFIGURATION, new TreeMap<>()));
+    ClusterView view =
+        new OneMap(new ClusterMap(1, "", nodes, shards, CONFIGURATION, new TreeMap<>()));
     try (ShardIndexes own = new ShardIndexes(folder.resolve("slow"), 64 << 20);
         ShardIndexes others = new ShardIndexes(folder.resolve("peer"), 64 << 20)) {
       SearchReplicas behind = new SearchReplicas(slow, view, own, (_, _) -> {});
@@ -59,7 +59,11 @@ class LeftBehindTest {
       long incarnation =
           publish(slow, 0, Generation.newBuilder().setThrough(HELD).setAsOf(HELD)).getIncarnation();
       Generation.Builder page =
-          Generation.newBuilder().setAfter(HELD).setThrough(HELD).setAsOf(cut).setIncarnation(incarnation);
+          Generation.newBuilder()
+              .setAfter(HELD)
+              .setThrough(HELD)
+              .setAsOf(cut)
+              .setIncarnation(incarnation);
 
       publish(slow, cut - moved, page);
       publish(slow, cut, page);
@@ -73,7 +77,11 @@ class LeftBehindTest {
 
   private ReplicaState publish(Environment to, long cut, Generation.Builder generation) {
     Publication publication =
-        Publication.newBuilder().setIndex(CONFIGURATION.index()).setCut(cut).setGeneration(generation).build();
+        Publication.newBuilder()
+            .setIndex(CONFIGURATION.index())
+            .setCut(cut)
+            .setGeneration(generation)
+            .build();
     return world.await(
         to.rpc().call(to.self(), ReplicaMethods.PUBLISH, publication, Duration.ofSeconds(5)));
   }

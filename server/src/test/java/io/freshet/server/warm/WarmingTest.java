@@ -62,7 +62,7 @@ class WarmingTest {
       {"id":"i%1$d","group":"embedding","version":1,"fields":{"vector":[1,%1$d]}}
       """;
 
-  private static final Supplier<Loading> CAUGHT_UP = () -> new Loading(true, 0, Set.of());
+  private static final Loading CAUGHT_UP = new Loading(true, 0, Set.of());
 
   @TempDir static Path folder;
   private static Understudy real;
@@ -158,7 +158,7 @@ class WarmingTest {
   void nodeRehearsesBeforeItIsReadyAndLeavesNoTrace() throws Exception {
     Fence before = backend.staging().fence().get();
     Path files = folder.resolve("large");
-    try (Warming warming = new Warming(backend, CAUGHT_UP)) {
+    try (Warming warming = new Warming(backend, () -> CAUGHT_UP)) {
       assertThatThrownBy(warming::admit).isInstanceOf(UnavailableException.class);
       warming.start(new Warming.Plan(Duration.ofSeconds(3), files, null), published::add);
 
@@ -180,8 +180,7 @@ class WarmingTest {
     Loading opening = new Loading(true, 1, Set.of(0));
     Loading behind = new Loading(true, 0, Set.of(0));
     Queue<Loading> states =
-        new ConcurrentLinkedQueue<>(
-            List.of(opening, opening, behind, behind, behind, new Loading(true, 0, Set.of())));
+        new ConcurrentLinkedQueue<>(List.of(opening, opening, behind, behind, behind, CAUGHT_UP));
     Supplier<Loading> copies =
         () -> {
           hadFiles.add(Files.exists(files));
@@ -201,7 +200,7 @@ class WarmingTest {
   @Test
   void withoutRehearsalNodeIsReadyAtOnceAndRemovesWhatACrashLeft() throws Exception {
     Path files = Files.createDirectories(folder.resolve("small/node-0")).getParent();
-    try (Warming warming = new Warming(backend, CAUGHT_UP)) {
+    try (Warming warming = new Warming(backend, () -> CAUGHT_UP)) {
       warming.start(new Warming.Plan(Duration.ZERO, files, null), published::add);
       assertThat(next()).isEqualTo(Warmth.READY);
       assertThat(files).doesNotExist();

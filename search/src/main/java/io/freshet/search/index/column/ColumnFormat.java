@@ -190,7 +190,9 @@ public final class ColumnFormat {
     }
     column.restore(
         from >>> PAGE_BITS,
-        kind == NARROW ? readNarrow(in, memory, count, encoded) : readDense(in, memory, count, encoded));
+        kind == NARROW
+            ? readNarrow(in, memory, count, encoded)
+            : readDense(in, memory, count, encoded));
     long[] values = new long[in.readVInt()];
     long[] order = new long[values.length];
     for (int at = 0; at < values.length; at++) {
