@@ -3,9 +3,12 @@ package io.freshet.cli.cluster;
 import io.freshet.cli.CommandException;
 import io.freshet.model.InvalidInputException;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -15,6 +18,8 @@ import java.util.stream.Stream;
 public record Ports(int first) {
   static final int MAX_NODES = 500;
   private static final Duration RELEASE_LIMIT = Duration.ofSeconds(5);
+  private static final int MOST_CLAIMS = 100;
+  private static final Deque<DatagramSocket> CLAIMS = new ArrayDeque<>();
 
   public Ports {
     if (first < 1 || first > 65_536 - 2 * MAX_NODES) {
@@ -22,12 +27,14 @@ public record Ports(int first) {
     }
   }
 
-  /** Ports that are free now, below the range that systems give to outgoing connections. */
+  /** Claims free ports, below the range that systems give to outgoing connections. */
   public static Ports free(int nodes) {
     return ThreadLocalRandom.current()
-        .ints(100, 10_000, 15_000)
+        .ints(1000, 10_000, 15_000)
         .mapToObj(Ports::new)
-        .filter(ports -> IntStream.range(0, nodes).allMatch(node -> ports.taken(node).isEmpty()))
+        .filter(ports ->
+            IntStream.range(0, nodes)
+                .allMatch(node -> claim(ports.httpPort(node)) && claim(ports.peerPort(node))))
         .findFirst()
         .orElseThrow(() -> new CommandException("no free ports were found from 10000 to 15999"));
   }
@@ -71,8 +78,30 @@ public record Ports(int first) {
     return Stream.of(httpPort(node), peerPort(node)).filter(Ports::isTaken).findFirst();
   }
 
+  /**
+   * Whether a port is free, and no process has claimed it. A server leaves its port free while it
+   * starts or is down, so the claim holds the UDP port of that number. It lasts until this process
+   * ends or has made {@value #MOST_CLAIMS} more.
+   */
+  public static synchronized boolean claim(int port) {
+    try {
+      CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+    } catch (IOException claimed) {
+      return false;
+    }
+    // Only now, since the test would itself keep the port from its owner for a moment.
+    if (isTaken(port)) {
+      CLAIMS.removeLast().close();
+      return false;
+    }
+    if (CLAIMS.size() > MOST_CLAIMS) {
+      CLAIMS.removeFirst().close();
+    }
+    return true;
+  }
+
   /** Whether this process could not listen on a loopback port just now. */
-  public static boolean isTaken(int port) {
+  private static boolean isTaken(int port) {
     try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return false;
     } catch (IOException e) {

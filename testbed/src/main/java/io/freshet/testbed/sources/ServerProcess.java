@@ -43,7 +43,7 @@ final class ServerProcess implements AutoCloseable {
       // Below the ports of outgoing connections, which some systems start at 16,384. Among those, a
       // client that dials a server before it is up may be connected to itself, and take its port.
       int port = ThreadLocalRandom.current().nextInt(2_000, 5_000);
-      if (!Ports.isTaken(port) && GIVEN_PORTS.add(port)) {
+      if (GIVEN_PORTS.add(port) && Ports.claim(port)) {
         return port;
       }
     }

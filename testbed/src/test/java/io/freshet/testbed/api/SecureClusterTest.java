@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
+import io.freshet.cli.cluster.Ports;
 import io.freshet.client.Change;
 import io.freshet.client.ChangeWriter;
 import io.freshet.client.ClientBuilder;
@@ -27,7 +28,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -389,14 +389,7 @@ class SecureClusterTest {
             FreshetException.class, refusal -> assertThat(refusal.code()).isEqualTo(code));
   }
 
-  static int[] freePorts(int count) throws IOException {
-    List<ServerSocket> held = new ArrayList<>();
-    while (held.size() < count) {
-      held.add(new ServerSocket(0, 1, LOOPBACK));
-    }
-    for (ServerSocket socket : held) {
-      socket.close();
-    }
-    return held.stream().mapToInt(ServerSocket::getLocalPort).toArray();
+  static int[] freePorts(int count) {
+    return IntStream.range(0, count).map(Ports.free(count)::httpPort).toArray();
   }
 }
