@@ -91,7 +91,7 @@ public abstract class ItemFilter {
       return docs;
     }
     DocBits[] kept = isWorthKeeping() ? view.fields.filters().docs(test) : null;
-    IntPredicate passes = kept == null ? new SweepingTest(test, view.snapshot) : _ -> false;
+    IntPredicate passes = kept == null ? oneByOne(test, view) : _ -> false;
     for (int leaf = 0; leaf < docs.length; leaf++) {
       int[] ordinals = view.segments().get(leaf).ordinals();
       DocSet passing =
@@ -99,5 +99,11 @@ public abstract class ItemFilter {
       docs[leaf] = docs[leaf] == DocSets.NONE ? passing : DocSets.any(List.of(docs[leaf], passing));
     }
     return docs;
+  }
+
+  private IntPredicate oneByOne(ColumnTest test, ColumnarView view) {
+    return isWorthKeeping()
+        ? view.fields.filters().untilKept(test, view.snapshot)
+        : new SweepingTest(test, view.snapshot, () -> {});
   }
 }

@@ -13,21 +13,28 @@ final class SweepingTest implements IntPredicate {
   /** One read at random costs as much as about so many in order. */
   private static final int ITEMS_PER_TEST = 16;
 
+  /** It reports each time that it has tested so many at random. */
+  static final int STRIDE = 32;
+
+  private final Runnable afterStride;
   private final IntPredicate test;
   private final int items;
-  private int testsLeft;
+  private int tested;
   private @Nullable FixedBitSet passing;
 
-  SweepingTest(ColumnTest test, Snapshot snapshot) {
+  SweepingTest(ColumnTest test, Snapshot snapshot, Runnable afterStride) {
+    this.afterStride = afterStride;
     this.test = test.at(snapshot);
     items = snapshot.items();
-    testsLeft = items / ITEMS_PER_TEST;
   }
 
   @Override
   public boolean test(int ordinal) {
     if (passing == null) {
-      if (testsLeft-- > 0) {
+      if (tested < items / ITEMS_PER_TEST) {
+        if (++tested % STRIDE == 0) {
+          afterStride.run();
+        }
         return test.test(ordinal);
       }
       passing = sweep(test, items);

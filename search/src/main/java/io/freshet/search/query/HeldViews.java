@@ -25,7 +25,7 @@ final class HeldViews implements Views {
   private static final int MOST_HELD = 1024;
 
   /** Past this another replica would answer sooner. */
-  private static final Duration LONGEST_WAIT = Duration.ofMillis(50);
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(10);
 
   private record Key(int shard, long index, long sequence) {}
 

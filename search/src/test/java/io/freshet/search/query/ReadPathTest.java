@@ -266,6 +266,17 @@ class ReadPathTest {
   }
 
   @Test
+  void aShardWhoseReplicasAreAllSlowIsNotAskedTwice() {
+    cluster = new TestCluster(7, folder, 8, 8, 2);
+    cluster.commit(allTitled("old"));
+    cluster.nodes.subList(0, 2).forEach(node -> node.queryTime = Duration.ofMillis(60));
+    searchEvery(Duration.ofMillis(100), 40);
+    double whileLearning = hedges();
+    searchEvery(Duration.ofMillis(100), 100);
+    assertThat(hedges() - whileLearning).isLessThan(10);
+  }
+
+  @Test
   void aStragglerIsHedged() {
     start(2);
     searchEvery(Duration.ofMillis(5), 20);

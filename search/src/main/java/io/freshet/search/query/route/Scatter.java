@@ -315,7 +315,10 @@ public final class Scatter {
       boolean straggles =
           kind == Kind.DIRECT && siblings.isStraggler(waited(), node.usualCallTime());
       List<Call> others = straggles || isLost() ? plan(shards, tried) : null;
-      boolean allowed = others != null && replicas.shouldHedge(isLost(), others.size(), waited());
+      boolean allowed =
+          others != null
+              && (isLost() || others.stream().allMatch(this::isOvertakenBy))
+              && replicas.shouldHedge(isLost(), others.size(), waited());
       if (others != null && !allowed && isLost() && areAllDown(others)) {
         // Waiting to ask those would only put off the news that nobody answers.
         others = List.of();
@@ -326,6 +329,14 @@ public final class Scatter {
       }
       hedge = gather(shards, others, new Obstacle(node.id() + " is slow", false));
       hedge.thenAccept(this::hedgeAnswered);
+    }
+
+    /**
+     * If all of a shard's replicas are slow, a hedge only doubles their load. The budget does not
+     * prevent that, since the calls to all other shards fill it.
+     */
+    private boolean isOvertakenBy(Call other) {
+      return waited().toNanos() > 2 * other.node.recentCallNanos(loop.nanoTime());
     }
 
     /**

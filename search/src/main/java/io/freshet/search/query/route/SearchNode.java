@@ -97,6 +97,10 @@ final class SearchNode {
     return Duration.ofNanos((long) callNanos);
   }
 
+  double recentCallNanos(long now) {
+    return callNanos * fade(now);
+  }
+
   /** How long a call sent now would take, given those that it would queue behind. */
   double expectedNanos(long now) {
     return LEAST_CALL_NANOS + nanosPerOpenCall * fade(now) * (1 + openCalls);
@@ -198,6 +202,9 @@ final class SearchNode {
       timed(tookNanos, ahead);
       roundTripNanos =
           Math.clamp((double) tookNanos, LEAST_CALL_NANOS, roundTripNanos * (1 + RECENCY));
+    } else if (worked) {
+      // A miss costs its own time and then another call, so it must not make a node look quick.
+      timed(tookNanos + (long) recentCallNanos(heardNanos), ahead);
     }
   }
 
