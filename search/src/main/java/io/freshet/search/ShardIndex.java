@@ -1,5 +1,6 @@
 package io.freshet.search;
 
+import com.google.common.collect.Multimap;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import java.util.List;
@@ -62,8 +63,8 @@ public interface ShardIndex extends AutoCloseable {
       return null;
     }
 
-    /** The numbers of the indexes that the disk holds of a shard. */
-    List<Long> stored(int shard);
+    /** By shard, the numbers of the indexes of which the disk holds anything. */
+    Multimap<Integer, Long> stored();
 
     /** The heap that the open indexes need for the items that they hold. Any thread may call. */
     default long heldBytes() {

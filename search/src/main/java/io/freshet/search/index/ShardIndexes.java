@@ -3,7 +3,9 @@ package io.freshet.search.index;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Streams;
+import com.google.common.collect.TreeMultimap;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.Environment;
@@ -27,7 +29,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.IntSupplier;
-import java.util.stream.Stream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   /** Within the data folder. */
   public static final String FOLDER = "search";
 
+  private static final Pattern FOLDER_NAME = Pattern.compile("shard-(\\d{1,9})-index-(\\d{1,18})");
   private static final long FREE_BYTES_BESIDE_A_COPY = 512 << 20;
 
   private final Path root;
@@ -159,12 +163,15 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   }
 
   @Override
-  public List<Long> stored(int shard) {
-    String prefix = prefix(shard);
-    return Stream.of(requireNonNullElse(root.toFile().list(), new String[0]))
-        .filter(name -> name.matches(prefix + "\\d{1,18}"))
-        .map(name -> Long.valueOf(name.substring(prefix.length())))
-        .toList();
+  public Multimap<Integer, Long> stored() {
+    Multimap<Integer, Long> stored = TreeMultimap.create();
+    for (String name : requireNonNullElse(root.toFile().list(), new String[0])) {
+      Matcher parts = FOLDER_NAME.matcher(name);
+      if (parts.lookingAt()) {
+        stored.put(Integer.valueOf(parts.group(1)), Long.valueOf(parts.group(2)));
+      }
+    }
+    return stored;
   }
 
   @Override

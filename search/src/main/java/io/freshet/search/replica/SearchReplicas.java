@@ -24,6 +24,7 @@ import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,7 +75,9 @@ public final class SearchReplicas implements Views {
   /** An index keeps its worker, so that removing it comes before opening it again. */
   private final Map<Key, Executor> workers = new HashMap<>();
 
-  private final Set<Integer> tidied = new HashSet<>();
+  /** What the disk held at the start, until a map tells whether it is still wanted. */
+  private final List<Key> found = new ArrayList<>();
+
   private final Set<Integer> ready = new HashSet<>();
   private final Map<Key, Trailing> trailing = new HashMap<>();
   private volatile Loading loading = Loading.AT_START;
@@ -86,6 +89,7 @@ public final class SearchReplicas implements Views {
     this.env = env;
     this.cluster = cluster;
     this.indexes = indexes;
+    indexes.stored().forEach((shard, index) -> found.add(new Key(shard, index)));
     this.readiness = readiness;
     env.rpc().serve(ReplicaMethods.PUBLISH, (_, publication) -> receive(publication));
     env.rpc().serve(ReplicaMethods.PUBLISH_PIECE, (_, publication) -> receive(publication));
@@ -190,15 +194,13 @@ public final class SearchReplicas implements Views {
     servingIndex = configuration.index();
     for (Placement placement : map.placements()) {
       if (placement.search().contains(env.self())) {
-        if (tidied.add(placement.shard())) {
-          removeLeftovers(placement.shard(), configuration);
-        }
         if (placement.serves() && !replicas.containsKey(new Key(placement.shard(), servingIndex))) {
           loading = loading.withBehind(placement.shard(), true);
         }
         configuration.indexes().forEach(index -> open(placement.shard(), index));
       }
     }
+    removeLeftovers(map.placements().size(), configuration);
     loading = loading.withMap();
   }
 
@@ -218,21 +220,28 @@ public final class SearchReplicas implements Views {
     }
   }
 
-  /** An index that was given up or retired while this node was down never comes back. */
-  private void removeLeftovers(int shard, Configuration configuration) {
-    workerOf(new Key(shard, configuration.index()))
-        .execute(() -> {
-          try {
-            for (long index : indexes.stored(shard)) {
-              if (index <= configuration.version() && configuration.ofIndex(index) == null) {
-                indexes.deleteSetAside(shard, index);
-                indexes.delete(shard, index);
-              }
-            }
-          } catch (UncheckedIOException e) {
-            LOG.warn("An old search index of shard {} was not removed: {}", shard, e.toString());
-          }
-        });
+  /** No erasure reaches an index without a replica, so none may outlast a restart. */
+  private void removeLeftovers(int shards, Configuration configuration) {
+    List<Key> judged =
+        found.stream()
+            .filter(key -> key.shard() < shards && key.index() <= configuration.version())
+            .toList();
+    found.removeAll(judged);
+    for (Key key : judged) {
+      if (!replicas.containsKey(key)) {
+        workerOf(key).execute(() -> remove(key));
+      }
+    }
+  }
+
+  private void remove(Key leftover) {
+    try {
+      indexes.deleteSetAside(leftover.shard(), leftover.index());
+      indexes.delete(leftover.shard(), leftover.index());
+    } catch (UncheckedIOException e) {
+      LOG.warn(
+          "An old search index of shard {} was not removed: {}", leftover.shard(), e.toString());
+    }
   }
 
   private Executor workerOf(Key key) {

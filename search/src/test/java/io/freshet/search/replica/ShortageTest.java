@@ -2,6 +2,7 @@ package io.freshet.search.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Multimap;
 import com.google.common.reflect.Reflection;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
@@ -130,8 +131,8 @@ class ShortageTest {
     }
 
     @Override
-    public List<Long> stored(int shard) {
-      return indexes.stored(shard);
+    public Multimap<Integer, Long> stored() {
+      return indexes.stored();
     }
   }
 }

@@ -3,6 +3,8 @@ package io.freshet.testbed.simulate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.UnsafeByteOperations;
 import io.freshet.model.Cell;
@@ -78,8 +80,14 @@ final class StoreIndex implements ShardIndex {
       }
 
       @Override
-      public List<Long> stored(int shard) {
-        return disk.list("search/" + shard).stream().map(Long::valueOf).toList();
+      public Multimap<Integer, Long> stored() {
+        Multimap<Integer, Long> stored = TreeMultimap.create();
+        for (String shard : disk.list("search")) {
+          for (String index : disk.list("search/" + shard)) {
+            stored.put(Integer.valueOf(shard), Long.valueOf(index));
+          }
+        }
+        return stored;
       }
     };
   }

@@ -3,9 +3,12 @@ package io.freshet.testbed.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.testbed.faults.clients.ByteSearch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,9 +36,19 @@ class LeftoverIndexTest {
       eventually(() -> !ByteSearch.find(List.of("qzsecret"), index).isEmpty());
 
       cluster.kill(2);
+      Path saved = dir.resolve("saved");
+      copy(index.getFirst(), saved);
       eventually(() -> node.get("/v1/status").body().contains("\"alive\":false"));
       eventually(() -> node.command("copies", "search", 2).exitCode() == 0);
       eventually(() -> node.get("/v1/status").json().at("/shards/0/search").size() == 2);
+      cluster.restart(2);
+      eventually(() -> ByteSearch.find(List.of("qzsecret"), index).isEmpty());
+
+      // This is the disk of a node that had saved the new map, but was killed before it deleted.
+      cluster.awaitServing();
+      cluster.kill(2);
+      MoreFiles.deleteRecursively(index.getFirst(), RecursiveDeleteOption.ALLOW_INSECURE);
+      Files.move(saved, index.getFirst());
       cluster.restart(2);
       cluster.awaitServing();
       eventually(() -> node.write("{'id':'x','delete':true,'version':2}").status() == 200);
@@ -43,6 +56,12 @@ class LeftoverIndexTest {
 
       List<Path> disks = IntStream.range(0, 3).mapToObj(cluster::data).toList();
       assertThat(ByteSearch.find(List.of("qzsecret"), disks)).isEmpty();
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    for (Path file : MoreFiles.fileTraverser().breadthFirst(from)) {
+      Files.copy(file, to.resolve(from.relativize(file)));
     }
   }
 

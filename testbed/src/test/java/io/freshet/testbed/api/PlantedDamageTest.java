@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Multimap;
 import com.google.common.reflect.Reflection;
 import io.freshet.assembly.audit.Audits;
 import io.freshet.assembly.audit.wire.AuditCursor;
@@ -462,8 +463,8 @@ class PlantedDamageTest {
     }
 
     @Override
-    public List<Long> stored(int shard) {
-      return real.stored(shard);
+    public Multimap<Integer, Long> stored() {
+      return real.stored();
     }
   }
 
