@@ -163,3 +163,24 @@ The switch answered 12 to 24% more in each. These were different machines, whose
 
 The simulator does not show it, and one large machine has neither scarce pages nor machines of uneven speed. So the 24 machines are loaded once more, and kept while each step of a search is timed on every node,
 and mends are tried on the same machines. Two columns beside them, of three shards and of one, take the trials of starts and of the page cache.
+
+The hosts were crowded. The machines' speeds ran from 1,279 to 4,218, and some lost half of their CPU to the host even when idle. On those, waking a thread took about 0.4 ms.
+With `baaff20a` the fleet loaded 43,400 items a second, at the pace of its slowest machine, and the columns 6,960 and 8,642. In the three minutes after their loads the columns answered only 325 and 567 searches a second.
+
+**The guess was right: one shard sets the rate.** Most nodes served a batch in 2 to 8 ms, but a hub waited 130 to 240 ms for the slowest. These causes showed, and every check of the answers passed.
+
+| Cause | How it showed |
+|---|---|
+| Hedges doubled the load of the one slow shard. Their budget is a tenth of all calls, which is more than all of one shard's | Each hub sent 50 to 106 hedges a second, for about 60 batches |
+| A call waited 50 ms for a view that did not come, and such a miss did not count against its node | Over nine in ten of those waits lasted 25 ms or more. On one node, half of all calls waited |
+| A filter that was used three times became a bit set, even if each use tested one doc, as beside an id | The sweeps took 7% of a column's CPU, on the thread that opens views |
+| All three copies read each cold row from staging, one read at a time | 15 to 24% of the CPU |
+| A vector search under a narrow filter took 14 ms, and each probe of the embeddings is one | Most of the vectors' share of the ranking |
+| After a restart, each change read its record | 1,100 to 2,000 major faults a second. Freshness p99 was 20 s in the first 150 s, and 1.3 s in the next |
+| The load again left a slow copy behind, which then scanned with its core mostly idle | It had not caught up after 20 minutes |
+
+Raising threads' priorities, for 40 s each in one run, gained nothing. With the workers at a niceness of -5, the slowest search of a typical second rose from 0.3 to 1.0 s. With the query threads raised too it was 0.3 s, and with neither again 0.8 s.
+
+## Do those mends make it hold?
+
+Several need data that the new build has loaded, so the fleet and one column are loaded anew.
