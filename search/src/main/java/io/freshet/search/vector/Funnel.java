@@ -16,6 +16,7 @@ final class Funnel {
   /** A band of codes is so many times the band that goes on to the filter. */
   private static final int CODES_PER_TEST = 3;
 
+  private static final int MOST_WAITING = 1 << 14;
   private static final int LEAST_BAND = 16;
   private static final int MOST_BAND = 1 << 14;
 
@@ -66,17 +67,32 @@ final class Funnel {
 
   /** Leaves no slot waiting. */
   void settle() throws IOException {
-    int tests = Math.clamp((long) shortlist.slotsToFill(acceptedShare()), LEAST_BAND, MOST_BAND);
-    while (hopeful.size() + compared.size() > 0) {
-      hopeful.moveBest(CODES_PER_TEST * tests, band);
-      compareBand();
-      compared.dropBelow(shortlist.leastCosine());
-      compared.moveBest(tests, band);
-      testBand();
-      hopeful.dropBelow(threshold());
-      compared.dropBelow(shortlist.leastCosine());
+    for (int tests = firstBand(); hopeful.size() + compared.size() > 0; ) {
+      takeBand(tests);
       tests = Math.min(MOST_BAND, 2 * tests);
     }
+  }
+
+  /** Takes only the best slots, unless too many wait. A later threshold spares most others. */
+  void raiseThreshold() throws IOException {
+    takeBand(firstBand());
+    if (hopeful.size() + compared.size() > MOST_WAITING) {
+      settle();
+    }
+  }
+
+  private int firstBand() {
+    return Math.clamp((long) shortlist.slotsToFill(acceptedShare()), LEAST_BAND, MOST_BAND);
+  }
+
+  private void takeBand(int tests) throws IOException {
+    hopeful.moveBest(CODES_PER_TEST * tests, band);
+    compareBand();
+    compared.dropBelow(shortlist.leastCosine());
+    compared.moveBest(tests, band);
+    testBand();
+    hopeful.dropBelow(threshold());
+    compared.dropBelow(shortlist.leastCosine());
   }
 
   private void compareBand() {

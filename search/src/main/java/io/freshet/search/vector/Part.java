@@ -1,5 +1,7 @@
 package io.freshet.search.vector;
 
+import java.util.Map;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -32,7 +34,7 @@ final class Part {
   private final Probe probe;
   private final Extents extents;
   private final int words;
-  private final boolean[] done;
+  private final BitSet done = new BitSet();
 
   /** Null if every slot is read. */
   private final @Nullable SlotSections sections;
@@ -64,7 +66,6 @@ final class Part {
     this.probe = probe;
     extents = slots.extents();
     words = Sketch.words(slots.clusters().width());
-    done = new boolean[slots.clusters().count()];
   }
 
   /** About how many of its slots a search of every cluster would read. */
@@ -78,9 +79,11 @@ final class Part {
   }
 
   long costOfASweep() {
-    return sections != null && sections.hasCopies
-        ? inSections / COPIES_PER_SLOT
-        : costOf(slots.size());
+    return costOf(slots.size());
+  }
+
+  long costWithCopies() {
+    return slots instanceof Run ? inSections / COPIES_PER_SLOT : costOfASweep();
   }
 
   /** By cluster, what the target's cosine with its centre is very unlikely to exceed. */
@@ -121,7 +124,7 @@ final class Part {
       probe.touch(left, count);
       for (int i = 0; i < count; i++) {
         int cluster = left[i];
-        if (!done[cluster]
+        if (!done.get(cluster)
             && extents.size(cluster) > 0
             && Clusters.mayHold(probe.cosine(cluster), loosest[cluster], wanted, slack)) {
           clusters.add(probe.cosine(cluster), number, cluster);
@@ -145,10 +148,10 @@ final class Part {
    * @return how many slots it read
    */
   int visit(int cluster, float wanted, long[] sketches, Pool hopeful) {
-    if (done[cluster]) {
+    if (done.get(cluster)) {
       return 0;
     }
-    done[cluster] = true;
+    done.set(cluster);
     float closeness = extents.loosest()[cluster];
     int start = extents.starts()[cluster];
     int end = extents.starts()[cluster + 1];
@@ -178,26 +181,23 @@ final class Part {
     }
   }
 
-  /** Has the sweep read copies of the wanted sections, if the shelf has them all. */
-  void sweepCopies(SectionSketches.Shelf shelf, long bytesOfAll) {
-    SlotSections own = sections;
-    if (own == null || shard.accepted() != null) {
-      return;
+  /** Has the sweep read copies of the wanted slots, if the shelf has them all. */
+  boolean takeCopies(SectionSketches.Shelf shelf, long bytesOfAll) {
+    if (!(slots instanceof Run run)) {
+      return false;
     }
+    Map<Object, SectionSketches.Picker> wanted =
+        sections == null ? run.stretches() : sections.firstMembersOf(wantedSections);
     List<SectionSketches.Piece> pieces = new ArrayList<>();
     boolean hasAll = true;
-    for (long left = wantedSections; left != 0; left &= left - 1) {
-      int section = Long.numberOfTrailingZeros(left);
+    for (Map.Entry<Object, SectionSketches.Picker> some : wanted.entrySet()) {
       SectionSketches copy =
-          shelf.take(
-              List.of(own.identity, section),
-              bytesOfAll,
-              () -> new SectionSketches((Run) slots, own, section));
+          shelf.take(some.getKey(), bytesOfAll, () -> new SectionSketches(run, some.getValue()));
       hasAll &= copy != null;
       pieces.addAll(copy == null ? List.of() : copy.pieces);
     }
-    own.hasCopies = hasAll;
     copied = hasAll ? pieces.iterator() : null;
+    return hasAll;
   }
 
   /**
@@ -207,9 +207,10 @@ final class Part {
    * @return how many slots it read; 0 at the end
    */
   int sweep(float wanted, long[] sketches, Pool hopeful) {
-    if (copied != null && copied.hasNext()) {
-      probe.keepHopeful(copied.next(), wanted, shard.levels(), done, number, hopeful);
-      return SectionSketches.SLOTS_OF_A_PIECE;
+    // Copies do not say whose slots they have.
+    copied = shard.accepted() == null ? copied : null;
+    if (copied != null && (copied.hasNext() || sections == null)) {
+      return copied.hasNext() ? sweep(copied.next(), wanted, hopeful) : 0;
     }
     int count = read(swept, slots.size(), LONGEST_READ, shard.picked, sketches);
     swept = count < LONGEST_READ ? slots.size() : shard.picked[count - 1] + 1;
@@ -218,11 +219,28 @@ final class Part {
       while (to < count && clusterOf(sketches, to) == cluster) {
         to++;
       }
-      if (!done[cluster]) {
+      if (!done.get(cluster)) {
         keepHopeful(cluster, wanted, sketches, from, to, hopeful);
       }
     }
     return count;
+  }
+
+  private int sweep(SectionSketches.Piece piece, float wanted, Pool hopeful) {
+    int[] found = shard.places();
+    float[] highest = shard.margins(found.length);
+    int count = probe.findHopeful(piece, wanted, found, highest);
+    hopeful.reserve(count);
+    int[] starts = extents.starts();
+    int visited = done.nextSetBit(0);
+    for (int i = 0; i < count; i++) {
+      int slot = piece.first() + piece.slots()[found[i]];
+      while (visited >= 0 && slot >= starts[visited + 1]) {
+        visited = done.nextSetBit(visited + 1);
+      }
+      hopeful.addIf(visited < 0 || slot < starts[visited], highest[found[i]], number, slot);
+    }
+    return piece.slots().length;
   }
 
   private int clusterOf(long[] sketches, int index) {
@@ -270,7 +288,7 @@ final class Part {
   /** Adds one slot if it may have this cosine, unless its cluster has been visited. */
   void visitSlot(int slot, float wanted, long[] sketches, int at, Pool hopeful) {
     int cluster = Sketch.cluster(sketches[at + words - 1]);
-    if (!done[cluster]) {
+    if (!done.get(cluster)) {
       float highest = probe.highest(sketches, at, probe.base(cluster), probe.agreeing(cluster));
       hopeful.addIf(highest >= wanted, highest, number, slot);
     }

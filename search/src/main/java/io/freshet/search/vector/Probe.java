@@ -42,6 +42,11 @@ final class Probe {
   private final long[] twos;
   private final long[] fours;
   private final float step;
+
+  /** As {@link #base} and {@link #agreeing(int)}, for sketches around the origin. */
+  private final float originBase;
+
+  private final float originAgreeing;
   private int[] listed = {};
   private float listedFrom = Float.POSITIVE_INFINITY;
   private int allLevels;
@@ -75,7 +80,10 @@ final class Probe {
     }
     bases = new float[count];
     agreeing = new float[count];
-    cosines = highestOf(clusters.origin());
+    Centre middle = clusters.origin();
+    originBase = target.cosine(middle.direction()) * middle.length();
+    originAgreeing = agreeing(originBase, middle.length(), isSure ? SURE_DEVIATIONS : DEVIATIONS);
+    cosines = highestOf(middle);
     leeways =
         !isSure && isWithin(SHARE_OF_USUAL_CLOSENESS * clusters.leeways().usualCloseness())
             ? clusters.leeways()
@@ -103,7 +111,7 @@ final class Probe {
       addDisagreeing(
           centres.signs()[word], signs[word], ones[word], twos[word], fours[word], levels);
     }
-    float base = target.cosine(origin.direction()) * origin.length();
+    float base = originBase;
     float most = agreeing(base, origin.length(), isSure ? SURE_DEVIATIONS : CENTRE_DEVIATIONS);
     float twoSteps = 2 * step;
     float[] offsets = centres.offsets();
@@ -213,40 +221,41 @@ final class Probe {
   }
 
   /**
-   * Adds those slots whose {@link #highest} reaches a cosine.
+   * Lists those of a piece's slots that may have a cosine, and says how many. Each loop is so plain
+   * that the compiler takes many slots at once.
    *
-   * @param levels room for a piece
+   * @param found gets their places in the piece
+   * @param highest gets what {@link #highest} gives, by place
    */
-  void keepHopeful(
-      SectionSketches.Piece piece,
-      float wanted,
-      int[] levels,
-      boolean[] done,
-      int part,
-      Pool hopeful) {
-    int slots = piece.slots().length;
-    Arrays.fill(levels, 0, slots, 0);
+  int findHopeful(SectionSketches.Piece piece, float wanted, int[] found, float[] highest) {
+    int[] numbers = piece.numbers();
+    int[] levels = found;
+    Arrays.fill(levels, 0, numbers.length, 0);
     for (int word = 0; word < signs.length; word++) {
       addDisagreeing(piece.signs()[word], signs[word], ones[word], twos[word], fours[word], levels);
     }
-    char[] clusters = piece.clusters();
-    float[] offsets = piece.offsets();
-    float[] factors = piece.factors();
-    float[] lengths = centres.lengths();
-    float twoSteps = 2 * step;
-    // This is for the farthest of centres. With it, most need not be compared by their codes.
-    float mostAgreeing = agreeing(-1, 1, isSure ? SURE_DEVIATIONS : DEVIATIONS);
-    for (int i = 0; i < slots; i++) {
-      int cluster = clusters[i];
-      float own = offsets[i] - factors[i] * twoSteps * levels[i];
-      float most = agreeing[cluster] == 0 ? mostAgreeing : agreeing[cluster];
-      if (cosines[cluster] * lengths[cluster] + own + factors[i] * most >= wanted
-          && !done[cluster]) {
-        float highest = base(cluster) + own + factors[i] * agreeing(cluster);
-        hopeful.reserve(1);
-        hopeful.addIf(highest >= wanted, highest, part, piece.slots()[i]);
-      }
+    estimate(numbers, levels, originBase, originAgreeing, 2 * step, highest);
+    return placesFrom(wanted, highest, numbers.length, found);
+  }
+
+  private static void estimate(
+      int[] numbers, int[] levels, float base, float agreeing, float twoSteps, float[] highest) {
+    for (int i = 0; i < numbers.length; i++) {
+      highest[i] =
+          base
+              + SectionSketches.offset(numbers[i])
+              + SectionSketches.factor(numbers[i]) * (agreeing - twoSteps * levels[i]);
     }
+  }
+
+  /** Without a branch, which would often be mispredicted. */
+  private static int placesFrom(float least, float[] values, int length, int[] into) {
+    int count = 0;
+    for (int i = 0; i < length; i++) {
+      into[count] = i;
+      count += ~Float.floatToRawIntBits(values[i] - least) >>> (Integer.SIZE - 1);
+    }
+    return count;
   }
 
   private int disagreeing(long bits, int word) {

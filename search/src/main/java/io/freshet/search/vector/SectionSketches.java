@@ -6,13 +6,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A copy of the sketches of one section of a {@link Run}, for searches that can skip no cluster. In
- * the run each lies in a cache line of its own. Here they lie together, and word by word, so that
- * many are weighed at once. Any thread may use it.
+ * Sketches of one section or stretch of a {@link Run}, for searches that can skip no cluster. In
+ * the run each lies in a cache line of its own, and needs its centre. Here they lie together, word
+ * by word and all around the origin, so that many are weighed at once. Any thread may use it.
  */
 public final class SectionSketches {
   /** So many are weighed together. Their sums stay in the nearest cache. */
-  static final int SLOTS_OF_A_PIECE = 1024;
+  static final int SLOTS_OF_A_PIECE = 2048;
+
+  private static final int CODES_AT_ONCE = 32;
+  private static final int HIGH_HALF = 0xFFFF0000;
 
   /** Keeps copies between searches. */
   public interface Shelf {
@@ -26,50 +29,73 @@ public final class SectionSketches {
     @Nullable SectionSketches take(Object key, long bytesOfAll, Supplier<SectionSketches> copy);
   }
 
+  /** Says which slots are copied. */
+  interface Picker {
+    /** Lists the first ones from a slot on, and says how many. That is 0 only if none is left. */
+    int pick(int from, int[] into);
+  }
+
   /**
+   * @param slots each one's distance from the first
    * @param signs by word, and then as the others are
+   * @param numbers the high halves of each one's offset and factor
    */
-  record Piece(int[] slots, char[] clusters, long[][] signs, float[] offsets, float[] factors) {}
+  record Piece(int first, char[] slots, long[][] signs, int[] numbers) {}
 
   final List<Piece> pieces = new ArrayList<>();
   private long bytes;
 
-  SectionSketches(Run run, SlotSections sections, int section) {
-    int width = run.clusters().width();
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+  private int touched;
+
+  SectionSketches(Run run, Picker slots) {
     int[] picked = new int[SLOTS_OF_A_PIECE];
-    long[] sketches = new long[picked.length * Sketch.words(width)];
-    for (int from = 0; from < run.size(); ) {
-      int count = sections.pickFirstIn(1L << section, from, picked);
-      run.sketches(picked, count, sketches);
-      pieces.add(pieceOf(picked, count, sketches, width));
-      bytes += count * bytesOfASlot(width);
-      from = count < picked.length ? run.size() : picked[count - 1] + 1;
+    for (int count = slots.pick(0, picked); count > 0; ) {
+      while (picked[count - 1] - picked[0] > Character.MAX_VALUE) {
+        count--;
+      }
+      pieces.add(pieceOf(run, picked, count));
+      bytes += count * bytesOfASlot(run.clusters().width());
+      count = slots.pick(picked[count - 1] + 1, picked);
     }
   }
 
-  private static Piece pieceOf(int[] slots, int count, long[] sketches, int width) {
-    int signs = width / Long.SIZE;
-    Piece piece =
-        new Piece(
-            new int[count],
-            new char[count],
-            new long[signs][count],
-            new float[count],
-            new float[count]);
-    for (int i = 0, at = 0; i < count; i++, at += Sketch.words(width)) {
-      piece.slots[i] = slots[i];
-      for (int word = 0; word < signs; word++) {
-        piece.signs[word][i] = sketches[at + word];
+  private Piece pieceOf(Run run, int[] slots, int count) {
+    float[] origin = run.clusters().origin().point();
+    int signs = origin.length / Long.SIZE;
+    byte[] components = new byte[origin.length];
+    long[] sketch = new long[Sketch.words(origin.length)];
+    Piece piece = new Piece(slots[0], new char[count], new long[signs][count], new int[count]);
+    for (int i = 0, read = 0; i < count; i++) {
+      for (; i % CODES_AT_ONCE == 0 && read < Math.min(count, i + CODES_AT_ONCE); read++) {
+        touched += run.touch(slots[read]);
       }
-      piece.offsets[i] = Sketch.offset(sketches[at + signs]);
-      piece.factors[i] = Sketch.factor(sketches[at + signs]);
-      piece.clusters[i] = (char) Sketch.cluster(sketches[at + signs + 1]);
+      Sketch.write(run.code(slots[i], components), origin, origin, 0, sketch, 0);
+      piece.slots[i] = (char) (slots[i] - slots[0]);
+      for (int word = 0; word < signs; word++) {
+        piece.signs[word][i] = sketch[word];
+      }
+      piece.numbers[i] =
+          halve(Sketch.offset(sketch[signs])) | halve(Sketch.factor(sketch[signs])) >>> Short.SIZE;
     }
     return piece;
   }
 
+  /** It is off by one part in 256 at most, which is nothing beside a sketch's own error. */
+  private static int halve(float number) {
+    return (Float.floatToRawIntBits(number) + (1 << (Short.SIZE - 1))) & HIGH_HALF;
+  }
+
+  static float offset(int numbers) {
+    return Float.intBitsToFloat(numbers & HIGH_HALF);
+  }
+
+  static float factor(int numbers) {
+    return Float.intBitsToFloat(numbers << Short.SIZE);
+  }
+
   static long bytesOfASlot(int width) {
-    return Integer.BYTES + Character.BYTES + width / Byte.SIZE + 2L * Float.BYTES;
+    return Character.BYTES + (long) width / Byte.SIZE + Integer.BYTES;
   }
 
   public long bytes() {

@@ -30,7 +30,7 @@ final class ShardScan {
   private @Nullable Accepted accepted;
 
   private float[] margins = {};
-  private int[] levels = {};
+  private int[] places = {};
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
   private long touched;
@@ -69,16 +69,16 @@ final class ShardScan {
     return word < bits.length && (bits[word] >>> index & 1) != 0;
   }
 
-  /** Room for a number for each of so many clusters. */
+  /** Room for a number for each of so many clusters or slots. */
   float[] margins(int clusters) {
     margins = margins.length < clusters ? new float[clusters] : margins;
     return margins;
   }
 
   /** Room for a number for each slot of a {@link SectionSketches.Piece}. */
-  int[] levels() {
-    levels = levels.length == 0 ? new int[SectionSketches.SLOTS_OF_A_PIECE] : levels;
-    return levels;
+  int[] places() {
+    places = places.length == 0 ? new int[SectionSketches.SLOTS_OF_A_PIECE] : places;
+    return places;
   }
 
   long @Nullable [] accepted() {

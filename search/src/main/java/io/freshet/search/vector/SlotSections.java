@@ -1,5 +1,8 @@
 package io.freshet.search.vector;
 
+import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.freshet.search.index.column.Column;
 
 /**
@@ -19,22 +22,18 @@ final class SlotSections {
 
   private static final int SECTION_BITS = 6;
 
-  /** For 64 slots: a word for each bit of their sections, and then one for the strays. */
-  private static final int WORDS = SECTION_BITS + 1;
-
   /** It is made anew once one slot in so many has changed its section. */
   private static final int SLOTS_PER_MOVE = 32;
 
   /** Names it in a cache, without keeping it. */
-  final Object identity = new Object();
-
-  /**
-   * Whether the last sweep found copies of its sections. It is only a hint, so threads may race.
-   */
-  boolean hasCopies;
+  private final Object identity = new Object();
 
   private final Run run;
+
+  /** For 64 slots, a word for each bit of their sections. */
   private final long[] words;
+
+  private final long[] strayBits;
   private final int[] sizes = new int[Long.SIZE];
   private int strays;
   private int moved;
@@ -42,11 +41,12 @@ final class SlotSections {
 
   SlotSections(Run run) {
     this.run = run;
-    words = new long[Math.ceilDiv(run.size(), Long.SIZE) * WORDS];
+    strayBits = new long[Math.ceilDiv(run.size(), Long.SIZE)];
+    words = new long[strayBits.length * SECTION_BITS];
   }
 
   long bytes() {
-    return (long) words.length * Long.BYTES;
+    return ((long) words.length + strayBits.length) * Long.BYTES;
   }
 
   boolean isFilled() {
@@ -83,7 +83,7 @@ final class SlotSections {
     int section = mask == 0 ? VACANT : Long.numberOfTrailingZeros(mask);
     sizes[section]++;
     for (int bit = 0; bit < SECTION_BITS; bit++) {
-      words[slot / Long.SIZE * WORDS + bit] |= (section >>> bit & 1L) << slot;
+      words[slot / Long.SIZE * SECTION_BITS + bit] |= (section >>> bit & 1L) << slot;
     }
   }
 
@@ -95,9 +95,9 @@ final class SlotSections {
   }
 
   private boolean addStray(int slot) {
-    int at = slot / Long.SIZE * WORDS + SECTION_BITS;
-    boolean isNew = (words[at] >>> slot & 1) == 0;
-    words[at] |= 1L << slot;
+    int at = slot / Long.SIZE;
+    boolean isNew = (strayBits[at] >>> slot & 1) == 0;
+    strayBits[at] |= 1L << slot;
     strays += isNew ? 1 : 0;
     return isNew;
   }
@@ -120,12 +120,20 @@ final class SlotSections {
     return pick(sections, -1, -1, from, to, most, into);
   }
 
-  /** The same for those whose items were in these sections at first, which never changes. */
-  int pickFirstIn(long sections, int from, int[] into) {
-    return pick(sections, -1, 0, from, run.size(), into.length, into);
+  /**
+   * For each of some sections, by its name in a cache, the slots that were in it at first. Those
+   * never change. A slot that began as a stray is in section 0.
+   */
+  Map<Object, SectionSketches.Picker> firstMembersOf(long sections) {
+    Map<Object, SectionSketches.Picker> all = new LinkedHashMap<>();
+    for (long left = sections; left != 0; left &= left - 1) {
+      long one = Long.lowestOneBit(left);
+      all.put(List.of(identity, one), (from, into) -> pick(one, -1, 0, from, run.size(), into.length, into));
+    }
+    return all;
   }
 
-  /** The same for all the others: the strays that were not in these sections at first. */
+  /** As {@link #pick}, for only the strays that were not in these sections at first. */
   int pickStraysBeside(long sections, int from, int to, int most, int[] into) {
     return strays == 0 ? 0 : pick(sections, 0, -1, from, to, most, into);
   }
@@ -134,9 +142,11 @@ final class SlotSections {
       long sections, long takesFirst, long takesOthers, int from, int to, int most, int[] into) {
     int count = 0;
     for (int base = from & -Long.SIZE; base < to; base += Long.SIZE) {
-      int at = base / Long.SIZE * WORDS;
-      long others = words[at + SECTION_BITS] & takesOthers;
-      long first = (others | takesFirst) == 0 ? 0 : firstIn(sections, at);
+      long others = strayBits[base >>> 6] & takesOthers;
+      if ((others | takesFirst) == 0) {
+        continue;
+      }
+      long first = firstIn(sections, (base >>> 6) * SECTION_BITS);
       long wanted = ((first & takesFirst) | (others & ~first)) & (-1L << Math.max(0, from - base));
       for (; wanted != 0; wanted &= wanted - 1) {
         int slot = base + Long.numberOfTrailingZeros(wanted);

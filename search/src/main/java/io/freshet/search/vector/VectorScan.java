@@ -48,10 +48,10 @@ public final class VectorScan {
 
   private static final int SECOND_BAND = 2;
 
-  /** The slots that wait are settled once so many have been read, and then ever more seldom. */
+  /** The threshold is raised once so many slots have been read, and then ever more seldom. */
   private static final int FIRST_ROUND = 8192;
 
-  private static final int LONGEST_ROUND = 1 << 15;
+  private static final int LONGEST_ROUND = 1 << 16;
 
   private static final int MOST_FROM_ACCEPTED = 1024;
 
@@ -66,6 +66,9 @@ public final class VectorScan {
 
   /** Passing over so many rejected items, as bits, costs as much as scanning one slot. */
   private static final int ITEMS_PER_SLOT = 64;
+
+  /** Under a narrow filter, the codes that a sweep of copies leaves make it so many times dearer. */
+  private static final int SWEEP_WITH_CODES = 6;
 
   /** Tests many items at once, which a filter does far faster than one at a time. */
   public interface Sieve {
@@ -97,6 +100,7 @@ public final class VectorScan {
   private long size;
   private long inSections;
   private long costOfAll;
+  private long costWithCopies;
   private long mostAccepted;
   private int round = FIRST_ROUND;
   private int unsettled;
@@ -137,6 +141,7 @@ public final class VectorScan {
       for (Part part : parts.subList(known, parts.size())) {
         inSections += part.inSections();
         costOfAll += part.costOfASweep();
+        costWithCopies += part.costWithCopies();
       }
       size += held.store().size();
       mostAccepted += sieve.mostAccepted();
@@ -197,9 +202,28 @@ public final class VectorScan {
       visitClusters(funnel, () -> isFilterTooNarrow(funnel));
       clusters.clear();
     }
-    // Without a threshold no cluster can be ruled out, so none is looked at until it must be.
-    boolean rulesOut = funnel.threshold() > 0;
-    long byCluster = rulesOut ? offerRest(funnel) : costOfAll;
+    long byCluster = offerRest(funnel, costWithCopies);
+    if (byCluster < costWithCopies) {
+      finishWithoutCopies(funnel, byCluster);
+    } else if (costOfVisitingAccepted(funnel) > SWEEP_WITH_CODES * costWithCopies && takeCopies()) {
+      sweep(funnel);
+    } else {
+      finishWithoutCopies(funnel, offerRest(funnel, costOfAll));
+    }
+    return shortlist.bestFirst();
+  }
+
+  /** False if the copies that the shelf has would hardly shorten a sweep. */
+  private boolean takeCopies() {
+    long bytesOfAll = size * SectionSketches.bytesOfASlot(kind.width());
+    long cost = 0;
+    for (Part part : parts) {
+      cost += part.takeCopies(shelf, bytesOfAll) ? part.costWithCopies() : part.costOfASweep();
+    }
+    return cost < (costWithCopies + costOfAll) / 2;
+  }
+
+  private void finishWithoutCopies(Funnel funnel, long byCluster) throws IOException {
     long throughClusters = Math.min(byCluster, costOfAll);
     if (2 * likelyAccepted(funnel) < inSections
         && costOfSievingAll(funnel) < throughClusters
@@ -208,12 +232,11 @@ public final class VectorScan {
     } else if (byCluster > costOfAll) {
       sweep(funnel);
     } else {
-      if (!rulesOut) {
+      if (funnel.threshold() <= 0) {
         parts.forEach(part -> part.offerRest(funnel.threshold(), Long.MAX_VALUE, clusters));
       }
       visitClusters(funnel, () -> false);
     }
-    return shortlist.bestFirst();
   }
 
   /** Blocks have no centre of their own, and are left for later. */
@@ -274,11 +297,18 @@ public final class VectorScan {
     }
   }
 
-  /** Returns about what visiting them costs, in slots. It stops once a sweep would cost less. */
-  private long offerRest(Funnel funnel) {
+  /**
+   * Returns about what visiting them costs, in slots, and stops past the most that it may. Without
+   * a threshold no cluster can be ruled out, so none is looked at until it must be.
+   */
+  private long offerRest(Funnel funnel, long mostCost) {
+    if (funnel.threshold() <= 0) {
+      return costOfAll;
+    }
+    clusters.clear();
     long cost = 0;
     for (Part part : parts) {
-      cost += cost > costOfAll ? 0 : part.offerRest(funnel.threshold(), costOfAll - cost, clusters);
+      cost += cost > mostCost ? 0 : part.offerRest(funnel.threshold(), mostCost - cost, clusters);
     }
     return cost;
   }
@@ -302,7 +332,6 @@ public final class VectorScan {
 
   private void sweep(Funnel funnel) throws IOException {
     for (Part part : parts) {
-      part.sweepCopies(shelf, size * SectionSketches.bytesOfASlot(kind.width()));
       int read;
       do {
         read = part.sweep(funnel.threshold(), sketches, funnel.hopeful);
@@ -315,7 +344,7 @@ public final class VectorScan {
   private void settleIfDue(int read, Funnel funnel) throws IOException {
     unsettled += read;
     if (unsettled >= round) {
-      funnel.settle();
+      funnel.raiseThreshold();
       unsettled = 0;
       round = Math.min(LONGEST_ROUND, 2 * round);
     }
@@ -324,7 +353,11 @@ public final class VectorScan {
   /** Whether filling the shortlist from near slots would cost more than visiting all accepted. */
   private boolean isFilterTooNarrow(Funnel funnel) {
     return SLOTS_PER_TEST * shortlist.slotsToFill(funnel.acceptedShare())
-        > costOfSievingAll(funnel) + SLOTS_PER_LOOKUP * likelyAccepted(funnel);
+        > costOfVisitingAccepted(funnel);
+  }
+
+  private double costOfVisitingAccepted(Funnel funnel) {
+    return costOfSievingAll(funnel) + SLOTS_PER_LOOKUP * likelyAccepted(funnel);
   }
 
   private double likelyAccepted(Funnel funnel) {

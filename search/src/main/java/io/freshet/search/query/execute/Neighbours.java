@@ -37,7 +37,10 @@ final class Neighbours {
   private static final double DEVIATIONS = 3;
 
   /** What reading a section where it lies costs, as a share of copying it. */
-  private static final double SWEEP_PER_COPY = 0.4;
+  private static final double SWEEP_PER_COPY = 0.15;
+
+  /** So that no one search waits for all copies. */
+  private static final int MOST_BYTES_COPIED = 256 << 10;
 
   private final Search search;
   private final ShardSet shards;
@@ -50,6 +53,7 @@ final class Neighbours {
   private final int wanted;
   private final boolean isFused;
   private final TopHits top;
+  private long copiedBytes;
 
   /** Null if there are none, or they act on the words. */
   private final @Nullable Boosts boosts;
@@ -126,8 +130,13 @@ final class Neighbours {
       Object key, long bytesOfAll, Supplier<SectionSketches> copy) {
     deadline.check();
     return cache.hasRoomFor(bytesOfAll / 2)
-        ? cache.onceItPays(key, field, SWEEP_PER_COPY, copy, SectionSketches::bytes)
+        ? cache.onceItPays(key, field, copiedBytes < MOST_BYTES_COPIED ? SWEEP_PER_COPY : 0, copy, this::noteCopied)
         : null;
+  }
+
+  private long noteCopied(SectionSketches copy) {
+    copiedBytes += copy.bytes();
+    return copy.bytes();
   }
 
   private void offer(List<Candidate> candidates, Boosting boosting) {
