@@ -44,6 +44,12 @@ record Block(
     return new Block(first, clusters, origin, sketches, components, scales, size + 1);
   }
 
+  /** A block is too short-lived to be found in a cache. */
+  @Override
+  public Object identity() {
+    return new Object();
+  }
+
   @Override
   public Extents extents() {
     return Extents.unsorted(size);

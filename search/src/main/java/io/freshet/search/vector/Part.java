@@ -1,10 +1,10 @@
 package io.freshet.search.vector;
 
-import java.util.Map;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One search's progress through a run, a sorted log or a block. It visits a cluster only once. */
@@ -83,7 +83,7 @@ final class Part {
   }
 
   long costWithCopies() {
-    return slots instanceof Run ? inSections / COPIES_PER_SLOT : costOfASweep();
+    return slots instanceof Block ? costOfASweep() : inSections / COPIES_PER_SLOT;
   }
 
   /** By cluster, what the target's cosine with its centre is very unlikely to exceed. */
@@ -182,17 +182,19 @@ final class Part {
   }
 
   /** Has the sweep read copies of the wanted slots, if the shelf has them all. */
-  boolean takeCopies(SectionSketches.Shelf shelf, long bytesOfAll) {
-    if (!(slots instanceof Run run)) {
+  boolean takeCopies(SectionSketches.Shelf shelf, boolean areFine) {
+    if (slots instanceof Block) {
       return false;
     }
     Map<Object, SectionSketches.Picker> wanted =
-        sections == null ? run.stretches() : sections.firstMembersOf(wantedSections);
+        sections == null
+            ? SectionSketches.stretchesOf(slots)
+            : sections.firstMembersOf(wantedSections);
     List<SectionSketches.Piece> pieces = new ArrayList<>();
     boolean hasAll = true;
     for (Map.Entry<Object, SectionSketches.Picker> some : wanted.entrySet()) {
       SectionSketches copy =
-          shelf.take(some.getKey(), bytesOfAll, () -> new SectionSketches(run, some.getValue()));
+          shelf.take(some.getKey(), () -> new SectionSketches(slots, some.getValue(), areFine));
       hasAll &= copy != null;
       pieces.addAll(copy == null ? List.of() : copy.pieces);
     }

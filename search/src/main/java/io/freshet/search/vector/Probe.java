@@ -8,6 +8,9 @@ final class Probe {
   /** How many deviations an estimate is raised by. A neighbour is lost only past that. */
   private static final float DEVIATIONS = 1.75f;
 
+  /** The same with {@link SecondBits}, which then lose hardly any more. */
+  private static final float SECOND_DEVIATIONS = 2.25f;
+
   /** The same for a centre, with which a whole cluster would be lost. */
   private static final float CENTRE_DEVIATIONS = 3;
 
@@ -47,6 +50,7 @@ final class Probe {
   private final float originBase;
 
   private final float originAgreeing;
+  private final float finerMargin;
   private int[] listed = {};
   private float listedFrom = Float.POSITIVE_INFINITY;
   private int allLevels;
@@ -83,6 +87,11 @@ final class Probe {
     Centre middle = clusters.origin();
     originBase = target.cosine(middle.direction()) * middle.length();
     originAgreeing = agreeing(originBase, middle.length(), isSure ? SURE_DEVIATIONS : DEVIATIONS);
+    float finerVariance =
+        SecondBits.VARIANCE * squaredDistance(originBase, middle.length()) + roundingVariance;
+    finerMargin =
+        (isSure ? SURE_DEVIATIONS : SECOND_DEVIATIONS)
+            * (float) Math.sqrt(SecondBits.MEAN_SQUARE * finerVariance);
     cosines = highestOf(middle);
     leeways =
         !isSure && isWithin(SHARE_OF_USUAL_CLOSENESS * clusters.leeways().usualCloseness())
@@ -192,9 +201,13 @@ final class Probe {
   }
 
   private float agreeing(float base, float length, float deviations) {
-    float squaredDistance = Math.abs(1 - 2 * base + length * length);
     return step * allLevels
-        + deviations * (float) Math.sqrt(VARIANCE * squaredDistance + roundingVariance);
+        + deviations
+            * (float) Math.sqrt(VARIANCE * squaredDistance(base, length) + roundingVariance);
+  }
+
+  private static float squaredDistance(float base, float length) {
+    return Math.abs(1 - 2 * base + length * length);
   }
 
   private void compare(int cluster) {
@@ -235,7 +248,40 @@ final class Probe {
       addDisagreeing(piece.signs()[word], signs[word], ones[word], twos[word], fours[word], levels);
     }
     estimate(numbers, levels, originBase, originAgreeing, 2 * step, highest);
-    return placesFrom(wanted, highest, numbers.length, found);
+    int count = placesFrom(wanted, highest, numbers.length, found);
+    SecondBits finer = piece.finer();
+    if (finer == null) {
+      return count;
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += finer.large(found[i], 0) + Float.floatToRawIntBits(finer.factor(found[i]));
+    }
+    touched = (int) sum;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int place = found[i];
+      highest[place] = highest(piece, finer, place);
+      found[kept] = place;
+      kept += highest[place] >= wanted ? 1 : 0;
+    }
+    return kept;
+  }
+
+  private float highest(SectionSketches.Piece piece, SecondBits finer, int place) {
+    int levels = allLevels;
+    for (int word = 0; word < signs.length; word++) {
+      long differing = piece.signs()[word][place] ^ signs[word];
+      long large = finer.large(place, word);
+      // A differing sign takes twice its level away, and a large one counts twice more.
+      levels +=
+          2 * weigh(large & ~differing, word)
+              - 2 * weigh(differing, word)
+              - 2 * weigh(large & differing, word);
+    }
+    return originBase
+        + SectionSketches.offset(piece.numbers()[place])
+        + finer.factor(place) * (step * levels + finerMargin);
   }
 
   private static void estimate(
@@ -259,7 +305,11 @@ final class Probe {
   }
 
   private int disagreeing(long bits, int word) {
-    return weigh(bits ^ signs[word], ones[word], twos[word], fours[word]);
+    return weigh(bits ^ signs[word], word);
+  }
+
+  private int weigh(long chosen, int word) {
+    return weigh(chosen, ones[word], twos[word], fours[word]);
   }
 
   private static int weigh(long differing, long ones, long twos, long fours) {

@@ -1,8 +1,5 @@
 package io.freshet.search.vector;
 
-import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static com.google.common.base.Verify.verify;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.Objects.requireNonNull;
@@ -36,9 +33,6 @@ final class Run implements Slots, Retired.Stored {
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
   static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
-  /** Copying so many sketches takes a search some milliseconds. */
-  private static final int SLOTS_OF_A_STRETCH = 1 << 16;
-
   /** It covers the positions in [start, end). */
   final long start;
 
@@ -53,9 +47,7 @@ final class Run implements Slots, Retired.Stored {
   /** How many of its vectors have not been replaced. It is the writer's. */
   int current;
 
-  /** Names it in a cache, without keeping it. */
   private final Object identity = new Object();
-
   private final Path path;
   private final Clusters clusters;
   private final int words;
@@ -118,20 +110,9 @@ final class Run implements Slots, Retired.Stored {
     MappedFiles.check(path);
   }
 
-  /** All its slots in a few stretches, by their names in a cache. */
-  Map<Object, SectionSketches.Picker> stretches() {
-    Map<Object, SectionSketches.Picker> all = new LinkedHashMap<>();
-    for (int next = 0; next < size; next += SLOTS_OF_A_STRETCH) {
-      int first = next;
-      int last = Math.min(size, first + SLOTS_OF_A_STRETCH);
-      all.put(
-          List.of(identity, first),
-          (from, into) -> {
-            Arrays.setAll(into, i -> Math.max(first, from) + i);
-            return Math.min(into.length, last - into[0]);
-          });
-    }
-    return all;
+  @Override
+  public Object identity() {
+    return identity;
   }
 
   /** The slot of an item whose vector is here. */

@@ -1,9 +1,9 @@
 package io.freshet.search.vector;
 
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.freshet.search.index.column.Column;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The section of each slot's item in one {@link Run}, so that a search whose filter passes few
@@ -128,7 +128,9 @@ final class SlotSections {
     Map<Object, SectionSketches.Picker> all = new LinkedHashMap<>();
     for (long left = sections; left != 0; left &= left - 1) {
       long one = Long.lowestOneBit(left);
-      all.put(List.of(identity, one), (from, into) -> pick(one, -1, 0, from, run.size(), into.length, into));
+      all.put(
+          List.of(identity, one),
+          (from, into) -> pick(one, -1, 0, from, run.size(), into.length, into));
     }
     return all;
   }

@@ -5,6 +5,9 @@ package io.freshet.search.vector;
  * slot never changes, and may since have been replaced. Any thread may read.
  */
 sealed interface Slots permits Block, Run, SortedLog {
+  /** Names it in a cache, without keeping it. */
+  Object identity();
+
   Clusters clusters();
 
   Extents extents();

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
  * too. It is on the heap, and the codes stay in their blocks. The next merge keeps its sketches.
  */
 final class SortedLog implements Slots {
+  private final Object identity = new Object();
   private final Clusters clusters;
   private final Extents extents;
   private final Block[] blocks;
@@ -55,6 +56,11 @@ final class SortedLog implements Slots {
   /** The slot of the vector that was written so far into the log. */
   int slotAt(int offset) {
     return slots[offset];
+  }
+
+  @Override
+  public Object identity() {
+    return identity;
   }
 
   @Override

@@ -67,7 +67,9 @@ public final class VectorScan {
   /** Passing over so many rejected items, as bits, costs as much as scanning one slot. */
   private static final int ITEMS_PER_SLOT = 64;
 
-  /** Under a narrow filter, the codes that a sweep of copies leaves make it so many times dearer. */
+  /**
+   * Under a narrow filter, the codes that a sweep of copies leaves make it so many times dearer.
+   */
   private static final int SWEEP_WITH_CODES = 6;
 
   /** Tests many items at once, which a filter does far faster than one at a time. */
@@ -215,12 +217,19 @@ public final class VectorScan {
 
   /** False if the copies that the shelf has would hardly shorten a sweep. */
   private boolean takeCopies() {
-    long bytesOfAll = size * SectionSketches.bytesOfASlot(kind.width());
+    if (!hasRoomForCopies(/* areFine= */ false)) {
+      return false;
+    }
+    boolean areFine = hasRoomForCopies(/* areFine= */ true);
     long cost = 0;
     for (Part part : parts) {
-      cost += part.takeCopies(shelf, bytesOfAll) ? part.costWithCopies() : part.costOfASweep();
+      cost += part.takeCopies(shelf, areFine) ? part.costWithCopies() : part.costOfASweep();
     }
     return cost < (costWithCopies + costOfAll) / 2;
+  }
+
+  private boolean hasRoomForCopies(boolean areFine) {
+    return shelf.hasRoomFor(size * SectionSketches.bytesOfASlot(kind.width(), areFine));
   }
 
   private void finishWithoutCopies(Funnel funnel, long byCluster) throws IOException {

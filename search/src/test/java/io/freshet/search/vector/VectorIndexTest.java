@@ -48,6 +48,7 @@ class VectorIndexTest {
   private final Columns columns = new Columns();
   private final Retired retired = new Retired(columns, Runnable::run);
   private VectorIndex index;
+  private SectionSketches.Shelf shelf = SectionSketches.Shelf.NONE;
 
   /** Kinds of data that each break some simpler index. */
   enum Shape {
@@ -108,6 +109,12 @@ class VectorIndexTest {
     for (int oneIn : new int[] {1, 20, 300}) {
       assertThat(recall(shape, ordinal -> ordinal % oneIn == 0)).isGreaterThanOrEqualTo(0.95);
     }
+    Map<Object, SectionSketches> copies = new HashMap<>();
+    shelf = (key, copy) -> copies.computeIfAbsent(key, _ -> copy.get());
+    for (int oneIn : new int[] {1, 3}) {
+      assertThat(recall(shape, ordinal -> ordinal % oneIn == 0)).isGreaterThanOrEqualTo(0.95);
+    }
+    assertThat(shape != Shape.UNSTRUCTURED || !copies.isEmpty()).isTrue();
   }
 
   @Test
@@ -260,7 +267,7 @@ class VectorIndexTest {
       for (SectionSketches.Shelf shelf :
           List.of(
               SectionSketches.Shelf.NONE,
-              (key, _, copy) -> copies.computeIfAbsent(key, _ -> copy.get()))) {
+              (key, copy) -> copies.computeIfAbsent(key, _ -> copy.get()))) {
         VectorScan scan = new VectorScan(FIELD, target, 20, Boosting.NONE);
         scan.keepCopiesOn(shelf);
         scan.missNone();
@@ -410,6 +417,7 @@ class VectorIndexTest {
   private int recalled(float[] target, IntPredicate filter) throws IOException {
     VectorScan scan = new VectorScan(FIELD, target, 20, Boosting.NONE);
     scan.add(0, index.view(columns.snapshot()), SlotSections.ALL, new Only(ITEMS, filter));
+    scan.keepCopiesOn(shelf);
     List<Integer> found =
         nearest(scan.bestFirst().stream().map(VectorScan.Candidate::ordinal), target);
     List<Integer> truth = nearest(model.keySet().stream().filter(filter::test), target);

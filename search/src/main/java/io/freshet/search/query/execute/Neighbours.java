@@ -15,7 +15,6 @@ import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.vector.Boosting;
-import io.freshet.search.vector.SectionSketches;
 import io.freshet.search.vector.VectorScan;
 import io.freshet.search.vector.VectorScan.Candidate;
 import java.io.IOException;
@@ -36,12 +35,6 @@ final class Neighbours {
   /** With this margin, a node is asked again in about one search in three hundred. */
   private static final double DEVIATIONS = 3;
 
-  /** What reading a section where it lies costs, as a share of copying it. */
-  private static final double SWEEP_PER_COPY = 0.15;
-
-  /** So that no one search waits for all copies. */
-  private static final int MOST_BYTES_COPIED = 256 << 10;
-
   private final Search search;
   private final ShardSet shards;
   private final Conditions conditions;
@@ -53,7 +46,6 @@ final class Neighbours {
   private final int wanted;
   private final boolean isFused;
   private final TopHits top;
-  private long copiedBytes;
 
   /** Null if there are none, or they act on the words. */
   private final @Nullable Boosts boosts;
@@ -99,7 +91,7 @@ final class Neighbours {
   /** Offers the best of these items, and returns the cosine below which it has not looked. */
   private float rank(Matcher filter, Boosting boosting) throws IOException {
     VectorScan scan = new VectorScan(field, target, wanted, boosting);
-    scan.keepCopiesOn(this::copyOnceItPays);
+    scan.keepCopiesOn(new SketchShelf(cache, deadline));
     if (isFused) {
       // One missed neighbour would shift every later rank, so that pages repeat and skip items.
       scan.missNone();
@@ -124,19 +116,6 @@ final class Neighbours {
     }
     offer(scan.bestFirst(), boosting);
     return scan.floor();
-  }
-
-  private @Nullable SectionSketches copyOnceItPays(
-      Object key, long bytesOfAll, Supplier<SectionSketches> copy) {
-    deadline.check();
-    return cache.hasRoomFor(bytesOfAll / 2)
-        ? cache.onceItPays(key, field, copiedBytes < MOST_BYTES_COPIED ? SWEEP_PER_COPY : 0, copy, this::noteCopied)
-        : null;
-  }
-
-  private long noteCopied(SectionSketches copy) {
-    copiedBytes += copy.bytes();
-    return copy.bytes();
   }
 
   private void offer(List<Candidate> candidates, Boosting boosting) {
