@@ -68,8 +68,8 @@ public final class BenchCommand implements Subcommand {
   @Option(
       names = "--scenario",
       description =
-          "Stages a failure: lagging-replica, hot-items, bulk-flood, drain, grow, ban or reindex."
-              + " The last two also come as NAME-with-crash.")
+          "Stages a failure: lagging-replica, hot-items, bulk-flood, drain, grow, rolling-restart,"
+              + " ban-beside-busy-parents, ban or reindex. The last two also come as NAME-with-crash.")
   private @Nullable String scenarioName;
 
   @Option(

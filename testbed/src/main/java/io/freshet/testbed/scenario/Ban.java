@@ -14,6 +14,7 @@ import io.freshet.testbed.load.Window;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +32,51 @@ public class Ban implements Scenario {
   public static final class WithCrash extends Ban {
     public WithCrash() {
       super(true);
+    }
+  }
+
+  /** The same while 20 other creators, with as many items together, change each second. */
+  public static final class BesideBusyParents extends Ban {
+    private static final int BUSY_CREATORS = 20;
+
+    @Override
+    public String name() {
+      return "ban-beside-busy-parents";
+    }
+
+    @Override
+    public void prepare(Stage loaded) {
+      for (int creator = 0; creator < BUSY_CREATORS; creator++) {
+        upload(loaded, busy(creator), Math.ceilDiv(super.items, BUSY_CREATORS));
+      }
+      super.prepare(loaded);
+    }
+
+    @Override
+    public void run(Driver driver, Window window) {
+      LineWriter writer = new LineWriter(driver.target().http(), "source=accounts");
+      AtomicBoolean over = new AtomicBoolean();
+      try (Tasks beside = new Tasks()) {
+        beside.start(() -> {
+          while (!over.get()) {
+            long now = System.currentTimeMillis();
+            writer.send(
+                IntStream.range(0, BUSY_CREATORS)
+                    .mapToObj(creator -> line(busy(creator), "account", now, "state", "at" + now))
+                    .toList());
+            Tasks.sleep(Duration.ofSeconds(1));
+          }
+        });
+        try {
+          super.run(driver, window);
+        } finally {
+          over.set(true);
+        }
+      }
+    }
+
+    private static String busy(int creator) {
+      return "busy" + creator + "x";
     }
   }
 
@@ -81,21 +127,25 @@ public class Ban implements Scenario {
   @Override
   public void prepare(Stage loaded) {
     stage = loaded;
-    Http http = loaded.driver().target().http();
-    LineWriter writer = new LineWriter(http, "source=uploads");
-    try (Tasks requests = new Tasks(LOAD_CONNECTIONS)) {
-      for (List<Integer> batch :
-          Lists.partition(IntStream.range(0, items).boxed().toList(), ITEMS_IN_A_BATCH)) {
-        requests.start(() -> writer.send(batch.stream().flatMap(Ban::linesOf).toList()));
-      }
-    }
+    upload(loaded, CREATOR, items);
     awaitVisible(loaded.driver(), items, () -> {});
   }
 
-  private static Stream<JsonNode> linesOf(int item) {
+  private static void upload(Stage loaded, String creator, int items) {
+    LineWriter writer = new LineWriter(loaded.driver().target().http(), "source=uploads");
+    try (Tasks requests = new Tasks(LOAD_CONNECTIONS)) {
+      for (List<Integer> batch :
+          Lists.partition(IntStream.range(0, items).boxed().toList(), ITEMS_IN_A_BATCH)) {
+        requests.start(
+            () -> writer.send(batch.stream().flatMap(item -> linesOf(creator, item)).toList()));
+      }
+    }
+  }
+
+  private static Stream<JsonNode> linesOf(String creator, int item) {
     return Stream.of(
-        line(CREATOR + item, "catalog", 1, "title", CREATOR),
-        line(CREATOR + item, "upload", 1, "account", CREATOR));
+        line(creator + item, "catalog", 1, "title", creator),
+        line(creator + item, "upload", 1, "account", creator));
   }
 
   private static JsonNode line(String id, String group, long version, String field, String value) {
