@@ -30,7 +30,7 @@ public final class Yardstick {
   private static final Interner<Yardstick> SHARED = Interners.newWeakInterner();
 
   public static final double K1 = 1.2;
-  private static final double B = 0.75;
+  public static final double B = 0.75;
   private static final int CODES = 250;
   private static final int FIELDS_THAT_CODES_COVER = 4;
 

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.IndexFields;
@@ -26,6 +27,11 @@ final class Boosts {
   /** No double is stored as this, and as a long it lies below any {@code min} that is accepted. */
   private static final long ABSENT = Long.MIN_VALUE;
 
+  private static final int ITEMS_PER_LEADING_ONE = 8;
+
+  /** Where the other items reach further, the leading ones are not worth a bit set. */
+  private static final float MOST_REACH_OF_THE_OTHERS = 0.85f;
+
   /**
    * @param passing the docs to which it applies, for each leaf of each view
    */
@@ -49,6 +55,11 @@ final class Boosts {
   /** The items that meet these conditions, none of which has a factor above the ceiling. */
   record Band(List<Condition> conditions, float ceiling) {}
 
+  /** The items beyond an {@link Edge} of a boost's field, and the reach of all others. */
+  private record Leading(Condition items, float without) {}
+
+  private final ShardSet shards;
+  private @Nullable List<Leading> leading;
   private final List<Factor> factors = new ArrayList<>();
   private final float sumOfWeights;
   private final List<Boost> boosts;
@@ -56,6 +67,7 @@ final class Boosts {
   private final float ceiling;
 
   Boosts(Search search, ShardSet shards, FilterConditions filters) {
+    this.shards = shards;
     boosts = search.getBoostsList();
     sumOfWeights = (float) (1 + boosts.stream().mapToDouble(Boost::getWeight).sum());
     for (FilterBoost boost : search.getFilterBoostsList()) {
@@ -136,15 +148,39 @@ final class Boosts {
     applyFactors(segment, docs, count, products);
   }
 
-  /** Whether it has filters, and all are cheap to ask about a segment's docs. */
-  boolean hasListedFilters(Segment segment) {
-    return !factors.isEmpty() && factors.stream().allMatch(factor -> factor.in(segment).isListed());
+  /** What its filters and the items that lead by its fields say of a segment's docs. */
+  Lifts liftsIn(Segment segment, SegmentCache cache) {
+    List<Lifts.Lift> lifts = new ArrayList<>();
+    for (Factor factor : factors) {
+      DocSet passing = factor.in(segment);
+      lifts.add(
+          factor.value > 1
+              ? new Lifts.Lift(passing, 1 / factor.value)
+              : new Lifts.Lift(DocSets.not(passing), factor.value));
+    }
+    // Boosts are added up, so a doc that lacks several loses at least what their product says.
+    for (Leading few : leading(cache)) {
+      lifts.add(new Lifts.Lift(few.items.in(segment), few.without));
+    }
+    lifts.removeIf(lift -> !lift.docs().isListed());
+    return new Lifts(lifts);
   }
 
-  /** Each doc's own ceiling, by the filters that it passes. */
-  void ceilings(Segment segment, int[] docs, int count, float[] ceilings) {
-    Arrays.fill(ceilings, 0, count, sumOfWeights);
-    applyFactors(segment, docs, count, ceilings);
+  private List<Leading> leading(SegmentCache cache) {
+    if (leading == null) {
+      leading = new ArrayList<>();
+      for (Boost boost : boosts) {
+        Edge edge =
+            Edge.of(
+                Segment.ref(boost.getField()), /* highest= */ true, ITEMS_PER_LEADING_ONE, shards, cache);
+        float without = ceilingWith(boost, edge.value()) / ceiling;
+        if (without <= MOST_REACH_OF_THE_OTHERS) {
+          leading.add(
+              new Leading(FilterConditions.passing(edge.beyond(), shards.deadline()), without));
+        }
+      }
+    }
+    return leading;
   }
 
   private void applyFactors(Segment segment, int[] docs, int count, float[] products) {

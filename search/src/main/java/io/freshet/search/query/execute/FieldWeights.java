@@ -63,6 +63,11 @@ final class FieldWeights {
     return Layout.key(field.getField().getGroup(), field.getField().getField());
   }
 
+  /** In the order of {@link #searched}. */
+  List<Yardstick.Field> weighed() {
+    return Arrays.asList(fields);
+  }
+
   ImmutableIntArray searched() {
     return ImmutableIntArray.copyOf(keys);
   }

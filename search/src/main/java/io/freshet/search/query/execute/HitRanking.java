@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.query.execute.WordBounds.Met;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -42,14 +43,15 @@ final class HitRanking {
     if (search.getPinsCount() > 0) {
       stages.add(this::pinned);
     }
+    int all = words.wanted.size();
     if (search.getWords().getBest()) {
       Condition every = segment -> words.in(segment).withEveryWord();
       Condition notEvery = segment -> DocSets.not(every.in(segment));
       float lead = (float) (words.unreachableScore() * boosts.ceiling());
-      stages.add(stage -> hits(stage, conditions.unpinned(every), lead));
-      stages.add(stage -> hits(stage, conditions.unpinned(conditions::wanted, notEvery), 0));
+      stages.add(stage -> hits(stage, conditions.unpinned(every), new Met(all, all), lead));
+      stages.add(stage -> hits(stage, conditions.unpinned(conditions::wanted, notEvery), new Met(words.least, all - 1), 0));
     } else {
-      stages.add(stage -> hits(stage, conditions.unpinned(conditions::wanted), 0));
+      stages.add(stage -> hits(stage, conditions.unpinned(conditions::wanted), new Met(words.least, all), 0));
     }
     return Stages.rank(search, stages);
   }
@@ -81,9 +83,9 @@ final class HitRanking {
   /**
    * @param lead is added to the scores that are shown, so that they fall from stage to stage
    */
-  private List<RankedItem> hits(Search stage, Matcher matcher, float lead) throws IOException {
+  private List<RankedItem> hits(Search stage, Matcher matcher, Met met, float lead) throws IOException {
     List<RankedItem> hits = new ArrayList<>();
-    for (TopHits.Candidate found : rank(stage, matcher).bestFirst()) {
+    for (TopHits.Candidate found : rank(stage, matcher, met).bestFirst()) {
       RankedItem.Builder hit = found.toWire().setScore(found.score() + lead);
       if (search.hasRerank()) {
         RerankInputs.add(search, found, hit).setWordsScore(found.score());
@@ -118,11 +120,11 @@ final class HitRanking {
     return explanation;
   }
 
-  private TopHits rank(Search stage, Matcher matcher) throws IOException {
+  private TopHits rank(Search stage, Matcher matcher, Met met) throws IOException {
     Supplier<TopHits> rankings = () -> newRanking(stage);
     TopHits top = rankings.get();
     if (hasWords && search.getSortCount() == 0) {
-      new WordRanking(shards, words, matcher, boosts, new Contenders(top, stage.getDepth())).run();
+      new WordRanking(shards, words, matcher, met, boosts, new Contenders(top, stage.getDepth())).run();
       return top;
     }
     TopHits quick =

@@ -59,6 +59,18 @@ final class Intersection {
     stretches = findStretches(0);
   }
 
+  /** The same with one more set. */
+  @SuppressWarnings("ReferenceEquality")
+  Intersection within(Segment segment, DocSet more) {
+    if (more == DocSets.EVERY) {
+      return this;
+    }
+    List<DocSet> sets = new ArrayList<>(listed);
+    sets.add(costly);
+    sets.add(more);
+    return new Intersection(segment, DocSets.all(sets));
+  }
+
   private static DocSet unlisted(DocSet docs) {
     List<DocSet> parts = new ArrayList<>(docs.parts());
     parts.removeIf(DocSet::isListed);

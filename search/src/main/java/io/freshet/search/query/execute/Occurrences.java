@@ -342,7 +342,8 @@ abstract class Occurrences {
 
     private boolean mayBeatBest(int ceiling) {
       float most = reader.query.fields.worth(reader.worth, ceiling) * ceiling;
-      return most * reader.query.overlap.ceiling() >= best * FieldWeights.UNIT * Contenders.SLACK;
+      float gain = reader.query.overlap.counts ? Overlap.MOST_GAIN : 1;
+      return most * gain >= best * FieldWeights.UNIT * Contenders.SLACK;
     }
   }
 }

@@ -17,18 +17,17 @@ final class Overlap {
   /** In place of BM25's b of 0.75, since a field's share already favours the short ones. */
   private static final double B = 0.4;
 
-  private static final double LONGEST_RELATIVE_LENGTH = 1e9;
+  /** Before its field's factor, no weight is more than so many times what its code stands for. */
+  static final float MOST_GAIN = (float) (Yardstick.B / B);
 
   final boolean counts;
 
   /** By clause. They add up to 1. */
   private final double[] shares;
 
-  private final float ceiling;
 
   Overlap(Search search, List<List<WordQuery.Form>> clauses) {
     counts = countsFor(search.getWords());
-    ceiling = counts ? highestRise(clauses.size(), search.getStatistics().getMeanLengthsList()) : 1;
     shares = new double[clauses.size()];
     double sum = 0;
     for (int i = 0; i < shares.length; i++) {
@@ -50,33 +49,16 @@ final class Overlap {
     return Yardstick.K1 * (1 - B + B * relativeLength);
   }
 
-  /** As a field gets longer its share falls, and what it gains by the milder damping rises. */
-  private static float highestRise(int clauses, List<Float> meanLengths) {
-    double filled = clauses / meanLengths.stream().mapToDouble(mean -> mean).min().orElse(1);
-    double most = 0;
-    double share = 1;
-    for (; share > 0.02; share *= 0.8) {
-      most = Math.max(most, (1 + share) * gainAt(filled / (0.8 * share)));
-    }
-    return (float) Math.max(most, (1 + share) * gainAt(LONGEST_RELATIVE_LENGTH));
-  }
-
-  private static double gainAt(double relativeLength) {
-    double usual = Yardstick.damping(1, (float) (1 / relativeLength));
-    return Math.max(1, (1 + usual) / (1 + damping(relativeLength)));
-  }
-
   double shareOf(int clause) {
     return shares[clause];
   }
 
   /** For a field of so many words, in which so many clauses are met. */
   double fieldFactor(int met, int length) {
-    return counts ? 1 + Math.min(1, (double) met / length) : 1;
+    return counts ? factor(met, length) : 1;
   }
 
-  /** No weight is more than so many times what its code stands for. */
-  float ceiling() {
-    return ceiling;
+  static double factor(int met, int length) {
+    return 1 + Math.min(1, (double) met / length);
   }
 }

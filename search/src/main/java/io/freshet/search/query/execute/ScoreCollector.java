@@ -6,8 +6,7 @@ import io.freshet.search.index.terms.ListPostings;
 import java.util.List;
 
 /**
- * Ranks one segment's matches by their words and boosts. A doc must pass three ever tighter bounds
- * before it is scored: its block's, its own with the highest boost, and its own with its own boost.
+ * Ranks one segment's matches by their words and boosts. A doc must pass ever tighter bounds before it is scored: its block's, its own with the highest boost, with what its {@link Lifts} allow, and with its own boost.
  *
  * <p>A collector takes either the few docs that have the query as a whole field, or all others. So
  * the others' bounds need not allow for what a whole field earns.
@@ -18,6 +17,7 @@ final class ScoreCollector implements MatchCollector {
   private final SegmentWords words;
   private final Contenders contenders;
   private final Boosts boosts;
+  private final Lifts lifts;
   private final Batch batch = Batch.ofThisThread();
   private final WordBounds bounds;
   private DocSet required = DocSets.EVERY;
@@ -27,14 +27,17 @@ final class ScoreCollector implements MatchCollector {
   ScoreCollector(
       Segment segment,
       SegmentWords words,
+      WordBounds bounds,
       Contenders contenders,
       Boosts boosts,
+      Lifts lifts,
       boolean takesWholeFields) {
     this.segment = segment;
     this.words = words;
     this.contenders = contenders;
     this.boosts = boosts;
-    this.bounds = words.bounds();
+    this.lifts = lifts;
+    this.bounds = bounds;
     this.takesWholeFields = takesWholeFields;
     this.head = takesWholeFields ? words.highestWholeFieldScore() : 0;
   }
@@ -44,17 +47,13 @@ final class ScoreCollector implements MatchCollector {
     return contenders.bar() / boosts.ceiling() - head;
   }
 
-  WordBounds bounds() {
-    return bounds;
-  }
-
   /** Adds a condition that is tested only for the docs that pass every bound. */
   void requireLast(DocSet docs) {
     required = required == DocSets.EVERY ? docs : DocSets.all(List.of(required, docs));
   }
 
   boolean isHopeful() {
-    return bounds.ceiling() >= needed();
+    return bounds.ceiling() >= Math.max(0, needed());
   }
 
   @Override
@@ -71,6 +70,7 @@ final class ScoreCollector implements MatchCollector {
       for (int i = 0; i < DocSet.WINDOW_LONGS; i++) {
         window[i] &= ~(Float.floatToRawIntBits(blocks[i] - needed) >> (Integer.SIZE - 1));
       }
+      lifts.thin(window, base, blocks, needed, batch.scratch());
     }
   }
 
@@ -86,9 +86,7 @@ final class ScoreCollector implements MatchCollector {
       words.addWholeFieldBounds(docs, count, batch.bounds());
     }
     float[] factors = batch.scores();
-    if (boosts.hasListedFilters(segment)) {
-      count = keepByOwnCeilings(docs, count);
-    }
+    count = lifts.keepReaching(needed(), docs, count, batch);
     boosts.read(segment, docs, count, batch.ordinals(), factors);
     float bar = contenders.bar();
     for (int i = 0; i < count; i++) {
@@ -98,22 +96,6 @@ final class ScoreCollector implements MatchCollector {
       }
     }
     contenders.raiseBarIfEnough();
-  }
-
-  /** Most docs pass no filter that boosts, and so lose before any column is read. */
-  private int keepByOwnCeilings(int[] docs, int count) {
-    float[] ceilings = batch.scores();
-    float[] own = batch.bounds();
-    boosts.ceilings(segment, docs, count, ceilings);
-    float bar = contenders.bar();
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      float bound = own[i];
-      docs[kept] = docs[i];
-      own[kept] = bound;
-      kept += bound * ceilings[i] >= bar ? 1 : 0;
-    }
-    return kept;
   }
 
   long touch(int doc, int reads) {

@@ -61,13 +61,18 @@ public final class SegmentCache {
   /**
    * @param question equal ones have equal answers, of one type, which any thread may use
    */
-  @SuppressWarnings("unchecked")
   <A> A answer(Segment segment, Object question, Supplier<A> ask, ToLongFunction<A> bytes) {
     Object identity = segment.contents().dictionary().identity();
-    if (identity == null) {
-      return ask.get();
-    }
-    Key key = new Key(identity, question);
+    return identity == null ? ask.get() : remembered(new Key(identity, question), ask, bytes);
+  }
+
+  /** The same for a question that is about no segment. */
+  <A> A answer(Object question, Supplier<A> ask, ToLongFunction<A> bytes) {
+    return remembered(new Key(this, question), ask, bytes);
+  }
+
+  @SuppressWarnings("unchecked")
+  private <A> A remembered(Key key, Supplier<A> ask, ToLongFunction<A> bytes) {
     Entry known = entries.getIfPresent(key);
     if (known != null) {
       return (A) known.answer();

@@ -115,9 +115,19 @@ final class SegmentWords {
     return sum;
   }
 
-  /** New bounds of {@link #score}, for one pass over the segment. */
-  WordBounds bounds() {
-    return new WordBounds(earning, query.overlap, reader.segment.maxDoc());
+  /**
+   * New bounds of {@link #score}, for one pass over the segment.
+   *
+   * @param lengths those of the docs' fields; null if they may be any
+   */
+  WordBounds bounds(WordBounds.Met met, UsualLengths.@Nullable Range lengths) {
+    float[] byCode = null;
+    if (query.overlap.counts) {
+      OverlapBounds asked =
+          new OverlapBounds(query.fields.weighed(), lengths, reader.worth, met.most());
+      byCode = query.cache.answer(asked, asked::byCode, all -> (long) Float.BYTES * all.length);
+    }
+    return new WordBounds(earning, query, met, byCode, reader.segment.maxDoc());
   }
 
   private @Nullable Postings marker() {

@@ -29,8 +29,6 @@ final class Shortcuts {
   /** How many times the page the leading items should hold, for a try to be likely to fill it. */
   private static final int MARGIN = 2;
 
-  private static final int SAMPLES = 16 * RARITIES[0];
-
   /** With fewer matches for each that would be sampled, reading them all is as quick. */
   private static final int LEAST_MATCHES_PER_SAMPLE = 4;
 
@@ -42,8 +40,6 @@ final class Shortcuts {
    * @param nextLead no other item has a better lead in {@link TopHits}
    */
   private record Leaders(ItemFilter filter, long nextLead) {}
-
-  private record Question(FieldRef field, boolean highest, int rarity, int magnitude) {}
 
   private final Search search;
   private final ShardSet shards;
@@ -95,9 +91,8 @@ final class Shortcuts {
   }
 
   private Leaders byNumber(SortKey by, int rarity) {
-    FieldRef field = Segment.ref(by.getField());
-    long edge = edge(field, by.getDescending(), rarity);
-    return new Leaders(beyond(field, edge, by.getDescending()), SortCollector.leadOf(edge, by));
+    Edge edge = Edge.of(Segment.ref(by.getField()), by.getDescending(), rarity, shards, cache);
+    return new Leaders(edge.beyond(), SortCollector.leadOf(edge.value(), by));
   }
 
   private Leaders byBoost(int rarity) {
@@ -109,40 +104,9 @@ final class Shortcuts {
       long edge = HASHES / rarity;
       return new Leaders(ItemFilter.hashBelow(edge), TopHits.leadOf(boosts.ceiling(), (int) edge));
     }
-    FieldRef field = Segment.ref(main.getField());
-    long edge = edge(field, /* highest= */ true, rarity);
-    float most = boosts.ceilingWith(main, edge) / Contenders.SLACK;
-    return new Leaders(beyond(field, edge, /* highest= */ true), TopHits.leadOf(most, 0));
-  }
-
-  /** The edge itself is left out, since any number of items may tie there. */
-  private static ItemFilter beyond(FieldRef field, long edge, boolean highest) {
-    if (edge == (highest ? Long.MAX_VALUE : Long.MIN_VALUE)) {
-      return ItemFilter.idIn(List.of());
-    }
-    return highest
-        ? ItemFilter.numberRange(field, edge + 1, Long.MAX_VALUE)
-        : ItemFilter.numberRange(field, Long.MIN_VALUE, edge - 1);
-  }
-
-  /** A value that about one item in so many is beyond. It stays the same for minutes. */
-  private long edge(FieldRef field, boolean highest, int rarity) {
-    SearchView view = shards.views().firstEntry().getValue();
-    int items = view.ordinalLimit();
-    return cache.edge(
-        new Question(field, highest, rarity, Integer.highestOneBit(items)),
-        () -> {
-          Numbers values = view.numbers(field);
-          long[] sample = new long[SAMPLES];
-          Arrays.fill(sample, highest ? Long.MIN_VALUE : Long.MAX_VALUE);
-          for (int i = 0; i < SAMPLES && items > 0; i++) {
-            int ordinal = (int) ((long) items * i / SAMPLES);
-            long value = values.get(ordinal);
-            sample[i] = values.isValue(ordinal, value) ? value : sample[i];
-          }
-          Arrays.sort(sample);
-          return sample[highest ? SAMPLES - 1 - SAMPLES / rarity : SAMPLES / rarity];
-        });
+    Edge edge = Edge.of(Segment.ref(main.getField()), /* highest= */ true, rarity, shards, cache);
+    float most = boosts.ceilingWith(main, edge.value()) / Contenders.SLACK;
+    return new Leaders(edge.beyond(), TopHits.leadOf(most, 0));
   }
 
   /**

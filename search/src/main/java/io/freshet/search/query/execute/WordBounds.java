@@ -22,10 +22,16 @@ final class WordBounds {
   /** A longer list is not walked to bound its blocks, since seeking its candidates costs less. */
   private static final int LEAST_DOCS_PER_WALKED_POSTING = 16;
 
+  /** How many of the clauses each doc of a ranking meets. */
+  record Met(int least, int most) {}
+
   /** One form of a word. */
   static final class Word {
     final WeightedDocs all;
     private final float scale;
+
+    /** What the scale multiplies; null if that is the code itself. */
+    private final float @Nullable [] byCode;
 
     /** Where codes are read: all its docs, or the tier that is being ranked. */
     private WeightedDocs source;
@@ -39,24 +45,42 @@ final class WordBounds {
     /** How many tiers a plan would have ranked. */
     private int planned;
 
-    private Word(Occurrences form, float headroom) {
-      all = form.bounds;
-      scale = form.scale * headroom;
+    private Word(WeightedDocs all, float scale, float @Nullable [] byCode) {
+      this.all = all;
+      this.scale = scale;
+      this.byCode = byCode;
       source = all;
       ceiling = all.ceiling();
+    }
+
+    private float bound(int code) {
+      return scale * (byCode == null ? code : byCode[code]);
+    }
+
+    /** No lower code has this bound. */
+    private int leastCode(float bound) {
+      int code = byCode == null ? Math.clamp((long) (bound / scale), 0, ceiling + 1) : 0;
+      for (int step = 1 << Byte.SIZE; byCode != null && step > 0; step >>>= 1) {
+        code += code + step - 1 <= ceiling && bound(code + step - 1) < bound ? step : 0;
+      }
+      return code;
     }
 
     private int ceilingAfter(int tierCount) {
       return tierCount == 0 ? all.ceiling() : tiers.get(tierCount - 1).ceilingAfter();
     }
 
+    private int ceiling(boolean ofPlan) {
+      return ofPlan ? ceilingAfter(planned) : ceiling;
+    }
+
     private float plannedBound() {
-      return scale * ceilingAfter(planned);
+      return bound(ceilingAfter(planned));
     }
 
     /** By how much the next tier of a plan lowers the bound. */
     private float gain() {
-      return scale * (ceilingAfter(planned) - ceilingAfter(planned + 1));
+      return plannedBound() - bound(ceilingAfter(planned + 1));
     }
 
     private long cost() {
@@ -93,7 +117,7 @@ final class WordBounds {
     float ceilingWithout(@Nullable Word left) {
       float most = 0;
       for (Word form : forms) {
-        most = form == left ? most : Math.max(most, form.scale * form.ceiling);
+        most = form == left ? most : Math.max(most, form.bound(form.ceiling));
       }
       return most;
     }
@@ -113,22 +137,33 @@ final class WordBounds {
 
   private final List<Word> words = new ArrayList<>();
   private final boolean sharesCount;
+  private final Met met;
   private final int maxDoc;
 
   /**
    * @param forms by clause
+   * @param byCode as {@link OverlapBounds} gives it, if overlap counts
    */
-  WordBounds(List<List<Occurrences>> forms, Overlap overlap, int maxDoc) {
+  WordBounds(
+      List<List<Occurrences>> forms,
+      WordQuery query,
+      Met met,
+      float @Nullable [] byCode,
+      int maxDoc) {
     this.maxDoc = maxDoc;
-    sharesCount = overlap.counts;
+    this.met = met;
+    sharesCount = query.overlap.counts;
+    double rounding = byCode == null ? 0 : query.fields.weighed().size() * WordScorer.GRID / byCode[1];
     for (int i = 0; i < forms.size(); i++) {
       Word[] own = new Word[forms.get(i).size()];
       for (int form = 0; form < own.length; form++) {
-        own[form] = new Word(forms.get(i).get(form), overlap.ceiling());
+        Occurrences found = forms.get(i).get(form);
+        float scale = byCode == null ? found.scale : (float) (found.form.factor() + rounding);
+        own[form] = new Word(found.bounds, scale, byCode);
         words.add(own[form]);
       }
       if (own.length > 0) {
-        clauses.add(new Clause(own, (float) overlap.shareOf(i)));
+        clauses.add(new Clause(own, (float) query.overlap.shareOf(i)));
       }
     }
     clauses.sort((one, other) -> Float.compare(other.ceiling(), one.ceiling()));
@@ -136,7 +171,35 @@ final class WordBounds {
 
   /** No doc that is left scores more. */
   float ceiling() {
-    return ceilingFrom(0);
+    return ceiling(/* ofPlan= */ false);
+  }
+
+  private float ceiling(boolean ofPlan) {
+    // Where a doc must lack a clause, the lowest is left out of both sums.
+    float lowest = Float.POSITIVE_INFINITY;
+    float lowestShare = Float.POSITIVE_INFINITY;
+    float others = 0;
+    float otherShares = 0;
+    int open = 0;
+    for (Clause clause : clauses) {
+      float most = -1;
+      for (Word form : clause.forms) {
+        int code = form.ceiling(ofPlan);
+        most = code == 0 ? most : Math.max(most, form.bound(code));
+      }
+      if (most >= 0) {
+        others += open == 0 ? 0 : Math.max(lowest, most);
+        otherShares += open++ == 0 ? 0 : Math.max(lowestShare, clause.share);
+        lowest = Math.min(lowest, most);
+        lowestShare = Math.min(lowestShare, clause.share);
+      }
+    }
+    if (open < met.least) {
+      return Float.NEGATIVE_INFINITY;
+    }
+    return open > met.most
+        ? others * (sharesCount ? otherShares : 1)
+        : (others + lowest) * (sharesCount ? otherShares + lowestShare : 1);
   }
 
   private float ceilingFrom(int first) {
@@ -188,9 +251,16 @@ final class WordBounds {
         < score;
   }
 
-  void readTiers() {
+  /**
+   * @param toTheEnd whether a whole list is its word's last tier, after which no doc has the word
+   */
+  void readTiers(boolean toTheEnd) {
     for (Word word : words) {
       word.tiers = word.all.tiers();
+      if (toTheEnd && word.all instanceof ListPostings list) {
+        word.tiers = new ArrayList<>(word.tiers);
+        word.tiers.add(new Tier(list, 0));
+      }
     }
   }
 
@@ -217,19 +287,11 @@ final class WordBounds {
   /** How many entries of tiers bring the ceiling below a score; infinity if all of them do not. */
   double entriesToFallBelow(float score) {
     long entries = 0;
-    for (Word word = nextTier(); word != null && ceilingOfPlan() >= score; word = nextOfPlan()) {
+    for (Word word = nextTier(); word != null && ceiling(/* ofPlan= */ true) >= score; word = nextOfPlan()) {
       entries += word.cost();
       word.planned++;
     }
-    return ceilingOfPlan() < score ? entries : Double.POSITIVE_INFINITY;
-  }
-
-  private float ceilingOfPlan() {
-    float sum = 0;
-    for (Clause clause : clauses) {
-      sum += clause.highestOfPlan().plannedBound();
-    }
-    return sum;
+    return ceiling(/* ofPlan= */ true) < score ? entries : Double.POSITIVE_INFINITY;
   }
 
   /**
@@ -306,7 +368,7 @@ final class WordBounds {
         // Bounds order as their bits do, which leaves the sign free to mark the ranked.
         int before = Float.floatToRawIntBits(earned[i]);
         int ranked = (before | (form.ceiling - codes[i])) & Integer.MIN_VALUE;
-        int own = Float.floatToRawIntBits(form.scale * codes[i]);
+        int own = Float.floatToRawIntBits(form.bound(codes[i]));
         earned[i] = Float.intBitsToFloat(Math.max(before, own) | ranked);
       }
     }
@@ -319,16 +381,16 @@ final class WordBounds {
     float[] own = batch.sharesOfWords();
     Arrays.fill(bounds, 0, WINDOW_LONGS, 0);
     for (Clause clause : clauses) {
-      if (clause.forms.length == 1) {
-        addBlockBounds(clause.forms[0], base, bounds);
+      if (clause.forms.length == 1 && !sharesCount) {
+        addBlockCodes(clause.forms[0], base, clause.forms[0].scale, bounds);
         continue;
       }
       Arrays.fill(most, 0, WINDOW_LONGS, 0);
       for (Word form : clause.forms) {
         Arrays.fill(own, 0, WINDOW_LONGS, 0);
-        addBlockBounds(form, base, own);
+        addBlockCodes(form, base, 1, own);
         for (int i = 0; i < WINDOW_LONGS; i++) {
-          most[i] = Math.max(most[i], own[i]);
+          most[i] = Math.max(most[i], form.bound(Math.min(form.ceiling, (int) own[i])));
         }
       }
       for (int i = 0; i < WINDOW_LONGS; i++) {
@@ -337,12 +399,12 @@ final class WordBounds {
     }
   }
 
-  private void addBlockBounds(Word form, int base, float[] bounds) {
+  private void addBlockCodes(Word form, int base, float scale, float[] bounds) {
     if (form.all.walkCost() <= maxDoc / LEAST_DOCS_PER_WALKED_POSTING) {
-      form.all.addBlockBounds(base, form.scale, bounds);
+      form.all.addBlockBounds(base, scale, bounds);
     } else {
       for (int i = 0; i < WINDOW_LONGS; i++) {
-        bounds[i] += form.scale * form.ceiling;
+        bounds[i] += scale * form.ceiling;
       }
     }
   }
@@ -352,10 +414,8 @@ final class WordBounds {
     for (Clause clause : clauses) {
       for (Word form : clause.forms) {
         if (form.source == list) {
-          float needed = score - (ceiling() - clause.ceiling());
-          return needed <= clause.ceilingWithout(form)
-              ? 0
-              : Math.clamp((long) (needed / form.scale), 0, list.ceiling() + 1);
+          float needed = score - (ceilingFrom(0) - clause.ceiling());
+          return needed <= clause.ceilingWithout(form) ? 0 : form.leastCode(needed);
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
@@ -37,6 +38,14 @@ final class WordRanking {
   /** A marker with fewer docs is read whole, which may spare working out where matches can lie. */
   private static final int LEAST_MARKED_WORTH_SKIPPING = 64;
 
+  /** For fewer matches, reading their columns costs less than finding their {@link Lifts}. */
+  private static final int LEAST_MATCHES_WORTH_LIFTS = 128;
+
+  /** Scoring the matches that loose bounds let through costs as much as reading so many layouts. */
+  private static final double LAYOUTS_PER_MATCH = 2;
+
+  private record Lengths(ImmutableIntArray fields) {}
+
   /** A segment's matches: the sets that find them, and those that are asked last. */
   private record Matches(Intersection strong, List<DocSet> weak) {}
 
@@ -47,11 +56,13 @@ final class WordRanking {
 
   private final WordQuery words;
   private final Matcher matcher;
+  private final WordBounds.Met met;
   private final Boosts boosts;
   private final Contenders contenders;
 
   WordRanking(
-      ShardSet shards, WordQuery words, Matcher matcher, Boosts boosts, Contenders contenders) {
+      ShardSet shards, WordQuery words, Matcher matcher, WordBounds.Met met, Boosts boosts, Contenders contenders) {
+    this.met = met;
     this.segments = shards.segments();
     this.matches = new Matches[segments.size()];
     this.words = words;
@@ -67,7 +78,7 @@ final class WordRanking {
     contenders.raiseBar();
     List<Pass> passes = new ArrayList<>(segments.size());
     for (Segment segment : segments) {
-      addPass(segment, words.in(segment), passes);
+      addPasses(segment, words.in(segment), passes);
     }
     for (boolean goesOn = true; goesOn; contenders.raiseBar()) {
       goesOn = false;
@@ -98,7 +109,7 @@ final class WordRanking {
           segment,
           DocSets.all(List.of(marked, matcher.matches(segment))),
           () ->
-              new ScoreCollector(segment, found, contenders, boosts, /* takesWholeFields= */ true));
+              new ScoreCollector(segment, found, found.bounds(met, null), contenders, boosts, Lifts.NONE, /* takesWholeFields= */ true));
     }
   }
 
@@ -118,21 +129,46 @@ final class WordRanking {
     return known;
   }
 
-  private void addPass(Segment segment, SegmentWords found, List<Pass> passes) {
+  private void addPasses(Segment segment, SegmentWords found, List<Pass> passes) {
     if (found.wanted() == DocSets.NONE) {
       return;
     }
-    ScoreCollector collector =
-        new ScoreCollector(segment, found, contenders, boosts, /* takesWholeFields= */ false);
-    if (collector.isHopeful() && matcher.matches(segment) != DocSets.NONE) {
-      matchesIn(segment).weak.forEach(collector::requireLast);
-      passes.add(new Pass(segment, collector));
+    WordBounds bounds = found.bounds(met, null);
+    if (bounds.ceiling() * boosts.ceiling() < contenders.bar()
+        || matcher.matches(segment) == DocSets.NONE) {
+      return;
+    }
+    Intersection docs = matchesIn(segment).strong;
+    UsualLengths lengths = words.overlap.counts ? lengthsIn(segment, docs) : null;
+    if (lengths == null) {
+      passes.add(new Pass(segment, bounds, docs));
+      return;
+    }
+    passes.add(new Pass(segment, found.bounds(met, lengths.range), docs));
+    if (lengths.apart.size() > 0) {
+      passes.getLast().collector.requireLast(lengths.usual);
+      passes.add(new Pass(segment, bounds, docs.within(segment, lengths.apart)));
     }
   }
 
-  /** The ranking of one segment's docs that do not have the query as a whole field. */
+  private @Nullable UsualLengths lengthsIn(Segment segment, Intersection docs) {
+    Object identity = segment.contents().dictionary().identity();
+    ImmutableIntArray fields = words.fields.searched();
+    return identity == null
+        ? null
+        : words.cache.onceItPays(
+            identity,
+            new Lengths(fields),
+            LAYOUTS_PER_MATCH * docs.estimate() / segment.maxDoc(),
+            () -> new UsualLengths(segment, fields, words.deadline),
+            UsualLengths::bytes);
+  }
+
+  /** The ranking of some of a segment's docs that do not have the query as a whole field. */
   private final class Pass {
     private final Segment segment;
+    private final WordBounds bounds;
+    private final Lifts lifts;
     private final ScoreCollector collector;
     private final Intersection docs;
     private final boolean usesTiers;
@@ -142,44 +178,58 @@ final class WordRanking {
 
     private long spent;
 
-    Pass(Segment segment, ScoreCollector collector) {
+    Pass(Segment segment, WordBounds bounds, Intersection docs) {
       this.segment = segment;
-      this.collector = collector;
-      docs = matchesIn(segment).strong;
-      double cost = docs.cost() + ENTRIES_PER_MATCH * docs.estimate();
+      this.bounds = bounds;
+      this.docs = docs;
+      double estimate = docs.estimate();
+      lifts = estimate < LEAST_MATCHES_WORTH_LIFTS ? Lifts.NONE : boosts.liftsIn(segment, words.cache);
+      collector =
+          new ScoreCollector(segment, words.in(segment), bounds, contenders, boosts, lifts, /* takesWholeFields= */ false);
+      matchesIn(segment).weak.forEach(collector::requireLast);
+      double cost = docs.cost() + ENTRIES_PER_MATCH * estimate;
       wholeCost = cost / docs.openShare();
       usesTiers = cost >= LEAST_COST_WITH_TIERS;
       if (usesTiers) {
-        collector.bounds().readTiers();
+        bounds.readTiers(/* toTheEnd= */ !(docs.listed.getFirst() instanceof ListPostings));
       }
+    }
+
+    /** What the best doc that is left needs, in the terms of {@link Lifts}. */
+    private float neededReach() {
+      return collector.needed() / bounds.ceiling();
     }
 
     /** False if no tier is worth it at the present bar. */
     boolean rankNextTier() throws IOException {
-      WordBounds bounds = collector.bounds();
       WordBounds.Word word = usesTiers && collector.isHopeful() ? bounds.nextTier() : null;
-      if (word == null
-          || (spent + word.nextTierSize() > SHARE_FOR_A_START * wholeCost
-              && bounds.entriesToFallBelow(LIKELY_RISE * collector.needed()) > wholeCost)) {
+      if (word == null || !isWorthIt(word.nextTierSize())) {
         return false;
       }
+      Intersection left = docs.within(segment, lifts.reaching(neededReach()));
       ListPostings tier = word.startTier();
-      matcher.searchAlong(tier, word.all, docs, collector);
+      matcher.searchAlong(tier, word.all, left, collector);
       word.endTier();
       spent += tier.size();
       return true;
+    }
+
+    /** Tiers pay by ending the pass, or by leaving it only the docs that have one more lift. */
+    private boolean isWorthIt(long entries) {
+      float reach = neededReach();
+      double costOfTheRest = wholeCost * lifts.shareReaching(reach, segment.maxDoc());
+      return spent + entries <= SHARE_FOR_A_START * costOfTheRest
+          || bounds.entriesToFallBelow(LIKELY_RISE * collector.needed() / lifts.stepAfter(reach))
+              <= costOfTheRest;
     }
 
     void rankTheRest() throws IOException {
       if (!collector.isHopeful()) {
         return;
       }
-      Intersection left = docs;
-      if (words.least < words.wanted.size() && docs.estimate() > LEAST_MATCHES_WORTH_NARROWING) {
-        List<DocSet> narrower = new ArrayList<>(docs.listed);
-        narrower.add(docs.costly);
-        narrower.add(collector.bounds().reaching(collector.needed()));
-        left = new Intersection(segment, DocSets.all(narrower));
+      Intersection left = docs.within(segment, lifts.reaching(neededReach()));
+      if (met.least() < words.wanted.size() && left.estimate() > LEAST_MATCHES_WORTH_NARROWING) {
+        left = left.within(segment, bounds.reaching(collector.needed()));
       }
       matcher.search(left, collector);
     }

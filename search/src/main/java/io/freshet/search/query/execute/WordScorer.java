@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * its forms, so a word counts once however many ways there are to write it.
  */
 final class WordScorer {
+  /** Where overlap counts, each field's score is rounded up to a multiple of this. */
+  static final double GRID = 0x1p-28;
+
   private final Occurrences.Reader reader;
   private final Overlap overlap;
 
@@ -66,7 +69,7 @@ final class WordScorer {
 
   /** Such numbers add up exactly, so the order of a doc's fields does not matter. */
   private static double onGrid(double score) {
-    return Math.ceil(score * 0x1p28) * 0x1p-28;
+    return Math.ceil(score / GRID) * GRID;
   }
 
   private double findBestForms(int doc) {

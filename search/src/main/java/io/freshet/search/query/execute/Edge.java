@@ -1,0 +1,52 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.ItemFilter;
+import io.freshet.search.index.Numbers;
+import io.freshet.search.index.SearchView;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A value of a number field that only a few items are beyond. It stays the same for minutes, so
+ * that the filter for those items becomes a bit set.
+ *
+ * @param highest whether they lie above it
+ */
+record Edge(FieldRef field, boolean highest, long value) {
+  private static final int SAMPLES = 8192;
+
+  private record Question(FieldRef field, boolean highest, int rarity, int magnitude) {}
+
+  /** About one item in so many is beyond it. */
+  static Edge of(FieldRef field, boolean highest, int rarity, ShardSet shards, SegmentCache cache) {
+    SearchView view = shards.views().firstEntry().getValue();
+    Question question =
+        new Question(field, highest, rarity, Integer.highestOneBit(view.ordinalLimit()));
+    return new Edge(field, highest, cache.edge(question, () -> sample(view, question)));
+  }
+
+  private static long sample(SearchView view, Question asked) {
+    int items = view.ordinalLimit();
+    Numbers values = view.numbers(asked.field);
+    long[] sample = new long[SAMPLES];
+    Arrays.fill(sample, asked.highest ? Long.MIN_VALUE : Long.MAX_VALUE);
+    for (int i = 0; i < SAMPLES && items > 0; i++) {
+      int ordinal = (int) ((long) items * i / SAMPLES);
+      long value = values.get(ordinal);
+      sample[i] = values.isValue(ordinal, value) ? value : sample[i];
+    }
+    Arrays.sort(sample);
+    return sample[asked.highest ? SAMPLES - 1 - SAMPLES / asked.rarity : SAMPLES / asked.rarity];
+  }
+
+  /** The edge itself is left out, since any number of items may tie there. */
+  ItemFilter beyond() {
+    if (value == (highest ? Long.MAX_VALUE : Long.MIN_VALUE)) {
+      return ItemFilter.idIn(List.of());
+    }
+    return highest
+        ? ItemFilter.numberRange(field, value + 1, Long.MAX_VALUE)
+        : ItemFilter.numberRange(field, Long.MIN_VALUE, value - 1);
+  }
+}

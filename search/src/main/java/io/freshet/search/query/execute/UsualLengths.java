@@ -1,0 +1,91 @@
+package io.freshet.search.query.execute;
+
+import com.google.common.primitives.ImmutableIntArray;
+import io.freshet.search.index.docs.DocBits;
+import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.terms.Layout;
+import java.util.Arrays;
+
+/**
+ * The lengths that some fields have in nearly all docs of a stored segment, for any thread. The few
+ * docs with a shorter field are set apart, so that they do not loosen the bounds of the others.
+ */
+final class UsualLengths {
+  /** For each field, at most one doc in so many is set apart. */
+  private static final int DOCS_PER_SHORT_ONE = 64;
+
+  /** From this length on, a few words make up next to nothing of a field. */
+  private static final int LONG_ENOUGH = 64;
+
+  /** In words, by field. A doc may also lack a field. */
+  record Range(ImmutableIntArray shortest, ImmutableIntArray longest) {}
+
+  final Range range;
+  final DocBits usual;
+  final DocBits apart;
+
+  UsualLengths(Segment segment, ImmutableIntArray fields, Deadline deadline) {
+    int[][] docsByLength = new int[fields.length()][LONG_ENOUGH + 1];
+    int[] longest = new int[fields.length()];
+    forEachText(
+        segment,
+        fields,
+        deadline,
+        (_, field, length) -> {
+          docsByLength[field][Math.min(length, LONG_ENOUGH)]++;
+          longest[field] = Math.max(longest[field], length);
+        });
+    int[] shortest = new int[longest.length];
+    Arrays.setAll(
+        shortest, field -> lengthAbove(segment.maxDoc() / DOCS_PER_SHORT_ONE, docsByLength[field]));
+    range = new Range(ImmutableIntArray.copyOf(shortest), ImmutableIntArray.copyOf(longest));
+    DocBits.Builder shorter = new DocBits.Builder();
+    forEachText(
+        segment,
+        fields,
+        deadline,
+        (doc, field, length) -> {
+          if (length < shortest[field]) {
+            shorter.set(doc, true);
+          }
+        });
+    apart = shorter.freeze();
+    DocBits.Builder others = new DocBits.Builder();
+    for (int doc = 0; doc < segment.maxDoc(); doc += Long.SIZE) {
+      others.setWord(doc, ~apart.word(doc));
+    }
+    usual = others.freeze();
+  }
+
+  private static int lengthAbove(int docs, int[] docsByLength) {
+    int length = 1;
+    for (int left = docs; length < LONG_ENOUGH && docsByLength[length] <= left; length++) {
+      left -= docsByLength[length];
+    }
+    return length;
+  }
+
+  private interface Texts {
+    void accept(int doc, int field, int length);
+  }
+
+  private static void forEachText(
+      Segment segment, ImmutableIntArray fields, Deadline deadline, Texts each) {
+    Layout layout = new Layout(segment.contents().dictionary());
+    for (int doc = 0; doc < segment.maxDoc(); doc++) {
+      if (doc % DocSet.WINDOW == 0) {
+        deadline.check();
+      }
+      for (int place = layout.at(doc).fields() - 1; place >= 0; place--) {
+        int field = fields.indexOf(layout.field(place));
+        if (field >= 0 && layout.length(place) > 0) {
+          each.accept(doc, field, layout.length(place));
+        }
+      }
+    }
+  }
+
+  long bytes() {
+    return 2 * (usual.size() + apart.size()) / Byte.SIZE;
+  }
+}
