@@ -66,6 +66,11 @@ public final class KeywordReader {
     return commonNumbers[place];
   }
 
+  /** Equal for the readers that number values alike. */
+  public Object numbering() {
+    return table.identity;
+  }
+
   /** Readers whose keys are equal give the same numbers for each item that has not changed. */
   public record Era(Object key, ChangedItems changed) {}
 

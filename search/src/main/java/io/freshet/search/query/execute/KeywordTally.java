@@ -142,8 +142,7 @@ final class KeywordTally implements Counts.Tally {
     }
 
     /** Gives a keyword's count, and leaves 0 in its place. */
-    int take(BytesRef keyword) {
-      int number = keywords.find(keyword);
+    int take(int number) {
       if (number < 0 || number >= counts.length) {
         return 0;
       }
@@ -179,6 +178,8 @@ final class KeywordTally implements Counts.Tally {
   }
 
   private void offer(ShardCounts shard, long leastInShard) {
+    ShardCounts[] all = shards.values().toArray(ShardCounts[]::new);
+    int[][] known = Arrays.stream(all).map(other -> translations(shard, other)).toArray(int[][]::new);
     for (int number = 0, offered = 0; ; number++, offered++) {
       if (offered % MatchCollector.BATCH == 0) {
         deadline.check();
@@ -190,14 +191,39 @@ final class KeywordTally implements Counts.Tally {
         return;
       }
       BytesRef keyword = shard.keywords.value(number);
-      frequent.offer(keyword, takeTotal(keyword));
+      frequent.offer(keyword, takeTotal(keyword, number, all, known));
     }
   }
 
-  private long takeTotal(BytesRef keyword) {
+  /**
+   * By a keyword's number in one shard, one more than that in another; 0 until it is known. A
+   * number never changes, so threads may race.
+   */
+  private int[] translations(ShardCounts from, ShardCounts to) {
+    int length = from.keywords.numberLimit();
+    int[] known =
+        cache.hasRoomFor((long) Integer.BYTES * length * shards.size() * shards.size())
+            ? cache.onceItPays(
+                from.keywords.numbering(),
+                List.of(to.keywords.numbering(), length),
+                1,
+                () -> new int[length],
+                _ -> (long) Integer.BYTES * length)
+            : null;
+    return known == null ? new int[0] : known;
+  }
+
+  private static long takeTotal(BytesRef keyword, int number, ShardCounts[] all, int[][] known) {
     long total = 0;
-    for (ShardCounts shard : shards.values()) {
-      total += shard.take(keyword);
+    for (int i = 0; i < all.length; i++) {
+      int own = number < known[i].length ? known[i][number] - 1 : -1;
+      if (own < 0) {
+        own = all[i].keywords.find(keyword);
+        if (number < known[i].length) {
+          known[i][number] = own + 1;
+        }
+      }
+      total += all[i].take(own);
     }
     return total;
   }
