@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.docs.DocBits;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -50,15 +51,21 @@ public final class KeywordReader {
     locations = keywords.rareLocations().at(view.snapshot);
     segmentIds = keywords.rare().stream().mapToInt(SegmentView::id).toArray();
     synchronized (table) {
-      commonNumbers = keywords.common().stream().map(BytesRef::new).mapToInt(table::add).toArray();
+      commonNumbers = table.numbersOfCommon(keywords.common());
       lists = table.listsOf(keywords.rare(), view.snapshot.number());
       leads = table.leads();
     }
   }
 
-  /** All the values that any item has, if they are so few that each is a bit; else none. */
-  public List<String> fewValues() {
-    return lists.length == 0 ? keywords.common() : List.of();
+  /** How many values its items have, if they are so few that each is a bit; else 0. */
+  public int fewValues() {
+    return lists.length == 0 ? keywords.common().size() : 0;
+  }
+
+  /** The docs of a leaf that have one of {@link #fewValues}; null while they are not kept as bits. */
+  public @Nullable DocBits docsOfFew(int place, int leaf) {
+    DocBits[] byLeaf = view.fields.filters().docs(new ColumnTest.AnyBit(keywords.masks(), 1L << place));
+    return byLeaf == null ? null : byLeaf[leaf];
   }
 
   /** The number of one of {@link #fewValues}, by its place among them. */

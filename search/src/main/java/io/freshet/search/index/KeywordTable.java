@@ -31,6 +31,7 @@ final class KeywordTable {
   private final BytesRefHash values = new BytesRefHash();
   private final Map<Integer, Lists> bySegment = new HashMap<>();
   private long[] leads = {};
+  private int[] commonNumbers = {};
   private long newestSnapshot;
 
   /** The lists of one segment's docs. */
@@ -112,6 +113,14 @@ final class KeywordTable {
       all[i].starts = ArrayUtil.grow(all[i].starts, segments.get(i).maxDoc());
     }
     return all;
+  }
+
+  /** Those of a view's common values, which begin as every other view's do. */
+  int[] numbersOfCommon(List<String> common) {
+    if (commonNumbers.length != common.size()) {
+      commonNumbers = common.stream().map(BytesRef::new).mapToInt(this::add).toArray();
+    }
+    return commonNumbers;
   }
 
   /** Whether most of its values are no longer in these segments. */

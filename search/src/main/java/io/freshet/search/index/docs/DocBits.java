@@ -84,16 +84,30 @@ public final class DocBits extends DocSet {
     return page != EMPTY;
   }
 
-  /** How many docs both have. */
-  public int countShared(DocBits other) {
-    int count = 0;
-    for (int page = 0; page < Math.min(pages.length, other.pages.length); page++) {
-      if (sizes[page] > 0 && other.sizes[page] > 0) {
-        count +=
-            other.pages[page] == FULL ? sizes[page] : countShared(pages[page], other.pages[page]);
+  /** How many of a window's docs it has. */
+  public int countAmong(long[] window, int base) {
+    long[] page = page(pages, base);
+    return page == EMPTY ? 0 : countShared(window, page);
+  }
+
+  /** How many of the first so many docs it has. They rise. */
+  public int countAmong(int[] docs, int count) {
+    int shared = 0;
+    if (count > 0 && hasPageFor(docs[0], docs[count - 1])) {
+      for (int i = 0; i < count; i++) {
+        shared += (int) (word(pages, docs[i]) >>> docs[i]) & 1;
       }
     }
-    return count;
+    return shared;
+  }
+
+  private boolean hasPageFor(int first, int last) {
+    for (int base = first & -WINDOW; base <= last; base += WINDOW) {
+      if (page(pages, base) != EMPTY) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static int countShared(long[] one, long[] other) {
@@ -191,14 +205,13 @@ public final class DocBits extends DocSet {
       }
     }
 
-    /** Sets the docs of a window's bits, and says how many of them are new. */
-    public int addWindow(int base, long[] window) {
+    /** Sets the docs of a window's bits. */
+    public void addWindow(int base, long[] window) {
       long[] page = ownPage(base >>> WINDOW_BITS);
       or(page, window);
       int more = countShared(page, page) - sizes[base >>> WINDOW_BITS];
       sizes[base >>> WINDOW_BITS] += more;
       size += more;
-      return more;
     }
 
     private long[] ownPage(int number) {

@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The terms of a segment or an overlay at one moment, for any thread. It has replaced docs too. */
@@ -26,6 +27,14 @@ public interface Dictionary {
   }
 
   long termCount();
+
+  /** The dictionaries whose terms it has. */
+  default List<Dictionary> parts() {
+    return List.of(this);
+  }
+
+  /** The terms of the first of its {@link #parts}. */
+  TermList termList();
 
   /** By doc, what {@link Layout} reads. Keywords have none. */
   NumberLists layouts();

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A term's place counts longs from the first term. Keywords have no positions and no layouts.
  */
-final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored {
+final class DiskSegment implements Segment.Contents, Dictionary, TermList, Retired.Stored {
   static final String FORMAT = "FreshetTerms";
   static final int VERSION = 4;
   static final int TERMS_PER_SAMPLE = 16;
@@ -177,6 +177,31 @@ final class DiskSegment implements Segment.Contents, Dictionary, Retired.Stored 
   @Override
   public long termCount() {
     return termCount;
+  }
+
+  @Override
+  public TermList termList() {
+    return this;
+  }
+
+  @Override
+  public int size() {
+    return termCount;
+  }
+
+  @Override
+  public int end() {
+    return Math.toIntExact((samples - terms) / Long.BYTES);
+  }
+
+  @Override
+  public int read(int mark, BytesRefBuilder into) {
+    int length = (int) longAt(mark);
+    into.growNoCopy(length);
+    into.setLength(length);
+    MemorySegment.copy(
+        file, ValueLayout.JAVA_BYTE, terms + Long.BYTES * (mark + 1L), into.bytes(), 0, length);
+    return mark + Keys.size(length) + 1;
   }
 
   @Override

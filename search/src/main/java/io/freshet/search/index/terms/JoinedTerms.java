@@ -136,6 +136,16 @@ final class JoinedTerms implements Dictionary {
     return new JoinedCursor(this);
   }
 
+  @Override
+  public List<Dictionary> parts() {
+    return List.of(sources);
+  }
+
+  @Override
+  public TermList termList() {
+    return sources[0].termList();
+  }
+
   /** That of its largest source. */
   @Override
   public long termCount() {

@@ -10,6 +10,9 @@ import org.apache.lucene.util.BytesRefBuilder;
  * the terms that were there when its view was opened.
  */
 final class Lexicon {
+  /** Names it in a cache, without keeping it. */
+  final Object identity = new Object();
+
   final KeyTable ids = new KeyTable();
   final TermOrder order = new TermOrder(this);
 

@@ -60,6 +60,29 @@ final class OverlayTerms implements Dictionary {
   }
 
   @Override
+  public TermList termList() {
+    return new LexiconList(lexicon, lexiconSize);
+  }
+
+  private record LexiconList(Lexicon lexicon, int size) implements TermList {
+    @Override
+    public Object identity() {
+      return lexicon.identity;
+    }
+
+    @Override
+    public int end() {
+      return size;
+    }
+
+    @Override
+    public int read(int mark, BytesRefBuilder into) {
+      lexicon.read(lexicon.entryOf(mark), into);
+      return mark + 1;
+    }
+  }
+
+  @Override
   public NumberLists layouts() {
     return layouts;
   }

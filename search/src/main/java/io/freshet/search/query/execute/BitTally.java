@@ -1,44 +1,54 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
-import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts a facet of few buckets 64 matches at a time, by the bit sets that filters for those
- * buckets have. It reads no column, so it pays once the matches are many.
+ * Counts a facet of few buckets in one segment, by the bit sets that filters for those buckets have.
+ * It reads no column and keeps no match.
  */
 final class BitTally {
   /** Each takes one of a shard's bit sets. */
   static final int MOST_BUCKETS = 32;
 
-  /** Reading one match's column costs as much as a bucket's bits of so many docs. */
-  private static final int BITS_PER_MATCH = 32_768;
-
-  private final List<Condition> buckets;
+  private final DocBits[] buckets;
   private final long[] counts;
 
-  BitTally(List<ItemFilter> buckets, long[] counts, Deadline deadline) {
-    this.buckets = buckets.stream().map(at -> FilterConditions.passing(at, deadline)).toList();
+  private BitTally(DocBits[] buckets, long[] counts) {
+    this.buckets = buckets;
     this.counts = counts;
   }
 
   /**
-   * Counts the segment's matches and says so, unless that would not pay or a bit set is missing.
+   * Null if a bit set is missing. Asking for it has it made for later views.
+   *
+   * @param counts by bucket, to which it adds
    */
-  boolean count(Segment segment, DocBits matches) {
-    if (buckets.size() > MOST_BUCKETS
-        || matches.size() * BITS_PER_MATCH < (long) segment.maxDoc() * buckets.size()) {
-      return false;
+  static @Nullable BitTally of(long[] counts, IntFunction<@Nullable DocSet> docsOfBucket) {
+    if (counts.length == 0 || counts.length > MOST_BUCKETS) {
+      return null;
     }
-    List<DocSet> sets = buckets.stream().map(bucket -> bucket.in(segment)).toList();
-    if (!sets.stream().allMatch(DocBits.class::isInstance)) {
-      return false;
+    DocBits[] buckets = new DocBits[counts.length];
+    int found = 0;
+    for (int bucket = 0; bucket < counts.length; bucket++) {
+      if (docsOfBucket.apply(bucket) instanceof DocBits docs) {
+        buckets[found++] = docs;
+      }
     }
-    for (int bucket = 0; bucket < sets.size(); bucket++) {
-      counts[bucket] += matches.countShared((DocBits) sets.get(bucket));
+    return found == counts.length ? new BitTally(buckets, counts) : null;
+  }
+
+  void count(int[] docs, int count) {
+    for (int bucket = 0; bucket < buckets.length; bucket++) {
+      counts[bucket] += buckets[bucket].countAmong(docs, count);
     }
-    return true;
+  }
+
+  void count(long[] window, int base) {
+    for (int bucket = 0; bucket < buckets.length; bucket++) {
+      counts[bucket] += buckets[bucket].countAmong(window, base);
+    }
   }
 }

@@ -1,5 +1,10 @@
 package io.freshet.search.query.execute;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.search.index.docs.DocSet;
+import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import com.google.common.collect.Comparators;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.docs.DocBits;
@@ -21,26 +26,36 @@ public final class Counts {
           .thenComparing(Map.Entry.comparingByKey());
 
   interface Tally {
+    /** What counts a segment's matches as they come, in place of {@link #add}; often null. */
+    default @Nullable BitTally byBits(Segment segment) {
+      return null;
+    }
+
     void add(Segment segment, DocBits matches);
 
     FacetCounts result() throws IOException;
   }
 
-  private final List<Facet> facets;
+  /** A facet, and the segments whose matches it counts at the end. */
+  private record Pending(Tally tally, List<SegmentCounts> segments) {}
+
+  private final Queue<Pending> facets = new ArrayDeque<>();
   private final ShardSet shards;
   private final SegmentCache cache;
-
-  /** By the number of the segment. They are kept only for facets. */
-  private final List<DocBits.Builder> matches = new ArrayList<>();
-
+  private final Map<Integer, SegmentCounts> bySegment = new HashMap<>();
   private long total;
   private long answeredBytes;
 
-  Counts(List<Facet> facets, ShardSet shards, SegmentCache cache) {
+  Counts(List<Facet> asked, ShardSet shards, SegmentCache cache) {
     this.cache = cache;
-    this.facets = facets;
     this.shards = shards;
-    shards.segments().forEach(_ -> matches.add(new DocBits.Builder()));
+    for (Facet facet : asked) {
+      Tally tally =
+          facet.getEdgesCount() == 0
+              ? keywordTally(facet)
+              : new RangeTally(facet, shards.deadline());
+      facets.add(new Pending(tally, new ArrayList<>()));
+    }
   }
 
   public static List<Map.Entry<String, Long>> mostFrequent(Map<String, Long> counts, int most) {
@@ -48,45 +63,72 @@ public final class Counts {
   }
 
   MatchCollector in(Segment segment) {
-    DocBits.Builder kept = matches.get(segment.number());
-    return new MatchCollector() {
-      @Override
-      public void collect(int[] docs, int count) {
-        total += count;
-        for (int i = 0; i < count && !facets.isEmpty(); i++) {
-          kept.set(docs[i], true);
-        }
-      }
+    return bySegment.computeIfAbsent(segment.number(), _ -> new SegmentCounts(segment));
+  }
 
-      @Override
-      public boolean takeWhole(long[] window, int base) {
-        if (facets.isEmpty()) {
-          for (long word : window) {
-            total += Long.bitCount(word);
-          }
+  private final class SegmentCounts implements MatchCollector {
+    final Segment segment;
+    final DocBits.Builder kept = new DocBits.Builder();
+    private final List<BitTally> atOnce = new ArrayList<>();
+
+    SegmentCounts(Segment segment) {
+      this.segment = segment;
+      for (Pending facet : facets) {
+        BitTally bits = facet.tally.byBits(segment);
+        if (bits == null) {
+          facet.segments.add(this);
         } else {
-          total += kept.addWindow(base, window);
+          atOnce.add(bits);
         }
-        return true;
       }
-    };
+    }
+
+    private boolean keepsMatches() {
+      return atOnce.size() < facets.size();
+    }
+
+    @Override
+    public void collect(int[] docs, int count) {
+      total += count;
+      atOnce.forEach(facet -> facet.count(docs, count));
+      for (int i = keepsMatches() ? 0 : count; i < count; i++) {
+        kept.set(docs[i], true);
+      }
+    }
+
+    @Override
+    public boolean takeWhole(long[] window, int base) {
+      int size = 0;
+      for (int i = 0; i < DocSet.WINDOW_LONGS; i++) {
+        size += Long.bitCount(window[i]);
+      }
+      if (size > 0) {
+        total += size;
+        atOnce.forEach(facet -> facet.count(window, base));
+        if (keepsMatches()) {
+          kept.addWindow(base, window);
+        }
+      }
+      return true;
+    }
+  }
+
+  long total() {
+    return total;
   }
 
   void addTo(QueryReply.Builder reply) throws IOException {
     reply.setTotal(total);
-    for (Facet facet : facets) {
-      Tally tally =
-          facet.getEdgesCount() == 0
-              ? keywordTally(facet)
-              : new RangeTally(facet, shards.deadline());
-      for (Segment segment : shards.segments()) {
-        DocBits docs = matches.get(segment.number()).freeze();
+    // Only one facet at a time holds counts for all its keywords.
+    for (Pending facet = facets.poll(); facet != null; facet = facets.poll()) {
+      for (SegmentCounts matches : facet.segments) {
+        DocBits docs = matches.kept.freeze();
         if (docs.size() > 0) {
           shards.deadline().check();
-          tally.add(segment, docs);
+          facet.tally.add(matches.segment, docs);
         }
       }
-      FacetCounts counts = tally.result();
+      FacetCounts counts = facet.tally.result();
       answeredBytes += counts.getSerializedSize();
       reply.addFacets(counts);
     }

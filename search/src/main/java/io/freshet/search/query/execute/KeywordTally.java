@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -43,7 +44,6 @@ final class KeywordTally implements Counts.Tally {
   private final class ShardCounts {
     final KeywordReader keywords;
     final long[] countsOfFew;
-    final BitTally byBits;
 
     /** The ordinals of the matches whose keywords are still to be read. */
     final BitSet matches = new BitSet();
@@ -52,18 +52,10 @@ final class KeywordTally implements Counts.Tally {
 
     ShardCounts(KeywordReader keywords) {
       this.keywords = keywords;
-      List<ItemFilter> buckets =
-          Lists.transform(
-              keywords.fewValues(),
-              value -> ItemFilter.keywordIn(Segment.ref(facet.getField()), List.of(value)));
-      countsOfFew = new long[buckets.size()];
-      byBits = new BitTally(buckets, countsOfFew, deadline);
+      countsOfFew = new long[keywords.fewValues()];
     }
 
     void add(Segment segment, DocBits docs) {
-      if (countsOfFew.length > 0 && byBits.count(segment, docs)) {
-        return;
-      }
       KeywordReader.Era era =
           segment.contents().dictionary().identity() == null ? null : keywords.era();
       int[] sizes = docs.sizesByWindow();
@@ -106,6 +98,7 @@ final class KeywordTally implements Counts.Tally {
       } else {
         Ordinals.inBatches(matches, this::count);
       }
+      makeRoomFor(keywords.numberLimit());
       for (int place = 0; place < countsOfFew.length; place++) {
         counts[keywords.numberOfFew(place)] += (int) countsOfFew[place];
       }
@@ -153,15 +146,29 @@ final class KeywordTally implements Counts.Tally {
   }
 
   @Override
+  public @Nullable BitTally byBits(Segment segment) {
+    ShardCounts shard = shardOf(segment);
+    return shard == null
+        ? null
+        : BitTally.of(shard.countsOfFew, place -> shard.keywords.docsOfFew(place, segment.leaf()));
+  }
+
+  @Override
   public void add(Segment segment, DocBits matches) {
-    if (!shards.containsKey(segment.shard())) {
-      KeywordReader keywords = segment.view().keywords(Segment.ref(facet.getField()));
-      if (keywords == null) {
-        return;
-      }
-      shards.put(segment.shard(), new ShardCounts(keywords));
+    ShardCounts shard = shardOf(segment);
+    if (shard != null) {
+      shard.add(segment, matches);
     }
-    requireNonNull(shards.get(segment.shard())).add(segment, matches);
+  }
+
+  /** Null if the field is newer than the segment's view. */
+  private @Nullable ShardCounts shardOf(Segment segment) {
+    return shards.computeIfAbsent(
+        segment.shard(),
+        _ -> {
+          KeywordReader keywords = segment.view().keywords(Segment.ref(facet.getField()));
+          return keywords == null ? null : new ShardCounts(keywords);
+        });
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.collect.Iterables;
+import io.freshet.search.index.terms.TermList;
+import io.freshet.search.index.terms.Dictionary;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
@@ -27,53 +30,28 @@ import org.jspecify.annotations.Nullable;
 /** The completions and near spellings of a word, without the word itself. For one thread. */
 final class LooseWord {
   private static final int TERMS_BETWEEN_CHECKS = 256;
-  private static final int TOO_MANY_TO_REMEMBER = 1024;
-  private static final long BYTES_PER_SPELLING = 56;
+
+  /** Walking the terms of one letter costs about this share of making all terms' signatures. */
+  private static final double SHARE_OF_A_LETTER = 0.125;
+
+  /** For a list of up to so many terms, so that the cache hears when one has grown. */
+  private record Signatures(int room) {}
 
   private record Question(BytesRef word, boolean prefix, int typos) {}
 
   private record InFields(Question question, ImmutableIntArray fields) {}
 
   private final Question question;
-  private @Nullable CompiledAutomaton near;
+
+  /** Null if no typo is forgiven. */
+  private final @Nullable NearWord near;
+
+  private int seen;
 
   LooseWord(Clause clause) {
     question =
         new Question(new BytesRef(clause.getTerms(0)), clause.getPrefix(), clause.getTypos());
-  }
-
-  private CompiledAutomaton near() {
-    if (near == null) {
-      String word = question.word.utf8ToString();
-      int fixed = word.offsetByCodePoints(0, Forms.FIXED_LETTERS);
-      Automaton whole =
-          new LevenshteinAutomata(word.substring(fixed), /* withTranspositions= */ true)
-              .toAutomaton(question.typos, word.substring(0, fixed));
-      near =
-          new CompiledAutomaton(
-              question.prefix ? withAnyEnding(whole) : whole,
-              /* finite= */ !question.prefix,
-              /* simplify= */ false);
-    }
-    return near;
-  }
-
-  /** It stays deterministic, which a concatenation would not. */
-  private static Automaton withAnyEnding(Automaton starts) {
-    Automaton.Builder longer = new Automaton.Builder();
-    longer.copyStates(starts);
-    Transition step = new Transition();
-    for (int state = 0; state < starts.getNumStates(); state++) {
-      if (starts.isAccept(state)) {
-        longer.addTransition(state, state, 0, Character.MAX_CODE_POINT);
-        continue;
-      }
-      for (int left = starts.initTransition(state, step); left > 0; left--) {
-        starts.getNextTransition(step);
-        longer.addTransition(state, step.dest, step.min, step.max);
-      }
-    }
-    return Operations.removeDeadStates(longer.finish());
+    near = question.typos == 0 ? null : new NearWord(question.word, question.typos, question.prefix);
   }
 
   private boolean completes(BytesRef term) {
@@ -83,8 +61,7 @@ final class LooseWord {
   boolean accepts(String term) {
     BytesRef bytes = new BytesRef(term);
     return completes(bytes)
-        || (question.typos > 0
-            && near().getByteRunnable().run(bytes.bytes, bytes.offset, bytes.length));
+        || (near != null && near.accepts(bytes));
   }
 
   Spellings in(Occurrences.Reader reader) {
@@ -101,7 +78,7 @@ final class LooseWord {
     Segment segment = reader.segment;
     UnaryOperator<Postings> narrower = reader.narrower();
     Spellings.Builder found = new Spellings.Builder(segment.maxDoc(), query.memory);
-    forEachSpelling(
+    forEach(
         segment,
         query,
         (_, term) -> {
@@ -111,73 +88,70 @@ final class LooseWord {
     return found.build();
   }
 
-  /** As {@link #forEach}, but it remembers a few near spellings, which are dear to walk to. */
-  void forEachSpelling(Segment segment, WordQuery query, BiConsumer<BytesRef, Postings> each) {
-    List<BytesRef> few =
-        question.prefix
-            ? null
-            : query.cache.answer(
-                segment, question, () -> firstFew(segment, query.deadline), this::bytes);
-    if (few == null || few.size() == TOO_MANY_TO_REMEMBER) {
-      forEach(segment, query.deadline, cursor -> each.accept(cursor.term(), cursor.postings()));
-      return;
+  /** Walks those that a segment has, in any order. There may be millions. */
+  void forEach(Segment segment, WordQuery query, BiConsumer<BytesRef, Postings> each) {
+    query.deadline.check();
+    Dictionary dictionary = segment.contents().dictionary();
+    if (question.prefix) {
+      TermCursor cursor = dictionary.terms();
+      walk(cursor, question.word, others(query, term -> each.accept(term, cursor.postings())));
     }
-    for (BytesRef spelling : few) {
-      Postings term = segment.contents().dictionary().find(new Term(spelling));
-      if (term != null) {
-        each.accept(spelling, term);
+    NearWord word = near;
+    List<Dictionary> parts = dictionary.parts();
+    for (int i = 0; word != null && i < parts.size(); i++) {
+      int part = i;
+      Consumer<BytesRef> give =
+          text -> {
+            if (!completes(text) && word.accepts(text)) {
+              Term term = new Term(text);
+              Postings docs = parts.size() == 1 || firstWith(term, parts) == part ? dictionary.find(term) : null;
+              if (docs != null) {
+                each.accept(text, docs);
+              }
+            }
+          };
+      forEachLike(word, parts.get(part), query, others(query, give));
+    }
+  }
+
+  private static int firstWith(Term term, List<Dictionary> parts) {
+    return Iterables.indexOf(parts, part -> part.find(term) != null);
+  }
+
+  /** Gives the terms that the word accepts, and maybe others. */
+  private static void forEachLike(
+      NearWord word, Dictionary part, WordQuery query, Consumer<BytesRef> each) {
+    TermList list = part.termList();
+    int room = part.identity() == null ? 2 * Integer.highestOneBit(list.size()) : list.size();
+    long bytes = TermSignatures.bytes(room);
+    TermSignatures signatures =
+        query.cache.hasRoomFor(bytes)
+            ? query.cache.onceItPays(
+                list.identity(), new Signatures(room), SHARE_OF_A_LETTER, TermSignatures::new, _ -> bytes)
+            : null;
+    if (signatures == null) {
+      walk(part.terms(), word.start, each);
+    } else {
+      signatures.forEachLike(word, list, query.deadline, each);
+    }
+  }
+
+  private static void walk(TermCursor cursor, BytesRef start, Consumer<BytesRef> each) {
+    BytesRef term = cursor.seekCeil(start) == TermsEnum.SeekStatus.END ? null : cursor.term();
+    for (; term != null && StringHelper.startsWith(term, start); term = cursor.next()) {
+      each.accept(term);
+    }
+  }
+
+  /** Passes on all terms but the word itself, and now and then looks at the time. */
+  private Consumer<BytesRef> others(WordQuery query, Consumer<BytesRef> each) {
+    return term -> {
+      if (++seen % TERMS_BETWEEN_CHECKS == 0) {
+        query.deadline.check();
       }
-    }
-  }
-
-  private List<BytesRef> firstFew(Segment segment, Deadline deadline) {
-    List<BytesRef> few = new ArrayList<>();
-    forEach(
-        segment,
-        deadline,
-        cursor -> {
-          if (few.size() < TOO_MANY_TO_REMEMBER) {
-            few.add(BytesRef.deepCopyOf(cursor.term()));
-          }
-        });
-    return few;
-  }
-
-  private long bytes(List<BytesRef> spellings) {
-    return (BYTES_PER_SPELLING + question.word.length) * spellings.size();
-  }
-
-  /** Walks those that a segment has. There may be millions. */
-  void forEach(Segment segment, Deadline deadline, Consumer<TermCursor> each) {
-    deadline.check();
-    int seen = 0;
-    TermCursor cursor = segment.contents().dictionary().terms();
-    if (question.prefix && cursor.seekCeil(question.word) != TermsEnum.SeekStatus.END) {
-      for (BytesRef term = cursor.term(); term != null && completes(term); term = cursor.next()) {
-        visit(cursor, ++seen, deadline, each);
+      if (!term.bytesEquals(question.word)) {
+        each.accept(term);
       }
-    }
-    if (question.typos == 0) {
-      return;
-    }
-    try {
-      TermsEnum accepted = new AutomatonTermsEnum(cursor, near());
-      for (BytesRef term = accepted.next(); term != null; term = accepted.next()) {
-        if (!completes(term)) {
-          visit(cursor, ++seen, deadline, each);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void visit(TermCursor cursor, int seen, Deadline deadline, Consumer<TermCursor> each) {
-    if (!cursor.term().bytesEquals(question.word)) {
-      each.accept(cursor);
-    }
-    if (seen % TERMS_BETWEEN_CHECKS == 0) {
-      deadline.check();
-    }
+    };
   }
 }

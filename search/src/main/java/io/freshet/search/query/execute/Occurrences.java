@@ -314,7 +314,7 @@ abstract class Occurrences {
         consider(next.term(), doc);
       }
       if (found.unlistedCeiling > 0 && mayBeatBest(found.unlistedCeiling)) {
-        word.forEach(reader.segment, reader.query.deadline, term -> consider(term.postings(), doc));
+        word.forEach(reader.segment, reader.query, (_, term) -> consider(term, doc));
       }
       return bestTerm == null ? 0 : reader.weigh(bestTerm, doc);
     }

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
@@ -21,7 +22,6 @@ final class RangeTally implements Counts.Tally {
   private final long[] counts;
   private final List<ItemFilter> buckets = new ArrayList<>();
   private final Map<Integer, List<DocSet[]>> inBucketsByShard = new HashMap<>();
-  private final BitTally byBits;
   private final Deadline deadline;
   private final int[] ordinals = new int[MatchCollector.BATCH];
   private final long[] numbers = new long[MatchCollector.BATCH];
@@ -41,14 +41,24 @@ final class RangeTally implements Counts.Tally {
       from = edge;
     }
     buckets.add(ItemFilter.numberRange(field, from, Long.MAX_VALUE));
-    byBits = new BitTally(buckets, counts, deadline);
+  }
+
+  @Override
+  public @Nullable BitTally byBits(Segment segment) {
+    return BitTally.of(counts, bucket -> inBuckets(segment).get(bucket)[segment.leaf()]);
+  }
+
+  private List<DocSet[]> inBuckets(Segment segment) {
+    return inBucketsByShard.computeIfAbsent(
+        segment.shard(),
+        _ -> buckets.stream().map(each -> segment.view().passing(each, deadline::check)).toList());
   }
 
   @Override
   public void add(Segment segment, DocBits matches) {
     if (segment.view().storedKeywords(field) != null) {
       countLists(segment, matches);
-    } else if (!byBits.count(segment, matches)) {
+    } else {
       Numbers values = segment.view().numbers(field);
       matches.forEach(doc -> {
         ordinals[waiting++] = segment.ordinal(doc);
@@ -62,13 +72,7 @@ final class RangeTally implements Counts.Tally {
 
   /** An item counts once in each range that has one of its numbers. */
   private void countLists(Segment segment, DocBits matches) {
-    List<DocSet[]> inBuckets =
-        inBucketsByShard.computeIfAbsent(
-            segment.shard(),
-            _ ->
-                buckets.stream()
-                    .map(each -> segment.view().passing(each, deadline::check))
-                    .toList());
+    List<DocSet[]> inBuckets = inBuckets(segment);
     for (int i = 0; i < counts.length; i++) {
       int bucket = i;
       DocSet within = inBuckets.get(i)[segment.leaf()];

@@ -23,7 +23,6 @@ final class SpellingCounter {
   private final ShardSet shards;
   private final WordQuery words;
   private final Matcher allowed;
-  private long counted;
 
   SpellingCounter(ShardSet shards, WordQuery words, Matcher allowed) {
     this.shards = shards;
@@ -52,7 +51,7 @@ final class SpellingCounter {
       throws IOException {
     Set<String> spellings = new TreeSet<>();
     for (Segment segment : shard) {
-      near.forEachSpelling(segment, words, (term, _) -> spellings.add(term.utf8ToString()));
+      near.forEach(segment, words, (term, _) -> spellings.add(term.utf8ToString()));
     }
     List<SpellingCount> counts = new ArrayList<>();
     for (String spelling : spellings) {
@@ -68,17 +67,17 @@ final class SpellingCounter {
 
   private SpellingCount count(int place, Clause spelling, List<Segment> shard) throws IOException {
     List<WordQuery.Form> forms = WordQuery.unscored(spelling);
-    counted = 0;
+    Counts counts = new Counts(List.of(), shards, words.cache);
     for (Segment segment : shard) {
       allowed.search(
           segment,
           DocSets.all(List.of(words.in(segment).withAnyOf(forms), allowed.matches(segment))),
-          () -> (_, count) -> counted += count);
+          () -> counts.in(segment));
     }
     return SpellingCount.newBuilder()
         .setWord(place)
         .setSpelling(spelling.getTerms(0))
-        .setItems(counted)
+        .setItems(counts.total())
         .build();
   }
 }

@@ -101,24 +101,25 @@ public final class WordTable {
   /** A mistyped or unfinished word most likely stands for the commonest that is like it. */
   private long commonestLike(Clause form) {
     String word = form.getTerms(0);
-    long most = form.getPrefix() ? commonestFrom(word, _ -> true) : unlisted;
+    long most = form.getPrefix() ? commonestFrom(word, unlisted, _ -> true) : count(word);
     if (form.getTypos() > 0) {
       String fixed = word.substring(0, word.offsetByCodePoints(0, Forms.FIXED_LETTERS));
-      most =
-          Math.max(
-              most,
-              commonestFrom(
-                  fixed, other -> Typos.isNear(word, other, form.getTypos(), form.getPrefix())));
+      most = commonestFrom(fixed, most, other -> Typos.isNear(word, other, form.getTypos(), form.getPrefix()));
     }
     return most;
   }
 
-  private long commonestFrom(String prefix, Predicate<String> accepts) {
-    long most = unlisted;
-    int first = Arrays.binarySearch(words, prefix);
-    for (int i = first < 0 ? ~first : first; i < words.length && words[i].startsWith(prefix); i++) {
+  private long commonestFrom(String prefix, long least, Predicate<String> accepts) {
+    long most = least;
+    // No word has the highest char.
+    for (int i = placeOf(prefix), end = placeOf(prefix + Character.MAX_VALUE); i < end; i++) {
       most = counts[i] > most && accepts.test(words[i]) ? counts[i] : most;
     }
     return most;
+  }
+
+  private int placeOf(String word) {
+    int index = Arrays.binarySearch(words, word);
+    return index < 0 ? ~index : index;
   }
 }

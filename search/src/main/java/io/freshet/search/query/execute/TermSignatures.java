@@ -1,0 +1,74 @@
+package io.freshet.search.query.execute;
+
+import io.freshet.search.index.terms.TermList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * The {@link NearWord#signature}s of a list's terms, by their first letter. It grows with the list.
+ * Any thread may call.
+ */
+final class TermSignatures {
+  private static final int BUCKETS = 251;
+  private static final long BYTES_PER_TERM = 14;
+  private static final int TERMS_BETWEEN_CHECKS = 4096;
+
+  // By bucket. An entry never changes once it is counted.
+  private final long[][] signatures = new long[BUCKETS][];
+  private final int[][] marks = new int[BUCKETS][];
+  private final int[] sizes = new int[BUCKETS];
+  private int end;
+
+  TermSignatures() {
+    Arrays.fill(signatures, new long[0]);
+    Arrays.fill(marks, new int[0]);
+  }
+
+  static long bytes(int terms) {
+    return BYTES_PER_TERM * (terms + 4L * BUCKETS);
+  }
+
+  /** Gives the list's terms that the word may accept. */
+  void forEachLike(NearWord word, TermList list, Deadline deadline, Consumer<BytesRef> each) {
+    int bucket = word.start.utf8ToString().codePointAt(0) % BUCKETS;
+    long[] own;
+    int[] ownMarks;
+    int size;
+    synchronized (this) {
+      extend(list, deadline);
+      own = signatures[bucket];
+      ownMarks = marks[bucket];
+      size = sizes[bucket];
+    }
+    BytesRefBuilder term = new BytesRefBuilder();
+    for (int i = 0; i < size; i++) {
+      if (word.mayAccept(own[i]) && ownMarks[i] < list.end()) {
+        list.read(ownMarks[i], term);
+        each.accept(term.get());
+      }
+    }
+  }
+
+  private void extend(TermList list, Deadline deadline) {
+    BytesRefBuilder term = new BytesRefBuilder();
+    IntsRefBuilder letters = new IntsRefBuilder();
+    for (int added = 1; end < list.end(); added++) {
+      if (added % TERMS_BETWEEN_CHECKS == 0) {
+        deadline.check();
+      }
+      int next = list.read(end, term);
+      long signature = NearWord.signature(term.get(), letters);
+      int bucket = letters.length() == 0 ? 0 : letters.intAt(0) % BUCKETS;
+      int place = sizes[bucket]++;
+      signatures[bucket] = ArrayUtil.grow(signatures[bucket], place + 1);
+      marks[bucket] = ArrayUtil.grow(marks[bucket], place + 1);
+      signatures[bucket][place] = signature;
+      marks[bucket][place] = end;
+      end = next;
+    }
+  }
+}
