@@ -1,5 +1,7 @@
 package io.freshet.search.index;
 
+import java.util.function.IntConsumer;
+
 /**
  * The items whose values in one field may differ among the views that share this set. The writer
  * marks an item before any view has its change, and never clears a mark. Any thread may read.
@@ -14,6 +16,7 @@ public final class ChangedItems {
   private final long[] words;
 
   private int changes;
+  private IntConsumer watch = _ -> {};
 
   ChangedItems(int items) {
     words = new long[Math.ceilDiv(items, Long.SIZE) + 1];
@@ -23,6 +26,12 @@ public final class ChangedItems {
   void mark(int ordinal) {
     words[Math.min(ordinal >>> 6, words.length - 1)] |= 1L << ordinal;
     changes++;
+    watch.accept(ordinal);
+  }
+
+  /** Replaces who hears of each mark. */
+  void watch(IntConsumer wanted) {
+    watch = wanted;
   }
 
   boolean isWorn() {

@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import java.util.function.IntConsumer;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import java.util.List;
@@ -17,6 +18,47 @@ sealed interface ColumnTest {
 
   /** False only if an item passes or fails alike with either value in one of the columns. */
   boolean tellsApart(Column column, long one, long other);
+
+  /** Replaces who hears of items that may pass anew by a change that no column shows. */
+  default void watch(IntConsumer crossed) {}
+
+  /** Whether no later view will be asked for it. */
+  default boolean isSpent() {
+    return false;
+  }
+
+  /** It may also pass items that change after the snapshot. */
+  record Changed(ChangedItems items) implements ColumnTest {
+    @Override
+    public List<Column> columns() {
+      return List.of();
+    }
+
+    @Override
+    public IntPredicate at(Snapshot snapshot) {
+      return items::has;
+    }
+
+    @Override
+    public boolean passesNow(int ordinal) {
+      return items.has(ordinal);
+    }
+
+    @Override
+    public boolean tellsApart(Column column, long one, long other) {
+      return false;
+    }
+
+    @Override
+    public void watch(IntConsumer crossed) {
+      items.watch(crossed);
+    }
+
+    @Override
+    public boolean isSpent() {
+      return items.isWorn();
+    }
+  }
 
   record AnyBit(Column masks, long bits) implements ColumnTest {
     @Override

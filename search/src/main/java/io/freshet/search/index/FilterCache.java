@@ -239,7 +239,9 @@ final class FilterCache {
     }
     List<SegmentView> segments = catchUp(text);
     for (Kept one : List.copyOf(kept.values())) {
-      if (one.isUsed) {
+      if (one.test.isSpent()) {
+        drop(one);
+      } else if (one.isUsed) {
         one.isUsed = false;
         one.usedNanos = nowNanos;
       } else if (nowNanos - one.usedNanos > UNUSED_UNTIL_DROPPED.toNanos()) {
@@ -249,8 +251,8 @@ final class FilterCache {
     nextTestNanos = nowNanos + Math.max(nextTestNanos - nowNanos, -MOST_PAUSE_SAVED.toNanos());
     while (nextTestNanos - nowNanos <= 0 && !wanted.isEmpty()) {
       ColumnTest test = wanted.remove();
-      if (!kept.containsKey(test) && makeRoom(nowNanos)) {
-        keep(new Kept(test, nowNanos), segments);
+      if (!kept.containsKey(test) && !test.isSpent() && makeRoom(nowNanos)) {
+        keep(new Kept(test, nowNanos), segments, text.locations());
         nextTestNanos += (long) PAUSE_NANOS_PER_DOC * columns.items();
       }
     }
@@ -267,7 +269,7 @@ final class FilterCache {
     return kept.size() < MAX_TESTS;
   }
 
-  private void keep(Kept one, List<SegmentView> segments) {
+  private void keep(Kept one, List<SegmentView> segments, Column locations) {
     FixedBitSet passing = SweepingTest.sweep(one.test::passesNow, columns.items());
     for (SegmentView segment : segments) {
       DocBits.Builder docs = one.in(segment.id());
@@ -277,10 +279,11 @@ final class FilterCache {
         for (int doc = base; doc < Math.min(segment.maxDoc(), base + Long.SIZE); doc++) {
           word |= (passing.get(ordinals[doc]) ? 1L : 0L) << doc;
         }
-        docs.setWord(base, word);
+        docs.setWord(base, lacksOnlyReplaced(word, base, segment, locations) ? -1 : word);
       }
     }
     kept.put(one.test, one);
+    one.test.watch(one.crossed::append);
     number();
     for (Column column : one.test.columns()) {
       List<Kept> tests = byColumn.computeIfAbsent(column, _ -> new ArrayList<>());
@@ -288,6 +291,18 @@ final class FilterCache {
       column.watch((ordinal, before, after) -> noteCrossing(tests, column, ordinal, before, after));
     }
     added++;
+  }
+
+  /** Their bits mean nothing, and a window whose bits are all set takes no memory. */
+  private static boolean lacksOnlyReplaced(
+      long word, int base, SegmentView segment, Column locations) {
+    boolean holds =
+        word != 0 && base + Long.SIZE <= segment.maxDoc() && (~word & segment.docs().word(base)) == 0;
+    for (long lacked = ~word; holds && lacked != 0; lacked &= lacked - 1) {
+      long location = locations.get(segment.ordinals()[base + Long.numberOfTrailingZeros(lacked)]);
+      holds = location == 0 || TermIndex.segmentOf(location) != segment.id();
+    }
+    return holds;
   }
 
   /** Most changes of a counter cross no filter's edge, and then cost no cache miss. */
@@ -307,6 +322,7 @@ final class FilterCache {
 
   private void drop(Kept one) {
     kept.remove(one.test);
+    one.test.watch(_ -> {});
     number();
     for (Column column : one.test.columns()) {
       byColumn.computeIfPresent(

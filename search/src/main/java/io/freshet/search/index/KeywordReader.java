@@ -64,8 +64,7 @@ public final class KeywordReader {
 
   /** The docs of a leaf that have one of {@link #fewValues}; null while they are not kept as bits. */
   public @Nullable DocBits docsOfFew(int place, int leaf) {
-    DocBits[] byLeaf = view.fields.filters().docs(new ColumnTest.AnyBit(keywords.masks(), 1L << place));
-    return byLeaf == null ? null : byLeaf[leaf];
+    return kept(new ColumnTest.AnyBit(keywords.masks(), 1L << place), leaf);
   }
 
   /** The number of one of {@link #fewValues}, by its place among them. */
@@ -86,6 +85,19 @@ public final class KeywordReader {
     keywords.tables().wantsChanges.set(true);
     ChangedItems changed = keywords.changed();
     return changed == null ? null : new Era(List.of(table.identity, changed.identity()), changed);
+  }
+
+  /**
+   * The docs of a leaf that have changed in the era, at least up to this view; null while they are
+   * not kept as bits.
+   */
+  public @Nullable DocBits changedDocs(Era era, int leaf) {
+    return kept(new ColumnTest.Changed(era.changed), leaf);
+  }
+
+  private @Nullable DocBits kept(ColumnTest test, int leaf) {
+    DocBits[] byLeaf = view.fields.filters().docs(test);
+    return byLeaf == null ? null : byLeaf[leaf];
   }
 
   /** Reads the distinct values of the first so many items, for {@link #end} and {@link #number}. */
@@ -273,6 +285,15 @@ public final class KeywordReader {
     synchronized (table) {
       return table.value(number);
     }
+  }
+
+  /** The same for all that were read for so many items, whose cache misses then overlap. */
+  public BytesRef[] values(int items) {
+    BytesRef[] values = new BytesRef[end(items - 1)];
+    synchronized (table) {
+      Arrays.setAll(values, index -> table.value(numbers[index]));
+    }
+    return values;
   }
 
   /** The number of a value. One that has not been read may have none, which gives -1. */

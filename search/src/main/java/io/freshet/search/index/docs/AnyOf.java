@@ -60,6 +60,16 @@ final class AnyOf extends DocSet {
   }
 
   @Override
+  public boolean includes(DocSet other) {
+    for (DocSet set : sets) {
+      if (set.includes(other)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public boolean isListed() {
     return sets.getLast().isListed();
   }

@@ -121,15 +121,14 @@ public final class DocBits extends DocSet {
   /** In rising order. */
   public void forEach(IntConsumer each) {
     for (int page = 0; page < pages.length; page++) {
-      if (sizes[page] > 0) {
-        forEachIn(page << WINDOW_BITS, each);
-      }
+      forEachIn(page << WINDOW_BITS, each);
     }
   }
 
   /** The same for the window that starts at a doc. */
   public void forEachIn(int window, IntConsumer each) {
-    for (int base = window; base < window + WINDOW; base += Long.SIZE) {
+    int end = page(pages, window) == EMPTY ? window : window + WINDOW;
+    for (int base = window; base < end; base += Long.SIZE) {
       for (long word = word(base); word != 0; word &= word - 1) {
         each.accept(base + Long.numberOfTrailingZeros(word));
       }

@@ -99,6 +99,12 @@ public abstract class DocSet {
     return 0;
   }
 
+  /** True only if it has all of the other's docs. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean includes(DocSet other) {
+    return other == this;
+  }
+
   /** The sets of which it is the intersection. */
   public List<DocSet> parts() {
     return List.of(this);

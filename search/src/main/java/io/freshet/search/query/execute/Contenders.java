@@ -12,9 +12,6 @@ final class Contenders {
   /** A tie may still win by its id, so every bound leaves this much room for rounding. */
   static final float SLACK = 0.9999f;
 
-  /** While fewer than one in so many get in, what only a hit needs is not read ahead. */
-  private static final int FEW_GET_IN = 5;
-
   private static final int LEAST_WAITING = 96;
   private static final int MOST_PUT_OFF = 8192;
   private static final int USUALLY_TOUCHED = 10;
@@ -29,13 +26,18 @@ final class Contenders {
   private final int enough;
   private final int touchedAtOnce;
   private final List<Contender> waiting = new ArrayList<>();
+
+  // Those that are scored together, and what comes of them.
   private final List<Contender> next = new ArrayList<>();
+  private final float[] scores = new float[MOST_TOUCHED];
+  private final int[] ordinals = new int[MOST_TOUCHED];
+  private final int[] hashes = new int[MOST_TOUCHED];
+  private final List<TopHits.Candidate> hits = new ArrayList<>();
 
   /** Those of the first {@link #ordered} that have not been scored, by their places. */
   private final LongHeap bestFirst = new LongHeap(MOST_TOUCHED);
 
   private int ordered;
-  private boolean manyGetIn = true;
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -55,7 +57,10 @@ final class Contenders {
   void add(ScoreCollector from, int doc, float boost, float bound) {
     if (bound > top.bestScore()) {
       // No bar can rule it out, and docs are quickest to score in the order that they come in.
-      from.score(doc, boost, top);
+      next.add(new Contender(from, doc, boost, bound));
+      if (next.size() == MOST_TOUCHED) {
+        scoreNext();
+      }
     } else {
       waiting.add(new Contender(from, doc, boost, bound));
     }
@@ -84,6 +89,7 @@ final class Contenders {
 
   /** Scores a few, and says whether others may still get in. */
   private boolean scoreBest() {
+    scoreNext();
     if (waiting.isEmpty()) {
       return false;
     }
@@ -92,19 +98,15 @@ final class Contenders {
       long bound = Float.floatToRawIntBits(waiting.get(ordered).bound);
       bestFirst.push(~(bound << Integer.SIZE | ordered));
     }
-    next.clear();
     while (next.size() < touchedAtOnce
         && bestFirst.size() > 0
         && waiting.get((int) ~bestFirst.top()).bound >= bar()) {
       next.add(waiting.get((int) ~bestFirst.pop()));
     }
     touch();
-    int gotIn = 0;
-    for (Contender one : next) {
-      gotIn += one.bound >= bar() && one.from.score(one.doc, one.boost, top) ? 1 : 0;
-    }
-    manyGetIn = FEW_GET_IN * gotIn >= next.size();
-    if (next.size() < touchedAtOnce) {
+    boolean areTheLast = next.size() < touchedAtOnce;
+    scoreNext();
+    if (areTheLast) {
       waiting.clear();
       bestFirst.clear();
       ordered = 0;
@@ -112,14 +114,41 @@ final class Contenders {
     return !waiting.isEmpty();
   }
 
+  /** Each step is a loop of its own, so that its cache misses overlap. */
+  private void scoreNext() {
+    int count = 0;
+    for (int i = 0; i < next.size(); i++) {
+      Contender one = next.get(i);
+      float score = one.from.score(one.doc, one.boost);
+      if (score >= Math.max(0, top.worstScore()) && !(score > top.bestScore())) {
+        scores[count] = score;
+        next.set(count++, one);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      ordinals[i] = next.get(i).from.segment.ordinal(next.get(i).doc);
+    }
+    for (int i = 0; i < count; i++) {
+      hashes[i] = (int) next.get(i).from.segment.view().hashes().get(ordinals[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      long lead = TopHits.leadOf(scores[i], hashes[i]);
+      if (top.admitsExactly(lead)) {
+        Segment segment = next.get(i).from.segment;
+        hits.add(TopHits.scored(lead, scores[i], segment.shard(), segment.view(), ordinals[i]));
+      }
+    }
+    top.offerAll(hits);
+    hits.clear();
+    next.clear();
+  }
+
   /** Reads ahead, so that their cache misses overlap. */
   private void touch() {
     long sum = 0;
     for (int reads = 1; reads <= 2; reads++) {
       for (Contender one : next) {
-        sum +=
-            one.from.touch(one.doc, reads)
-                + (reads == 1 && manyGetIn ? one.from.hashOf(one.doc) : 0);
+        sum += one.from.touch(one.doc, reads);
       }
     }
     touched = sum;

@@ -46,7 +46,8 @@ final class HitRanking {
     int all = words.wanted.size();
     if (search.getWords().getBest()) {
       Condition every = segment -> words.in(segment).withEveryWord();
-      Condition notEvery = segment -> DocSets.not(every.in(segment));
+      // A ranking by words tests that itself, and only for the few docs that pass every bound.
+      Condition notEvery = segment -> isByWords() ? DocSets.EVERY : DocSets.not(every.in(segment));
       float lead = (float) (words.unreachableScore() * boosts.ceiling());
       stages.add(stage -> hits(stage, conditions.unpinned(every), new Met(all, all), lead));
       stages.add(stage -> hits(stage, conditions.unpinned(conditions::wanted, notEvery), new Met(words.least, all - 1), 0));
@@ -54,6 +55,10 @@ final class HitRanking {
       stages.add(stage -> hits(stage, conditions.unpinned(conditions::wanted), new Met(words.least, all), 0));
     }
     return Stages.rank(search, stages);
+  }
+
+  private boolean isByWords() {
+    return hasWords && search.getSortCount() == 0;
   }
 
   /** Their place in the request is their key. They are not scored. */
@@ -123,7 +128,7 @@ final class HitRanking {
   private TopHits rank(Search stage, Matcher matcher, Met met) throws IOException {
     Supplier<TopHits> rankings = () -> newRanking(stage);
     TopHits top = rankings.get();
-    if (hasWords && search.getSortCount() == 0) {
+    if (isByWords()) {
       new WordRanking(shards, words, matcher, met, boosts, new Contenders(top, stage.getDepth())).run();
       return top;
     }

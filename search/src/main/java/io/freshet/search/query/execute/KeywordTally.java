@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
@@ -26,7 +27,15 @@ final class KeywordTally implements Counts.Tally {
   /** With fewer matches, reading each one's keywords costs less than passing over all. */
   private static final int MOST_ITEMS_PER_MATCH_IN_A_PASS = 32;
 
+  /** Where more of a window's docs match, the others are fewer to count. */
+  private static final int MOST_MATCHES_COUNTED = (int) (0.55 * DocSet.WINDOW);
+
+  /** About the share of counting all docs that their totals spare a search. */
+  private static final double SHARE_SPARED_BY_TOTALS = 0.5;
+
   private record Window(Object era, int base) {}
+
+  private record Totals(List<Object> windows) {}
 
   private final Facet facet;
   private final SegmentCache cache;
@@ -59,31 +68,77 @@ final class KeywordTally implements Counts.Tally {
       KeywordReader.Era era =
           segment.contents().dictionary().identity() == null ? null : keywords.era();
       int[] sizes = docs.sizesByWindow();
+      List<WindowKeywords> crowded = new ArrayList<>();
       for (int window = 0; window < sizes.length; window++) {
         int base = window * DocSet.WINDOW;
-        if (sizes[window] > 0 && (era == null || !countListed(segment, docs, base, era))) {
+        WindowKeywords listed =
+            era == null || sizes[window] == 0 ? null : listed(segment, base, sizes[window], era);
+        if (listed == null || era == null) {
           docs.forEachIn(base, doc -> matches.set(segment.ordinal(doc)));
+        } else if (sizes[window] > MOST_MATCHES_COUNTED) {
+          crowded.add(listed);
+        } else {
+          listed.add(select(listed, segment, docs, era), counts);
         }
+      }
+      if (era != null && !crowded.isEmpty()) {
+        addCrowded(crowded, segment, docs, era);
       }
     }
 
-    private boolean countListed(Segment segment, DocBits docs, int base, KeywordReader.Era era) {
-      double share =
-          (double) docs.sizesByWindow()[base / DocSet.WINDOW]
-              / Math.min(DocSet.WINDOW, segment.maxDoc() - base);
+    private @Nullable WindowKeywords listed(
+        Segment segment, int base, int matching, KeywordReader.Era era) {
       WindowKeywords listed =
           cache.onceItPays(
               requireNonNull(segment.contents().dictionary().identity()),
               new Window(era.key(), base),
-              share,
-              () -> new WindowKeywords(segment, base, keywords, deadline),
+              (double) matching / Math.min(DocSet.WINDOW, segment.maxDoc() - base),
+              () -> new WindowKeywords(segment, base, keywords, era.changed(), deadline),
               WindowKeywords::bytes);
-      if (listed == null) {
-        return false;
+      makeRoomFor(listed == null ? 0 : listed.numberLimit);
+      return listed;
+    }
+
+    private long[] select(
+        WindowKeywords listed, Segment segment, DocBits docs, KeywordReader.Era era) {
+      long[] window = Batch.ofThisThread().window();
+      DocBits changedDocs = keywords.changedDocs(era, segment.leaf());
+      listed.select(segment, docs, era.changed(), changedDocs, window, matches::set);
+      return window;
+    }
+
+    /** Starts from the totals of these windows, if the same ones are often crowded together. */
+    private void addCrowded(
+        List<WindowKeywords> windows, Segment segment, DocBits docs, KeywordReader.Era era) {
+      int[] totals =
+          counts.length > windows.size() * DocSet.WINDOW
+              ? null
+              : cache.onceItPays(
+                  era.key(),
+                  new Totals(windows.stream().map(window -> window.identity).toList()),
+                  SHARE_SPARED_BY_TOTALS,
+                  () -> totals(windows),
+                  all -> (long) Integer.BYTES * all.length);
+      if (totals == null) {
+        windows.forEach(listed -> listed.add(select(listed, segment, docs, era), counts));
+        return;
       }
-      makeRoomFor(listed.numberLimit);
-      listed.count(segment, docs, era.changed(), counts, matches);
-      return true;
+      int[] sums = counts;
+      for (int number = 0; number < totals.length; number++) {
+        sums[number] += totals[number];
+      }
+      windows.forEach(listed -> listed.subtractOthers(select(listed, segment, docs, era), sums));
+    }
+
+    private int[] totals(List<WindowKeywords> windows) {
+      int[] totals = new int[windows.stream().mapToInt(at -> at.numberLimit).max().orElse(0)];
+      long[] all = new long[DocSet.WINDOW_LONGS];
+      Arrays.fill(all, -1);
+      for (WindowKeywords listed : windows) {
+        deadline.check();
+        listed.add(all, totals);
+      }
+      return totals;
     }
 
     private void makeRoomFor(int numberLimit) {

@@ -175,7 +175,7 @@ final class Matcher {
       throws IOException {
     Delivery delivery = new Delivery(docs.costly, collector);
     List<DocSet> sets = new ArrayList<>(docs.listed);
-    sets.remove(implied);
+    sets.removeIf(set -> set.includes(implied));
     sets.sort(Comparator.comparingDouble(set -> orderOfAsking(set, docs.density(set))));
     int strays =
         (int)

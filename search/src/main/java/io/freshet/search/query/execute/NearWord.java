@@ -58,7 +58,18 @@ final class NearWord {
     return signature;
   }
 
-  boolean mayAccept(long other) {
+  /** The first place in [from, to) whose signature it may accept, or else {@code to}. */
+  int next(long[] signatures, int from, int to) {
+    long own = signature & ~((long) LONGEST << LETTER_BITS);
+    for (int at = from; at < to; at++) {
+      if (Long.bitCount(own & ~signatures[at]) <= 3 * edits && mayAccept(signatures[at])) {
+        return at;
+      }
+    }
+    return to;
+  }
+
+  private boolean mayAccept(long other) {
     return editsExplain(signature & ~other)
         && lengthOf(signature) - lengthOf(other) <= edits
         && (prefix

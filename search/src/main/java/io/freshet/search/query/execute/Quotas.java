@@ -1,5 +1,9 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.collect.Lists;
+import java.util.Comparator;
+import java.util.Arrays;
+import java.util.function.Function;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
@@ -24,7 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class Quotas {
   private final Collapse collapse;
   private final ShardSet shards;
-  private final Map<Integer, IntFunction<List<ByteString>>> readers = new HashMap<>();
+  private final Map<Integer, Function<int[], List<List<ByteString>>>> readers = new HashMap<>();
+
+  /** Those of the hits that are being offered. */
+  private final IdentityHashMap<TopHits.Candidate, List<ByteString>> ahead = new IdentityHashMap<>();
+
   private final IdentityHashMap<TopHits.Candidate, ByteString> known = new IdentityHashMap<>();
   private final Multiset<ByteString> spent = HashMultiset.create();
 
@@ -48,11 +56,34 @@ final class Quotas {
   }
 
   private @Nullable ByteString read(TopHits.Candidate hit) {
-    List<ByteString> values =
-        readers.computeIfAbsent(hit.shard(), _ -> readerOf(hit.view())).apply(hit.ordinal());
+    List<ByteString> values = ahead.get(hit);
+    values = values == null ? read(List.of(hit)).getFirst() : values;
     return values.isEmpty()
         ? null
         : Collections.min(values, ByteString.unsignedLexicographicalComparator());
+  }
+
+  /** Reads the values of hits that may be asked for next, so that their cache misses overlap. */
+  void readAhead(List<TopHits.Candidate> hits) {
+    ahead.clear();
+    List<TopHits.Candidate> byShard = new ArrayList<>(hits);
+    byShard.sort(Comparator.comparingInt(TopHits.Candidate::shard));
+    for (int from = 0, to = 0; from < hits.size(); from = to) {
+      while (to < hits.size() && byShard.get(to).shard() == byShard.get(from).shard()) {
+        to++;
+      }
+      List<List<ByteString>> values = read(byShard.subList(from, to));
+      for (int i = from; i < to; i++) {
+        ahead.put(byShard.get(i), values.get(i - from));
+      }
+    }
+  }
+
+  private List<List<ByteString>> read(List<TopHits.Candidate> ofOneShard) {
+    TopHits.Candidate first = ofOneShard.getFirst();
+    int[] ordinals = new int[ofOneShard.size()];
+    Arrays.setAll(ordinals, i -> ofOneShard.get(i).ordinal());
+    return readers.computeIfAbsent(first.shard(), _ -> readerOf(first.view())).apply(ordinals);
   }
 
   int left(ByteString value) {
@@ -64,35 +95,47 @@ final class Quotas {
     spent.add(value);
   }
 
-  private IntFunction<List<ByteString>> readerOf(SearchView view) {
+  private Function<int[], List<List<ByteString>>> readerOf(SearchView view) {
     FieldRef field = Segment.ref(collapse.getField());
     if (!collapse.getIsKeyword()) {
       Numbers numbers = view.numbers(field);
-      return ordinal ->
+      return oneByOne(ordinal ->
           numbers.isValue(ordinal, numbers.get(ordinal))
               ? List.of(ByteString.copyFrom(Longs.toByteArray(numbers.get(ordinal))))
-              : List.of();
+              : List.of());
     }
     KeywordReader table = shards.mayUseTable(view, field) ? view.keywords(field) : null;
     if (table != null) {
-      return ordinal -> read(table, ordinal);
+      return ordinals -> read(table, ordinals);
     }
     StoredKeywords stored = view.storedKeywords(field);
-    return ordinal -> {
+    return oneByOne(ordinal -> {
       shards.deadline().check();
       return stored == null
           ? List.of()
-          : stored.valuesOf(ordinal).stream().map(ByteString::copyFromUtf8).toList();
-    };
+          : stored.valuesOf(ordinal).stream()
+              .map(ByteString::copyFromUtf8)
+              .min(ByteString.unsignedLexicographicalComparator())
+              .stream()
+              .toList();
+    });
   }
 
-  private static List<ByteString> read(KeywordReader table, int ordinal) {
-    table.read(new int[] {ordinal}, 1);
-    List<ByteString> values = new ArrayList<>(1);
-    for (int index = 0; index < table.end(0); index++) {
-      BytesRef value = table.value(table.number(index));
-      values.add(ByteString.copyFrom(value.bytes, value.offset, value.length));
+  private static Function<int[], List<List<ByteString>>> oneByOne(
+      IntFunction<List<ByteString>> values) {
+    return ordinals -> Arrays.stream(ordinals).mapToObj(values).toList();
+  }
+
+  private static List<List<ByteString>> read(KeywordReader table, int[] ordinals) {
+    table.read(ordinals, ordinals.length);
+    List<ByteString> all =
+        Lists.transform(
+            Arrays.asList(table.values(ordinals.length)),
+            value -> ByteString.copyFrom(value.bytes, value.offset, value.length));
+    List<List<ByteString>> byItem = new ArrayList<>(ordinals.length);
+    for (int i = 0; i < ordinals.length; i++) {
+      byItem.add(all.subList(i == 0 ? 0 : table.end(i - 1), table.end(i)));
     }
-    return values;
+    return byItem;
   }
 }

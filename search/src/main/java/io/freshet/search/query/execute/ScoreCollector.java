@@ -13,14 +13,14 @@ import java.util.List;
  */
 @SuppressWarnings("ReferenceEquality")
 final class ScoreCollector implements MatchCollector {
-  private final Segment segment;
+  final Segment segment;
   private final SegmentWords words;
   private final Contenders contenders;
   private final Boosts boosts;
   private final Lifts lifts;
   private final Batch batch = Batch.ofThisThread();
   private final WordBounds bounds;
-  private DocSet required = DocSets.EVERY;
+  private DocSet required;
   private final boolean takesWholeFields;
   private final float head;
 
@@ -40,6 +40,7 @@ final class ScoreCollector implements MatchCollector {
     this.bounds = bounds;
     this.takesWholeFields = takesWholeFields;
     this.head = takesWholeFields ? words.highestWholeFieldScore() : 0;
+    required = words.meetingAtMost(bounds.met.most());
   }
 
   /** What words must score, beside a whole field, for the highest boost to carry a doc in. */
@@ -102,20 +103,9 @@ final class ScoreCollector implements MatchCollector {
     return words.touch(doc, reads);
   }
 
-  int hashOf(int doc) {
-    return (int) segment.view().hashes().get(segment.ordinal(doc));
-  }
-
-  /** Says whether it scored enough to be offered. */
-  boolean score(int doc, float boost, TopHits top) {
+  /** Below any score if the doc is another collector's. */
+  float score(int doc, float boost) {
     double whole = words.wholeFieldScore(doc);
-    if (whole > 0 == takesWholeFields) {
-      float score = (float) words.score(doc, whole) * boost;
-      if (score >= top.worstScore() && !(score > top.bestScore())) {
-        top.offerScored(score, hashOf(doc), segment.shard(), segment.view(), segment.ordinal(doc));
-        return true;
-      }
-    }
-    return false;
+    return whole > 0 == takesWholeFields ? (float) words.score(doc, whole) * boost : -1;
   }
 }

@@ -79,6 +79,13 @@ final class SegmentWords {
     return DocSets.all(clauses);
   }
 
+  /**
+   * @param most all of the clauses, or all but one
+   */
+  DocSet meetingAtMost(int most) {
+    return most < query.wanted.size() ? DocSets.not(withEveryWord()) : DocSets.EVERY;
+  }
+
   DocSet unwanted() {
     return withAnyOf(query.unwanted);
   }

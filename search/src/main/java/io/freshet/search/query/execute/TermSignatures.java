@@ -45,8 +45,8 @@ final class TermSignatures {
       size = sizes[bucket];
     }
     BytesRefBuilder term = new BytesRefBuilder();
-    for (int i = 0; i < size; i++) {
-      if (word.mayAccept(own[i]) && ownMarks[i] < list.end()) {
+    for (int i = word.next(own, 0, size); i < size; i = word.next(own, i + 1, size)) {
+      if (ownMarks[i] < list.end()) {
         list.read(ownMarks[i], term);
         each.accept(term.get());
       }

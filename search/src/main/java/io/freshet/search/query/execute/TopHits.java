@@ -180,8 +180,21 @@ final class TopHits {
 
   /** Offers a hit of a ranking by score. */
   void offerScored(float score, int idHash, int shard, SearchView view, int ordinal) {
-    long lead = leadOf(score, idHash);
-    offer(new Candidate(lead, Longs.toByteArray(lead), score, shard, view, ordinal));
+    offer(scored(leadOf(score, idHash), score, shard, view, ordinal));
+  }
+
+  static Candidate scored(long lead, float score, int shard, SearchView view, int ordinal) {
+    return new Candidate(lead, Longs.toByteArray(lead), score, shard, view, ordinal);
+  }
+
+  /** As {@link #offer} for each, but what collapses them is read for all at once. */
+  void offerAll(List<Candidate> hits) {
+    if (quotas != null) {
+      quotas.readAhead(hits);
+    }
+    for (int i = 0; i < hits.size(); i++) {
+      offer(hits.get(i));
+    }
   }
 
   /** Higher scores first, then lower hashes. */

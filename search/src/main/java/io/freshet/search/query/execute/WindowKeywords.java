@@ -1,5 +1,8 @@
 package io.freshet.search.query.execute;
 
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import static io.freshet.search.index.docs.DocSet.WINDOW_LONGS;
 import static io.freshet.search.index.docs.DocSet.WINDOW;
 import static io.freshet.search.query.execute.MatchCollector.BATCH;
 
@@ -28,8 +31,20 @@ final class WindowKeywords {
 
   private static final int GATHERED_BYTES = 4096;
 
-  /** Where each doc's numbers start, and then where the last one's end. */
-  private final int[] starts;
+  /** A doc with more is not listed, so that a char can count the bytes of 64 docs. */
+  private static final int MOST_KEYWORDS = 255;
+
+  /** Names it in a cache, without keeping it. */
+  final Object identity = new Object();
+
+  /** For each 64 docs, where their numbers start. */
+  private final int[] blockStarts = new int[WINDOW_LONGS];
+
+  /** The low bits of where each doc's numbers start, and then of where the last one's end. */
+  private final char[] starts = new char[WINDOW + 1];
+
+  /** The docs that are listed as if they had no keywords. */
+  private final long[] unlisted = new long[WINDOW_LONGS];
 
   private final byte[] numbers;
   private final int width;
@@ -38,10 +53,11 @@ final class WindowKeywords {
   /** Every number is below this. */
   final int numberLimit;
 
-  WindowKeywords(Segment segment, int base, KeywordReader keywords, Deadline deadline) {
+  WindowKeywords(
+      Segment segment, int base, KeywordReader keywords, ChangedItems changed, Deadline deadline) {
     this.base = base;
     int docs = Math.min(WINDOW, segment.maxDoc() - base);
-    starts = new int[docs + 1];
+    int[] sizes = new int[WINDOW];
     IntsRefBuilder all = new IntsRefBuilder();
     int[] ordinals = new int[BATCH];
     for (int first = 0; first < docs; first += BATCH) {
@@ -49,11 +65,16 @@ final class WindowKeywords {
       int count = Math.min(BATCH, docs - first);
       System.arraycopy(segment.contents().ordinals(), base + first, ordinals, 0, count);
       keywords.read(ordinals, count);
-      for (int i = 0; i < count; i++) {
-        starts[first + i + 1] = all.length() + keywords.end(i);
-      }
-      for (int i = 0; i < keywords.end(count - 1); i++) {
-        all.append(keywords.number(i));
+      for (int i = 0, from = 0; i < count; from = keywords.end(i++)) {
+        int doc = first + i;
+        if (changed.has(ordinals[i]) || keywords.end(i) - from > MOST_KEYWORDS) {
+          unlisted[doc / Long.SIZE] |= 1L << doc;
+          continue;
+        }
+        sizes[doc] = keywords.end(i) - from;
+        for (int index = from; index < keywords.end(i); index++) {
+          all.append(keywords.number(index));
+        }
       }
     }
     numberLimit = Arrays.stream(all.ints(), 0, all.length()).max().orElse(-1) + 1;
@@ -62,8 +83,12 @@ final class WindowKeywords {
     for (int i = 0; i < all.length(); i++) {
       INT.set(numbers, width * i, all.intAt(i));
     }
-    for (int doc = 0; doc <= docs; doc++) {
-      starts[doc] *= width;
+    for (int doc = 0, start = 0; doc < WINDOW; doc++) {
+      if (doc % Long.SIZE == 0) {
+        blockStarts[doc / Long.SIZE] = start;
+      }
+      start += width * sizes[doc];
+      starts[doc + 1] = (char) start;
     }
   }
 
@@ -72,50 +97,87 @@ final class WindowKeywords {
   }
 
   long bytes() {
-    return (long) Integer.BYTES * starts.length + numbers.length;
+    return (long) Character.BYTES * WINDOW + (Integer.BYTES + Long.BYTES) * WINDOW_LONGS + numbers.length;
   }
 
   /**
-   * Counts the keywords of the matches in its window.
+   * Gives the bits of those matches in its window for which it holds.
    *
-   * @param uncounted gets the ordinals of those that have changed
+   * @param changedDocs null if each item must be asked for
+   * @param uncounted gets the ordinals of the others
    */
-  void count(
-      Segment segment, DocBits matches, ChangedItems changed, int[] counts, BitSet uncounted) {
-    int[] ordinals = segment.contents().ordinals();
-    byte[] gathered = new byte[GATHERED_BYTES];
-    int used = 0;
-    for (int first = 0; first < starts.length - 1; first += Long.SIZE) {
-      for (long word = matches.word(base + first); word != 0; word &= word - 1) {
-        int doc = first + Long.numberOfTrailingZeros(word);
-        int start = starts[doc];
-        int length = starts[doc + 1] - start;
-        if (changed.has(ordinals[base + doc])) {
-          uncounted.set(ordinals[base + doc]);
-        } else if (length > STRIDE) {
-          add(numbers, start, start + length, counts);
-        } else {
-          LONG.set(gathered, used, (long) LONG.get(numbers, start));
-          LONG.set(gathered, used + Long.BYTES, (long) LONG.get(numbers, start + Long.BYTES));
-          used += length;
+  void select(
+      Segment segment,
+      DocBits matches,
+      ChangedItems changed,
+      @Nullable DocBits changedDocs,
+      long[] window,
+      IntConsumer uncounted) {
+    for (int block = 0; block < WINDOW_LONGS; block++) {
+      int first = base + block * Long.SIZE;
+      long word = matches.word(first);
+      long doubtful =
+          word == 0 || changedDocs == null ? word : word & (unlisted[block] | changedDocs.word(first));
+      for (; doubtful != 0; doubtful &= doubtful - 1) {
+        int ordinal = segment.ordinal(first + Long.numberOfTrailingZeros(doubtful));
+        if (changed.has(ordinal) || (unlisted[block] & Long.lowestOneBit(doubtful)) != 0) {
+          word ^= Long.lowestOneBit(doubtful);
+          uncounted.accept(ordinal);
         }
       }
+      window[block] = word;
+    }
+  }
+
+  /** Counts the keywords of some of its docs. */
+  void add(long[] window, int[] counts) {
+    count(window, 0, 1, counts);
+  }
+
+  /** Takes the keywords of all its other docs off the counts. */
+  void subtractOthers(long[] window, int[] counts) {
+    count(window, -1, -1, counts);
+  }
+
+  private void count(long[] window, long flip, int step, int[] counts) {
+    byte[] gathered = new byte[GATHERED_BYTES];
+    int used = 0;
+    for (int block = 0; block < WINDOW_LONGS; block++) {
+      used = gather(block, window[block] ^ flip, gathered, used, step, counts);
       if (used > GATHERED_BYTES - Long.SIZE * STRIDE) {
-        add(gathered, 0, used, counts);
+        add(gathered, 0, used, step, counts);
         used = 0;
       }
     }
-    add(gathered, 0, used, counts);
+    add(gathered, 0, used, step, counts);
   }
 
-  private void add(byte[] some, int from, int to, int[] counts) {
+  /** Appends the short lists of some of 64 docs, and returns where they end. It counts the others. */
+  private int gather(int block, long docs, byte[] gathered, int from, int step, int[] counts) {
+    int used = from;
+    for (long word = docs; word != 0; word &= word - 1) {
+      int doc = block * Long.SIZE + Long.numberOfTrailingZeros(word);
+      int start = blockStarts[block] + (char) (starts[doc] - blockStarts[block]);
+      int length = (char) (starts[doc + 1] - starts[doc]);
+      if (length > STRIDE) {
+        add(numbers, start, start + length, step, counts);
+      } else {
+        LONG.set(gathered, used, (long) LONG.get(numbers, start));
+        LONG.set(gathered, used + Long.BYTES, (long) LONG.get(numbers, start + Long.BYTES));
+        used += length;
+      }
+    }
+    return used;
+  }
+
+  private void add(byte[] some, int from, int to, int step, int[] counts) {
     if (width == Character.BYTES) {
       for (int at = from; at < to; at += Character.BYTES) {
-        counts[(char) CHAR.get(some, at)]++;
+        counts[(char) CHAR.get(some, at)] += step;
       }
     } else {
       for (int at = from; at < to; at += Integer.BYTES) {
-        counts[(int) INT.get(some, at)]++;
+        counts[(int) INT.get(some, at)] += step;
       }
     }
   }

@@ -137,7 +137,7 @@ final class WordBounds {
 
   private final List<Word> words = new ArrayList<>();
   private final boolean sharesCount;
-  private final Met met;
+  final Met met;
   private final int maxDoc;
 
   /**
