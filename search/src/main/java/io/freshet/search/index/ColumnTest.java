@@ -1,9 +1,9 @@
 package io.freshet.search.index;
 
-import java.util.function.IntConsumer;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /** A condition on an item that depends only on some columns. Equal ones accept the same items. */

@@ -297,7 +297,9 @@ final class FilterCache {
   private static boolean lacksOnlyReplaced(
       long word, int base, SegmentView segment, Column locations) {
     boolean holds =
-        word != 0 && base + Long.SIZE <= segment.maxDoc() && (~word & segment.docs().word(base)) == 0;
+        word != 0
+            && base + Long.SIZE <= segment.maxDoc()
+            && (~word & segment.docs().word(base)) == 0;
     for (long lacked = ~word; holds && lacked != 0; lacked &= lacked - 1) {
       long location = locations.get(segment.ordinals()[base + Long.numberOfTrailingZeros(lacked)]);
       holds = location == 0 || TermIndex.segmentOf(location) != segment.id();

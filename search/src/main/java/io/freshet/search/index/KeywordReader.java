@@ -1,11 +1,11 @@
 package io.freshet.search.index;
 
-import io.freshet.search.index.docs.DocBits;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
@@ -62,7 +62,9 @@ public final class KeywordReader {
     return lists.length == 0 ? keywords.common().size() : 0;
   }
 
-  /** The docs of a leaf that have one of {@link #fewValues}; null while they are not kept as bits. */
+  /**
+   * The docs of a leaf that have one of {@link #fewValues}; null while they are not kept as bits.
+   */
   public @Nullable DocBits docsOfFew(int place, int leaf) {
     return kept(new ColumnTest.AnyBit(keywords.masks(), 1L << place), leaf);
   }

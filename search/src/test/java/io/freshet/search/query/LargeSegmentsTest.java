@@ -131,8 +131,40 @@ class LargeSegmentsTest {
 
   @Test
   void searchesGiveTheBestHitsAtEveryCut() {
-    for (int i = 0; i < 14 * EFFORT; i++) {
-      JsonNode request = request(i);
+    checkWhileItemsChange(IntStream.range(0, 14 * EFFORT).mapToObj(LargeSegmentsTest::request));
+  }
+
+  /** The sets that bound a boost become bits once a few searches have used them. */
+  @Test
+  void steepBoostsGiveTheBestHitsAtEveryCut() {
+    List<JsonNode> requests =
+        IntStream.range(0, 12 * EFFORT).mapToObj(LargeSegmentsTest::steeplyBoosted).toList();
+    for (int round = 0; round < 4; round++) {
+      requests.forEach(request -> cluster.search(cluster.gateway(), request));
+      cluster.tidy();
+    }
+    checkWhileItemsChange(requests.stream());
+  }
+
+  private static JsonNode steeplyBoosted(int number) {
+    return TestCluster.json(
+        """
+        {'q':'%s','match':'%s','limit':60,'count':true,'fields':[],
+         'filter':{'catalog.category':'%s'},
+         'boost':{'counts.views':{'weight':1,'min':700000,'max':1000000},
+                  'counts.quality':{'weight':%s,'min':0.95,'half':0.99}},
+         'boost_when':[{'filter':{'counts.quality':{'lte':0.1}},'factor':%s}]}
+        """
+            .formatted(
+                words(1 + number % 3),
+                number % 4 == 3 ? "any" : "best",
+                category(),
+                number % 2 == 0 ? 1 : 0.1,
+                number % 5 == 4 ? 0.5 : 1.5));
+  }
+
+  private static void checkWhileItemsChange(Stream<JsonNode> requests) {
+    for (JsonNode request : (Iterable<JsonNode>) requests::iterator) {
       BruteForce meaning = new BruteForce(request);
       Map<ItemId, ItemRecord> matches =
           cluster.records.values().stream()
@@ -247,7 +279,7 @@ class LargeSegmentsTest {
     assertThat(reply.get("total").asInt()).as("%s", request).isEqualTo(matches.size());
     assertThat(hits)
         .as("%s", request)
-        .hasSize(Math.min(6, matches.size()))
+        .hasSize(Math.min(request.get("limit").asInt(), matches.size()))
         .doesNotContainNull()
         .doesNotHaveDuplicates();
     if (request.has("sort")) {

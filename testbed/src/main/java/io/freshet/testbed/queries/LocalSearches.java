@@ -38,7 +38,7 @@ public final class LocalSearches {
   /** Parses and ranks, and reads the hits' records. The first search counts the words too. */
   public List<RankedItem> run(JsonNode body, SortedMap<Integer, IndexView> views)
       throws IOException {
-    SearchRequest request = RequestParser.parse(body, configuration);
+    SearchRequest request = parse(body);
     Deadline deadline = deadline();
     Search search = scored(request.search(), views);
     QueryReply.Builder reply = answer(search, views);
@@ -55,7 +55,11 @@ public final class LocalSearches {
   /** What a gateway would first ask of a node that has this share of the items. */
   Search callFor(JsonNode body, double share, SortedMap<Integer, IndexView> views)
       throws IOException {
-    return Shares.narrow(scored(RequestParser.parse(body, configuration).search(), views), share);
+    return Shares.narrow(scored(parse(body).search(), views), share);
+  }
+
+  private SearchRequest parse(JsonNode body) {
+    return RequestParser.parse(body, configuration, System.currentTimeMillis());
   }
 
   private Search scored(Search search, SortedMap<Integer, IndexView> views) throws IOException {

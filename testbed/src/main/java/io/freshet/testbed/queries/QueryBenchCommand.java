@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -32,6 +33,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class QueryBenchCommand implements Subcommand {
   /** A replica on a busy fleet opens 25 views a second. */
   private static final Duration VIEW_LIFE = Duration.ofMillis(40);
+
+  private static final Duration TURN = Duration.ofSeconds(1);
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -198,13 +201,11 @@ public final class QueryBenchCommand implements Subcommand {
     for (Map.Entry<String, Supplier<ObjectNode>> kind : kinds.entrySet()) {
       first.put(kind.getKey(), query.run(kind.getValue().get()));
     }
-    for (Supplier<ObjectNode> kind : kinds.values()) {
-      time(kind, newView, query);
-    }
+    takeTurns(kinds, newView, query);
     System.out.printf(
         "%-20s %8s %8s %8s %8s %8s %8s%n", unit, "mean", "p50", "p99", "p99.9", "first", "queries");
-    for (Map.Entry<String, Supplier<ObjectNode>> kind : kinds.entrySet()) {
-      Histogram micros = time(kind.getValue(), newView, query);
+    for (Map.Entry<String, Histogram> kind : takeTurns(kinds, newView, query).entrySet()) {
+      Histogram micros = kind.getValue();
       System.out.printf(
           "%-20s %8.0f %8d %8d %8d %8d %8d%n",
           kind.getKey(),
@@ -217,10 +218,24 @@ public final class QueryBenchCommand implements Subcommand {
     }
   }
 
-  private Histogram time(Supplier<ObjectNode> kind, Runnable newView, Timed query)
+  /** Each kind has many short turns, so that all meet the same changes of the machine's speed. */
+  private Map<String, Histogram> takeTurns(
+      Map<String, Supplier<ObjectNode>> kinds, Runnable newView, Timed query) throws IOException {
+    Map<String, Histogram> micros = new LinkedHashMap<>();
+    for (long left = (long) (seconds * 1e9); left > 0; left -= TURN.toNanos()) {
+      for (Map.Entry<String, Supplier<ObjectNode>> kind : kinds.entrySet()) {
+        micros
+            .computeIfAbsent(kind.getKey(), _ -> new Histogram(3))
+            .add(time(kind.getValue(), Math.min(left, TURN.toNanos()), newView, query));
+      }
+    }
+    return micros;
+  }
+
+  private Histogram time(Supplier<ObjectNode> kind, long nanos, Runnable newView, Timed query)
       throws IOException {
     Histogram micros = new Histogram(3);
-    for (long end = System.nanoTime() + (long) (seconds * 1e9); System.nanoTime() < end; ) {
+    for (long end = System.nanoTime() + nanos; System.nanoTime() < end; ) {
       newView.run();
       long stale = System.nanoTime() + VIEW_LIFE.toNanos();
       long due = Math.ceilDiv(rate * VIEW_LIFE.toMillis(), 1000);

@@ -70,6 +70,11 @@ final class AnyOf extends DocSet {
   }
 
   @Override
+  public DocSet forWalking() {
+    return DocSets.any(Lists.transform(sets, DocSet::forWalking));
+  }
+
+  @Override
   public boolean isListed() {
     return sets.getLast().isListed();
   }

@@ -84,10 +84,10 @@ public final class DocBits extends DocSet {
     return page != EMPTY;
   }
 
-  /** How many of a window's docs it has. */
-  public int countAmong(long[] window, int base) {
+  /** How many of a window's docs it has, which are so many. */
+  public int countAmong(long[] window, int base, int docs) {
     long[] page = page(pages, base);
-    return page == EMPTY ? 0 : countShared(window, page);
+    return page == EMPTY ? 0 : page == FULL ? docs : countShared(window, page);
   }
 
   /** How many of the first so many docs it has. They rise. */

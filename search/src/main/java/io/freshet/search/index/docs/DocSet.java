@@ -99,6 +99,11 @@ public abstract class DocSet {
     return 0;
   }
 
+  /** The same set, quickest when one thread asks it for one window after another. */
+  public DocSet forWalking() {
+    return this;
+  }
+
   /** True only if it has all of the other's docs. */
   @SuppressWarnings("ReferenceEquality")
   public boolean includes(DocSet other) {

@@ -122,8 +122,9 @@ final class BitPostings extends Postings {
 
   @Override
   public boolean addTo(long[] window, int base) {
+    long first = bits + base / Byte.SIZE;
     for (int i = 0, length = blocksFrom(base); i < length; i++) {
-      window[i] |= word(base + Long.SIZE * i);
+      window[i] |= file.get(LONG, first + (long) Long.BYTES * i);
     }
     return true;
   }

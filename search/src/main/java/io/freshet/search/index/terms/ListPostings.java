@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import io.freshet.search.index.docs.DocSet;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.IntsRef;
@@ -103,6 +104,11 @@ public abstract sealed class ListPostings extends Postings permits HeapPostings,
       bounds[own] += scale * (highest - before);
       block = own;
     }
+  }
+
+  @Override
+  public final DocSet forWalking() {
+    return new ListWalk(this);
   }
 
   @Override

@@ -18,6 +18,7 @@ record Batch(
     float[] clauseBounds,
     float[] sharesOfWords,
     long[] window,
+    long[] lifted,
     long[] scratch) {
   private static final ThreadLocal<Batch> OWN = ThreadLocal.withInitial(Batch::new);
 
@@ -32,6 +33,7 @@ record Batch(
         new float[MatchCollector.BATCH],
         new float[MatchCollector.BATCH],
         new float[MatchCollector.BATCH],
+        new long[DocSet.WINDOW_LONGS],
         new long[DocSet.WINDOW_LONGS],
         new long[DocSet.WINDOW_LONGS]);
   }

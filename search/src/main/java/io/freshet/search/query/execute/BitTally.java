@@ -6,8 +6,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts a facet of few buckets in one segment, by the bit sets that filters for those buckets have.
- * It reads no column and keeps no match.
+ * Counts a facet of few buckets in one segment, by the bit sets that filters for those buckets
+ * have. It reads no column and keeps no match.
  */
 final class BitTally {
   /** Each takes one of a shard's bit sets. */
@@ -46,9 +46,9 @@ final class BitTally {
     }
   }
 
-  void count(long[] window, int base) {
+  void count(long[] window, int base, int docs) {
     for (int bucket = 0; bucket < buckets.length; bucket++) {
-      counts[bucket] += buckets[bucket].countAmong(window, base);
+      counts[bucket] += buckets[bucket].countAmong(window, base, docs);
     }
   }
 }

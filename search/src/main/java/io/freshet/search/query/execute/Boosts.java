@@ -1,8 +1,8 @@
 package io.freshet.search.query.execute;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.docs.DocSet;
@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The factor by which an item's own values change its score. It has a ceiling, so a hit whose words
@@ -27,7 +28,8 @@ final class Boosts {
   /** No double is stored as this, and as a long it lies below any {@code min} that is accepted. */
   private static final long ABSENT = Long.MIN_VALUE;
 
-  private static final int ITEMS_PER_LEADING_ONE = 8;
+  /** One item in so many leads by a field. */
+  private static final int[] RARITIES = {32, 4};
 
   /** Where the other items reach further, the leading ones are not worth a bit set. */
   private static final float MOST_REACH_OF_THE_OTHERS = 0.85f;
@@ -55,8 +57,8 @@ final class Boosts {
   /** The items that meet these conditions, none of which has a factor above the ceiling. */
   record Band(List<Condition> conditions, float ceiling) {}
 
-  /** The items beyond an {@link Edge} of a boost's field, and the reach of all others. */
-  private record Leading(Condition items, float without) {}
+  /** The items beyond an {@link Edge} of a boost's field, as for a {@link Lifts.Lift}. */
+  private record Leading(Condition items, float without, float beyond) {}
 
   private final ShardSet shards;
   private @Nullable List<Leading> leading;
@@ -118,13 +120,24 @@ final class Boosts {
     return bands;
   }
 
-  /** The ceiling for the items whose value for one of the boosts is at most this. */
-  float ceilingWith(Boost boost, long value) {
-    long best = boost.getDecays() ? Math.min(value, (long) boost.getMin()) : value;
+  /** The ceiling for the items whose value for one of the boosts is not beyond an edge. */
+  float ceilingWith(Boost boost, Edge edge) {
+    long value = edge.value();
+    long peak = boost.getDecays() ? (long) boost.getMin() : Long.MAX_VALUE;
+    long best = edge.highest() ? Math.min(value, peak) : Math.max(value, peak);
     return timesHighest(
         factors,
         (float)
-            (sumOfWeights - boost.getWeight() * (1 - (value == ABSENT ? 0 : share(boost, best)))));
+            (sumOfWeights - boost.getWeight() * (1 - (best == ABSENT ? 0 : share(boost, best)))));
+  }
+
+  /** The items beyond it gain most by one of the boosts. A decay may start before most values. */
+  Edge edgeOf(Boost boost, int rarity, SegmentCache cache) {
+    FieldRef field = Segment.ref(boost.getField());
+    Edge high = Edge.of(field, /* highest= */ true, rarity, shards, cache);
+    Edge low =
+        boost.getDecays() ? Edge.of(field, /* highest= */ false, rarity, shards, cache) : high;
+    return ceilingWith(boost, low) < ceilingWith(boost, high) ? low : high;
   }
 
   float of(SearchView view, int ordinal) {
@@ -160,7 +173,7 @@ final class Boosts {
     }
     // Boosts are added up, so a doc that lacks several loses at least what their product says.
     for (Leading few : leading(cache)) {
-      lifts.add(new Lifts.Lift(few.items.in(segment), few.without));
+      lifts.add(new Lifts.Lift(few.items.in(segment), few.without, few.beyond));
     }
     lifts.removeIf(lift -> !lift.docs().isListed());
     return new Lifts(lifts);
@@ -170,17 +183,23 @@ final class Boosts {
     if (leading == null) {
       leading = new ArrayList<>();
       for (Boost boost : boosts) {
-        Edge edge =
-            Edge.of(
-                Segment.ref(boost.getField()), /* highest= */ true, ITEMS_PER_LEADING_ONE, shards, cache);
-        float without = ceilingWith(boost, edge.value()) / ceiling;
-        if (without <= MOST_REACH_OF_THE_OTHERS) {
-          leading.add(
-              new Leading(FilterConditions.passing(edge.beyond(), shards.deadline()), without));
-        }
+        addLeading(boost, cache, leading);
       }
     }
     return leading;
+  }
+
+  private void addLeading(Boost boost, SegmentCache cache, List<Leading> into) {
+    float before = 1;
+    for (int rarity : RARITIES) {
+      Edge edge = edgeOf(boost, rarity, cache);
+      float reach = ceilingWith(boost, edge) / ceiling;
+      if (reach <= MOST_REACH_OF_THE_OTHERS && reach < before) {
+        Condition items = FilterConditions.passing(edge.beyond(), shards.deadline());
+        into.add(new Leading(items, reach / before, reach));
+        before = reach;
+      }
+    }
   }
 
   private void applyFactors(Segment segment, int[] docs, int count, float[] products) {

@@ -1,21 +1,21 @@
 package io.freshet.search.query.execute;
 
-import org.jspecify.annotations.Nullable;
-import io.freshet.search.index.docs.DocSet;
-import java.util.HashMap;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import com.google.common.collect.Comparators;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.docs.DocBits;
+import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import io.freshet.search.query.wire.QueryReply;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Counts a query's matches and their facets. It is a pass of its own, so ranking still prunes. */
 public final class Counts {
@@ -104,7 +104,9 @@ public final class Counts {
       }
       if (size > 0) {
         total += size;
-        atOnce.forEach(facet -> facet.count(window, base));
+        for (BitTally facet : atOnce) {
+          facet.count(window, base, size);
+        }
         if (keepsMatches()) {
           kept.addWindow(base, window);
         }

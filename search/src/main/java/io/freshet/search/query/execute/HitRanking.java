@@ -1,11 +1,11 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.query.execute.WordBounds.Met;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.query.execute.WordBounds.Met;
 import io.freshet.search.query.request.Forms;
 import io.freshet.search.query.wire.Explanation;
 import io.freshet.search.query.wire.RankedItem;
@@ -50,9 +50,15 @@ final class HitRanking {
       Condition notEvery = segment -> isByWords() ? DocSets.EVERY : DocSets.not(every.in(segment));
       float lead = (float) (words.unreachableScore() * boosts.ceiling());
       stages.add(stage -> hits(stage, conditions.unpinned(every), new Met(all, all), lead));
-      stages.add(stage -> hits(stage, conditions.unpinned(conditions::wanted, notEvery), new Met(words.least, all - 1), 0));
+      stages.add(stage ->
+          hits(
+              stage,
+              conditions.unpinned(conditions::wanted, notEvery),
+              new Met(words.least, all - 1),
+              0));
     } else {
-      stages.add(stage -> hits(stage, conditions.unpinned(conditions::wanted), new Met(words.least, all), 0));
+      stages.add(stage ->
+          hits(stage, conditions.unpinned(conditions::wanted), new Met(words.least, all), 0));
     }
     return Stages.rank(search, stages);
   }
@@ -88,12 +94,18 @@ final class HitRanking {
   /**
    * @param lead is added to the scores that are shown, so that they fall from stage to stage
    */
-  private List<RankedItem> hits(Search stage, Matcher matcher, Met met, float lead) throws IOException {
+  private List<RankedItem> hits(Search stage, Matcher matcher, Met met, float lead)
+      throws IOException {
     List<RankedItem> hits = new ArrayList<>();
-    for (TopHits.Candidate found : rank(stage, matcher, met).bestFirst()) {
+    List<TopHits.Candidate> best = rank(stage, matcher, met).bestFirst();
+    double[][] inputs = RerankInputs.of(search, best);
+    for (TopHits.Candidate found : best) {
       RankedItem.Builder hit = found.toWire().setScore(found.score() + lead);
       if (search.hasRerank()) {
-        RerankInputs.add(search, found, hit).setWordsScore(found.score());
+        hit.setWordsScore(found.score());
+        for (double[] ofField : inputs) {
+          hit.addInputs(ofField[hits.size()]);
+        }
       }
       if (search.getExplain()) {
         hit.setExplanation(explain(found).setEveryWord(lead));
@@ -129,7 +141,8 @@ final class HitRanking {
     Supplier<TopHits> rankings = () -> newRanking(stage);
     TopHits top = rankings.get();
     if (isByWords()) {
-      new WordRanking(shards, words, matcher, met, boosts, new Contenders(top, stage.getDepth())).run();
+      new WordRanking(shards, words, matcher, met, boosts, new Contenders(top, stage.getDepth()))
+          .run();
       return top;
     }
     TopHits quick =

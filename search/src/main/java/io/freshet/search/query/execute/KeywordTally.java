@@ -1,17 +1,14 @@
 package io.freshet.search.query.execute;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
-import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.KeywordReader;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -19,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.LongHeap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts keywords by their numbers in each shard, and looks at the text of only the frequent ones.
@@ -241,7 +239,8 @@ final class KeywordTally implements Counts.Tally {
 
   private void offer(ShardCounts shard, long leastInShard) {
     ShardCounts[] all = shards.values().toArray(ShardCounts[]::new);
-    int[][] known = Arrays.stream(all).map(other -> translations(shard, other)).toArray(int[][]::new);
+    int[][] known =
+        Arrays.stream(all).map(other -> translations(shard, other)).toArray(int[][]::new);
     for (int number = 0, offered = 0; ; number++, offered++) {
       if (offered % MatchCollector.BATCH == 0) {
         deadline.check();

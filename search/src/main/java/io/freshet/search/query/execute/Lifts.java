@@ -19,8 +19,13 @@ final class Lifts {
   /**
    * @param docs a listed set
    * @param without multiplies the reach of the docs that it lacks
+   * @param beyond no doc that it lacks reaches further, since those may lack other lifts too
    */
-  record Lift(DocSet docs, float without) {}
+  record Lift(DocSet docs, float without, float beyond) {
+    Lift(DocSet docs, float without) {
+      this(docs, without, without);
+    }
+  }
 
   private final List<Lift> lifts;
 
@@ -32,7 +37,7 @@ final class Lifts {
   DocSet reaching(float reach) {
     List<DocSet> needed = new ArrayList<>();
     for (Lift lift : lifts) {
-      needed.add(lift.without < reach ? lift.docs : DocSets.EVERY);
+      needed.add(lift.beyond < reach ? lift.docs : DocSets.EVERY);
     }
     return DocSets.all(needed);
   }
@@ -41,7 +46,7 @@ final class Lifts {
   double shareReaching(float reach, int maxDoc) {
     double share = 1;
     for (Lift lift : lifts) {
-      share *= lift.without < reach ? Math.min(1, (double) lift.docs.size() / maxDoc) : 1;
+      share *= lift.beyond < reach ? Math.min(1, (double) lift.docs.size() / maxDoc) : 1;
     }
     return share;
   }
@@ -50,25 +55,38 @@ final class Lifts {
   float stepAfter(float reach) {
     float step = 1;
     for (Lift lift : lifts) {
-      step = lift.without < reach ? step : Math.min(step, lift.without);
+      step = lift.beyond < reach ? step : Math.min(step, lift.beyond);
     }
     return step;
   }
 
   /**
-   * Clears the bits of a window's docs that lack a lift without which they fall short.
+   * Clears the bits of a window's docs that fall short for the lack of one lift, or of that and all
+   * before it.
    *
    * @param bounds for each 64 docs, at a reach of 1
    */
-  void thin(long[] window, int base, float[] bounds, float needed, long[] scratch) {
-    for (Lift lift : lifts) {
-      Arrays.fill(scratch, 0);
-      lift.docs.addTo(scratch, base);
+  void thin(long[] window, int base, float[] bounds, float needed, Batch batch) {
+    long[] own = batch.scratch();
+    long[] some = batch.lifted();
+    float reachOfNone = 1;
+    for (int next = 0; next < lifts.size(); next++) {
+      Lift lift = lifts.get(next);
+      Arrays.fill(own, 0);
+      lift.docs.addTo(own, base);
+      reachOfNone *= lift.without;
+      long earlier = next == 0 ? 0 : -1;
       for (int i = 0; i < WINDOW_LONGS; i++) {
-        int isShort = Float.floatToRawIntBits(bounds[i] * lift.without - needed);
-        window[i] &= scratch[i] | ~(isShort >> (Integer.SIZE - 1));
+        some[i] = (some[i] & earlier) | own[i];
+        window[i] &=
+            (own[i] | allUnlessBelow(bounds[i] * lift.beyond, needed))
+                & (some[i] | allUnlessBelow(bounds[i] * reachOfNone, needed));
       }
     }
+  }
+
+  private static long allUnlessBelow(float bound, float needed) {
+    return ~(Float.floatToRawIntBits(bound - needed) >> (Integer.SIZE - 1));
   }
 
   /** Closes up the docs, and their bounds in the batch, that have enough at their own reach. */

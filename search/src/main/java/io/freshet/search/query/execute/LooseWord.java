@@ -1,30 +1,20 @@
 package io.freshet.search.query.execute;
 
 import com.google.common.collect.Iterables;
-import io.freshet.search.index.terms.TermList;
-import io.freshet.search.index.terms.Dictionary;
 import com.google.common.primitives.ImmutableIntArray;
+import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.TermCursor;
-import io.freshet.search.query.request.Forms;
+import io.freshet.search.index.terms.TermList;
 import io.freshet.search.query.wire.Clause;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.apache.lucene.index.AutomatonTermsEnum;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
-import org.apache.lucene.util.automaton.Automaton;
-import org.apache.lucene.util.automaton.CompiledAutomaton;
-import org.apache.lucene.util.automaton.LevenshteinAutomata;
-import org.apache.lucene.util.automaton.Operations;
-import org.apache.lucene.util.automaton.Transition;
 import org.jspecify.annotations.Nullable;
 
 /** The completions and near spellings of a word, without the word itself. For one thread. */
@@ -51,7 +41,8 @@ final class LooseWord {
   LooseWord(Clause clause) {
     question =
         new Question(new BytesRef(clause.getTerms(0)), clause.getPrefix(), clause.getTypos());
-    near = question.typos == 0 ? null : new NearWord(question.word, question.typos, question.prefix);
+    near =
+        question.typos == 0 ? null : new NearWord(question.word, question.typos, question.prefix);
   }
 
   private boolean completes(BytesRef term) {
@@ -60,8 +51,7 @@ final class LooseWord {
 
   boolean accepts(String term) {
     BytesRef bytes = new BytesRef(term);
-    return completes(bytes)
-        || (near != null && near.accepts(bytes));
+    return completes(bytes) || (near != null && near.accepts(bytes));
   }
 
   Spellings in(Occurrences.Reader reader) {
@@ -104,7 +94,10 @@ final class LooseWord {
           text -> {
             if (!completes(text) && word.accepts(text)) {
               Term term = new Term(text);
-              Postings docs = parts.size() == 1 || firstWith(term, parts) == part ? dictionary.find(term) : null;
+              Postings docs =
+                  parts.size() == 1 || firstWith(term, parts) == part
+                      ? dictionary.find(term)
+                      : null;
               if (docs != null) {
                 each.accept(text, docs);
               }
@@ -127,7 +120,11 @@ final class LooseWord {
     TermSignatures signatures =
         query.cache.hasRoomFor(bytes)
             ? query.cache.onceItPays(
-                list.identity(), new Signatures(room), SHARE_OF_A_LETTER, TermSignatures::new, _ -> bytes)
+                list.identity(),
+                new Signatures(room),
+                SHARE_OF_A_LETTER,
+                TermSignatures::new,
+                _ -> bytes)
             : null;
     if (signatures == null) {
       walk(part.terms(), word.start, each);

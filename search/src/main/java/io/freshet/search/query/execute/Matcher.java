@@ -247,7 +247,11 @@ final class Matcher {
           walked.isEmpty()
               || (set.walkCost() <= POSTINGS_PER_SEEK * density * docs.maxDoc
                   && density * DOCS_PER_TESTED_BIT >= 1);
-      (isWalked ? walked : sought).add(set);
+      if (isWalked) {
+        walked.add(set.forWalking());
+      } else {
+        sought.add(set);
+      }
       density *= docs.density(set);
     }
     boolean isSure = sought.isEmpty() && delivery.costly == DocSets.EVERY;
@@ -268,9 +272,9 @@ final class Matcher {
   /** False only if no doc is in all the sets. */
   private boolean fillWindow(int base, List<DocSet> sets) {
     step();
-    Arrays.fill(window, -1);
-    boolean isLeft = true;
-    for (int i = 0; isLeft && i < sets.size(); i++) {
+    Arrays.fill(window, 0);
+    boolean isLeft = sets.getFirst().addTo(window, base);
+    for (int i = 1; isLeft && i < sets.size(); i++) {
       isLeft = sets.get(i).keepIn(window, base, scratch);
     }
     return isLeft;

@@ -7,9 +7,9 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /**
- * Says which terms are within a few edits of a word, for one thread. Nearly all others are ruled out
- * by their <em>signature</em>, which has a term's length, a bit for each of its letters, and a bit
- * for each two neighbours.
+ * Says which terms are within a few edits of a word, for one thread. Nearly all others are ruled
+ * out by their <em>signature</em>, which has a term's length, a bit for each of its letters, and a
+ * bit for each two neighbours.
  */
 final class NearWord {
   private static final int LETTER_BITS = 26;
@@ -58,6 +58,19 @@ final class NearWord {
     return signature;
   }
 
+  int firstLetter() {
+    return word[0];
+  }
+
+  /** No near term has fewer letters. */
+  int shortest() {
+    return word.length - edits;
+  }
+
+  int longest() {
+    return prefix ? Integer.MAX_VALUE : word.length + edits;
+  }
+
   /** The first place in [from, to) whose signature it may accept, or else {@code to}. */
   int next(long[] signatures, int from, int to) {
     long own = signature & ~((long) LONGEST << LETTER_BITS);
@@ -73,11 +86,14 @@ final class NearWord {
     return editsExplain(signature & ~other)
         && lengthOf(signature) - lengthOf(other) <= edits
         && (prefix
-            || (editsExplain(other & ~signature) && lengthOf(other) - lengthOf(signature) <= edits));
+            || (editsExplain(other & ~signature)
+                && lengthOf(other) - lengthOf(signature) <= edits));
   }
 
   private boolean editsExplain(long lost) {
-    return ((edits - Long.bitCount(lost & LETTERS)) | (2 * edits - Long.bitCount(lost >>> Integer.SIZE))) >= 0;
+    return ((edits - Long.bitCount(lost & LETTERS))
+            | (2 * edits - Long.bitCount(lost >>> Integer.SIZE)))
+        >= 0;
   }
 
   private static int lengthOf(long signature) {
@@ -93,7 +109,9 @@ final class NearWord {
         && Typos.isNear(rest, places.substring(fixed.length()), edits, prefix);
   }
 
-  /** Each letter as its first place in the word, which makes it one char whatever its code point. */
+  /**
+   * Each letter as its first place in the word, which makes it one char whatever its code point.
+   */
   private String places(BytesRef term) {
     letters.copyUTF8Bytes(term);
     char[] places = new char[letters.length()];

@@ -25,7 +25,6 @@ final class Overlap {
   /** By clause. They add up to 1. */
   private final double[] shares;
 
-
   Overlap(Search search, List<List<WordQuery.Form>> clauses) {
     counts = countsFor(search.getWords());
     shares = new double[clauses.size()];

@@ -1,10 +1,7 @@
 package io.freshet.search.query.execute;
 
-import com.google.common.collect.Lists;
-import java.util.Comparator;
-import java.util.Arrays;
-import java.util.function.Function;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -15,13 +12,15 @@ import io.freshet.search.index.SearchView;
 import io.freshet.search.index.StoredKeywords;
 import io.freshet.search.query.wire.Collapse;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The values by which a search's hits are collapsed, and how many more hits each may have. */
@@ -31,7 +30,8 @@ final class Quotas {
   private final Map<Integer, Function<int[], List<List<ByteString>>>> readers = new HashMap<>();
 
   /** Those of the hits that are being offered. */
-  private final IdentityHashMap<TopHits.Candidate, List<ByteString>> ahead = new IdentityHashMap<>();
+  private final IdentityHashMap<TopHits.Candidate, List<ByteString>> ahead =
+      new IdentityHashMap<>();
 
   private final IdentityHashMap<TopHits.Candidate, ByteString> known = new IdentityHashMap<>();
   private final Multiset<ByteString> spent = HashMultiset.create();

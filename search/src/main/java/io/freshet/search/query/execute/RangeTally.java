@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the numbers below, between and from some edges. */
 final class RangeTally implements Counts.Tally {

@@ -1,10 +1,13 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.Numbers;
 import io.freshet.search.query.wire.NumberField;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
+import java.util.Arrays;
+import java.util.List;
 
 /** Reads the values by which a second stage scores a hit. */
 final class RerankInputs {
@@ -13,12 +16,28 @@ final class RerankInputs {
   private RerankInputs() {}
 
   static RankedItem.Builder add(Search search, TopHits.Candidate hit, RankedItem.Builder into) {
-    for (NumberField field : search.getRerank().getFieldsList()) {
-      Numbers numbers = hit.view().numbers(Segment.ref(field.getField()));
-      long stored = numbers.get(hit.ordinal());
-      into.addInputs(numbers.isValue(hit.ordinal(), stored) ? value(field, stored) : Double.NaN);
+    for (double[] ofField : of(search, List.of(hit))) {
+      into.addInputs(ofField[0]);
     }
     return into;
+  }
+
+  /** By field and hit. Each field is read in a short loop, so that its cache misses overlap. */
+  static double[][] of(Search search, List<TopHits.Candidate> hits) {
+    double[][] inputs = new double[search.getRerank().getFieldsCount()][];
+    for (int place = 0; place < inputs.length; place++) {
+      NumberField field = search.getRerank().getFields(place);
+      FieldRef name = Segment.ref(field.getField());
+      Numbers[] numbers = new Numbers[hits.size()];
+      Arrays.setAll(numbers, i -> hits.get(i).view().numbers(name));
+      inputs[place] = new double[hits.size()];
+      for (int i = 0; i < numbers.length; i++) {
+        int ordinal = hits.get(i).ordinal();
+        long stored = numbers[i].get(ordinal);
+        inputs[place][i] = numbers[i].isValue(ordinal, stored) ? value(field, stored) : Double.NaN;
+      }
+    }
+    return inputs;
   }
 
   private static double value(NumberField field, long stored) {

@@ -6,7 +6,9 @@ import io.freshet.search.index.terms.ListPostings;
 import java.util.List;
 
 /**
- * Ranks one segment's matches by their words and boosts. A doc must pass ever tighter bounds before it is scored: its block's, its own with the highest boost, with what its {@link Lifts} allow, and with its own boost.
+ * Ranks one segment's matches by their words and boosts. A doc must pass ever tighter bounds before
+ * it is scored: its block's, its own with the highest boost, with what its {@link Lifts} allow, and
+ * with its own boost.
  *
  * <p>A collector takes either the few docs that have the query as a whole field, or all others. So
  * the others' bounds need not allow for what a whole field earns.
@@ -71,7 +73,7 @@ final class ScoreCollector implements MatchCollector {
       for (int i = 0; i < DocSet.WINDOW_LONGS; i++) {
         window[i] &= ~(Float.floatToRawIntBits(blocks[i] - needed) >> (Integer.SIZE - 1));
       }
-      lifts.thin(window, base, blocks, needed, batch.scratch());
+      lifts.thin(window, base, blocks, needed, batch);
     }
   }
 

@@ -2,7 +2,6 @@ package io.freshet.search.query.execute;
 
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
-import io.freshet.search.index.Numbers;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
@@ -11,7 +10,6 @@ import io.freshet.search.query.wire.Boost;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.SortKey;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -104,8 +102,8 @@ final class Shortcuts {
       long edge = HASHES / rarity;
       return new Leaders(ItemFilter.hashBelow(edge), TopHits.leadOf(boosts.ceiling(), (int) edge));
     }
-    Edge edge = Edge.of(Segment.ref(main.getField()), /* highest= */ true, rarity, shards, cache);
-    float most = boosts.ceilingWith(main, edge.value()) / Contenders.SLACK;
+    Edge edge = boosts.edgeOf(main, rarity, cache);
+    float most = boosts.ceilingWith(main, edge) / Contenders.SLACK;
     return new Leaders(edge.beyond(), TopHits.leadOf(most, 0));
   }
 

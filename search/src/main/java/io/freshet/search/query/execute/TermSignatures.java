@@ -9,11 +9,13 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /**
- * The {@link NearWord#signature}s of a list's terms, by their first letter. It grows with the list.
- * Any thread may call.
+ * The {@link NearWord#signature}s of a list's terms, by their first letter and their length. It
+ * grows with the list. Any thread may call.
  */
 final class TermSignatures {
-  private static final int BUCKETS = 251;
+  private static final int LETTERS = 127;
+  private static final int LENGTHS = 16;
+  private static final int BUCKETS = LETTERS * LENGTHS;
   private static final long BYTES_PER_TERM = 14;
   private static final int TERMS_BETWEEN_CHECKS = 4096;
 
@@ -29,12 +31,23 @@ final class TermSignatures {
   }
 
   static long bytes(int terms) {
-    return BYTES_PER_TERM * (terms + 4L * BUCKETS);
+    return BYTES_PER_TERM * (terms + 2L * BUCKETS);
   }
 
   /** Gives the list's terms that the word may accept. */
   void forEachLike(NearWord word, TermList list, Deadline deadline, Consumer<BytesRef> each) {
-    int bucket = word.start.utf8ToString().codePointAt(0) % BUCKETS;
+    int last = bucketOf(word.firstLetter(), word.longest());
+    for (int bucket = bucketOf(word.firstLetter(), word.shortest()); bucket <= last; bucket++) {
+      forEachIn(bucket, word, list, deadline, each);
+    }
+  }
+
+  private static int bucketOf(int firstLetter, int length) {
+    return firstLetter % LETTERS * LENGTHS + Math.clamp(length, 0, LENGTHS - 1);
+  }
+
+  private void forEachIn(
+      int bucket, NearWord word, TermList list, Deadline deadline, Consumer<BytesRef> each) {
     long[] own;
     int[] ownMarks;
     int size;
@@ -62,7 +75,7 @@ final class TermSignatures {
       }
       int next = list.read(end, term);
       long signature = NearWord.signature(term.get(), letters);
-      int bucket = letters.length() == 0 ? 0 : letters.intAt(0) % BUCKETS;
+      int bucket = letters.length() == 0 ? 0 : bucketOf(letters.intAt(0), letters.length());
       int place = sizes[bucket]++;
       signatures[bucket] = ArrayUtil.grow(signatures[bucket], place + 1);
       marks[bucket] = ArrayUtil.grow(marks[bucket], place + 1);

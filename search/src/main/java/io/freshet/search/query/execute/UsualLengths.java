@@ -4,7 +4,6 @@ import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.terms.Layout;
-import java.util.Arrays;
 
 /**
  * The lengths that some fields have in nearly all docs of a stored segment, for any thread. The few
@@ -16,6 +15,9 @@ final class UsualLengths {
 
   /** From this length on, a few words make up next to nothing of a field. */
   private static final int LONG_ENOUGH = 64;
+
+  /** Docs are set apart only if one word's share of the field then falls by so much. */
+  private static final double LEAST_GAIN = 0.04;
 
   /** In words, by field. A doc may also lack a field. */
   record Range(ImmutableIntArray shortest, ImmutableIntArray longest) {}
@@ -36,8 +38,13 @@ final class UsualLengths {
           longest[field] = Math.max(longest[field], length);
         });
     int[] shortest = new int[longest.length];
-    Arrays.setAll(
-        shortest, field -> lengthAbove(segment.maxDoc() / DOCS_PER_SHORT_ONE, docsByLength[field]));
+    for (int field = 0; field < shortest.length; field++) {
+      int least = lengthAbove(0, docsByLength[field]);
+      int common = lengthAbove(segment.maxDoc() / DOCS_PER_SHORT_ONE, docsByLength[field]);
+      shortest[field] = 1.0 / least - 1.0 / common < LEAST_GAIN ? least : common;
+      // Segments then share their bounds.
+      longest[field] = Math.max(0, 2 * Integer.highestOneBit(longest[field]) - 1);
+    }
     range = new Range(ImmutableIntArray.copyOf(shortest), ImmutableIntArray.copyOf(longest));
     DocBits.Builder shorter = new DocBits.Builder();
     forEachText(

@@ -1,9 +1,7 @@
 package io.freshet.search.query.execute;
 
-import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
-import static io.freshet.search.index.docs.DocSet.WINDOW_LONGS;
 import static io.freshet.search.index.docs.DocSet.WINDOW;
+import static io.freshet.search.index.docs.DocSet.WINDOW_LONGS;
 import static io.freshet.search.query.execute.MatchCollector.BATCH;
 
 import io.freshet.search.index.ChangedItems;
@@ -13,8 +11,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.function.IntConsumer;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The numbers of one field's keywords for a window of docs, in the order of the docs, so that a
@@ -97,7 +96,9 @@ final class WindowKeywords {
   }
 
   long bytes() {
-    return (long) Character.BYTES * WINDOW + (Integer.BYTES + Long.BYTES) * WINDOW_LONGS + numbers.length;
+    return (long) Character.BYTES * WINDOW
+        + (Integer.BYTES + Long.BYTES) * WINDOW_LONGS
+        + numbers.length;
   }
 
   /**
@@ -117,7 +118,9 @@ final class WindowKeywords {
       int first = base + block * Long.SIZE;
       long word = matches.word(first);
       long doubtful =
-          word == 0 || changedDocs == null ? word : word & (unlisted[block] | changedDocs.word(first));
+          word == 0 || changedDocs == null
+              ? word
+              : word & (unlisted[block] | changedDocs.word(first));
       for (; doubtful != 0; doubtful &= doubtful - 1) {
         int ordinal = segment.ordinal(first + Long.numberOfTrailingZeros(doubtful));
         if (changed.has(ordinal) || (unlisted[block] & Long.lowestOneBit(doubtful)) != 0) {
@@ -152,7 +155,9 @@ final class WindowKeywords {
     add(gathered, 0, used, step, counts);
   }
 
-  /** Appends the short lists of some of 64 docs, and returns where they end. It counts the others. */
+  /**
+   * Appends the short lists of some of 64 docs, and returns where they end. It counts the others.
+   */
   private int gather(int block, long docs, byte[] gathered, int from, int step, int[] counts) {
     int used = from;
     for (long word = docs; word != 0; word &= word - 1) {

@@ -153,7 +153,8 @@ final class WordBounds {
     this.maxDoc = maxDoc;
     this.met = met;
     sharesCount = query.overlap.counts;
-    double rounding = byCode == null ? 0 : query.fields.weighed().size() * WordScorer.GRID / byCode[1];
+    double rounding =
+        byCode == null ? 0 : query.fields.weighed().size() * WordScorer.GRID / byCode[1];
     for (int i = 0; i < forms.size(); i++) {
       Word[] own = new Word[forms.get(i).size()];
       for (int form = 0; form < own.length; form++) {
@@ -287,7 +288,9 @@ final class WordBounds {
   /** How many entries of tiers bring the ceiling below a score; infinity if all of them do not. */
   double entriesToFallBelow(float score) {
     long entries = 0;
-    for (Word word = nextTier(); word != null && ceiling(/* ofPlan= */ true) >= score; word = nextOfPlan()) {
+    for (Word word = nextTier();
+        word != null && ceiling(/* ofPlan= */ true) >= score;
+        word = nextOfPlan()) {
       entries += word.cost();
       word.planned++;
     }

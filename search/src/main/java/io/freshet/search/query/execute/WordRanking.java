@@ -61,7 +61,12 @@ final class WordRanking {
   private final Contenders contenders;
 
   WordRanking(
-      ShardSet shards, WordQuery words, Matcher matcher, WordBounds.Met met, Boosts boosts, Contenders contenders) {
+      ShardSet shards,
+      WordQuery words,
+      Matcher matcher,
+      WordBounds.Met met,
+      Boosts boosts,
+      Contenders contenders) {
     this.met = met;
     this.segments = shards.segments();
     this.matches = new Matches[segments.size()];
@@ -109,7 +114,14 @@ final class WordRanking {
           segment,
           DocSets.all(List.of(marked, matcher.matches(segment))),
           () ->
-              new ScoreCollector(segment, found, found.bounds(met, null), contenders, boosts, Lifts.NONE, /* takesWholeFields= */ true));
+              new ScoreCollector(
+                  segment,
+                  found,
+                  found.bounds(met, null),
+                  contenders,
+                  boosts,
+                  Lifts.NONE,
+                  /* takesWholeFields= */ true));
     }
   }
 
@@ -178,14 +190,28 @@ final class WordRanking {
 
     private long spent;
 
+    // The matches that have the lifts which are needed up to a reach.
+    private Intersection lifted;
+    private float liftedUpTo;
+
     Pass(Segment segment, WordBounds bounds, Intersection docs) {
       this.segment = segment;
       this.bounds = bounds;
       this.docs = docs;
       double estimate = docs.estimate();
-      lifts = estimate < LEAST_MATCHES_WORTH_LIFTS ? Lifts.NONE : boosts.liftsIn(segment, words.cache);
+      lifts =
+          estimate < LEAST_MATCHES_WORTH_LIFTS ? Lifts.NONE : boosts.liftsIn(segment, words.cache);
       collector =
-          new ScoreCollector(segment, words.in(segment), bounds, contenders, boosts, lifts, /* takesWholeFields= */ false);
+          new ScoreCollector(
+              segment,
+              words.in(segment),
+              bounds,
+              contenders,
+              boosts,
+              lifts,
+              /* takesWholeFields= */ false);
+      lifted = docs;
+      liftedUpTo = lifts.stepAfter(0);
       matchesIn(segment).weak.forEach(collector::requireLast);
       double cost = docs.cost() + ENTRIES_PER_MATCH * estimate;
       wholeCost = cost / docs.openShare();
@@ -200,13 +226,22 @@ final class WordRanking {
       return collector.needed() / bounds.ceiling();
     }
 
+    private Intersection lifted() {
+      float reach = neededReach();
+      if (reach > liftedUpTo) {
+        lifted = docs.within(segment, lifts.reaching(reach));
+        liftedUpTo = lifts.stepAfter(reach);
+      }
+      return lifted;
+    }
+
     /** False if no tier is worth it at the present bar. */
     boolean rankNextTier() throws IOException {
       WordBounds.Word word = usesTiers && collector.isHopeful() ? bounds.nextTier() : null;
       if (word == null || !isWorthIt(word.nextTierSize())) {
         return false;
       }
-      Intersection left = docs.within(segment, lifts.reaching(neededReach()));
+      Intersection left = lifted();
       ListPostings tier = word.startTier();
       matcher.searchAlong(tier, word.all, left, collector);
       word.endTier();
@@ -227,7 +262,7 @@ final class WordRanking {
       if (!collector.isHopeful()) {
         return;
       }
-      Intersection left = docs.within(segment, lifts.reaching(neededReach()));
+      Intersection left = lifted();
       if (met.least() < words.wanted.size() && left.estimate() > LEAST_MATCHES_WORTH_NARROWING) {
         left = left.within(segment, bounds.reaching(collector.needed()));
       }

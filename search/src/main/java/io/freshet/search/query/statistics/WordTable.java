@@ -104,7 +104,9 @@ public final class WordTable {
     long most = form.getPrefix() ? commonestFrom(word, unlisted, _ -> true) : count(word);
     if (form.getTypos() > 0) {
       String fixed = word.substring(0, word.offsetByCodePoints(0, Forms.FIXED_LETTERS));
-      most = commonestFrom(fixed, most, other -> Typos.isNear(word, other, form.getTypos(), form.getPrefix()));
+      most =
+          commonestFrom(
+              fixed, most, other -> Typos.isNear(word, other, form.getTypos(), form.getPrefix()));
     }
     return most;
   }
