@@ -135,8 +135,11 @@ final class JobRecord {
             .put("input", input)
             .put("rows", rows())
             .put("progress", progress)
-            .put("token", token())
-            .put("reload", reload);
+            .put("token", token());
+    // A cluster of an earlier release refuses the key, even as null.
+    if (reload != null) {
+      report.put("reload", reload);
+    }
     ObjectNode counts = report.putObject("outcomes");
     outcomes.forEach(
         (outcome, count) -> counts.put(outcome.name().toLowerCase(Locale.ROOT), count));
