@@ -59,8 +59,8 @@ final class ColumnarIndex implements ShardIndex {
 
   private static final Duration BETWEEN_MEASURES = Duration.ofSeconds(5);
 
-  /** For so many measures after a search, ranking's files are kept in the page cache. */
-  private static final int MEASURES_KEPT = 4;
+  /** For so long after a search, ranking's files are kept in the page cache. */
+  private static final Duration KEPT_FOR = Duration.ofSeconds(20);
 
   private static final int BYTES_BETWEEN_UPKEEP = 1 << 20;
 
@@ -98,7 +98,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private long upkeepNanos;
   private long measuredAt;
-  private int measuresToKeep;
+  private long keptUntil;
   private long bytesSinceUpkeep;
 
   ColumnarIndex(NodeResources node, Path folder, Configuration configuration) throws IOException {
@@ -143,6 +143,7 @@ final class ColumnarIndex implements ShardIndex {
       throw e;
     }
     checkpointedAt = node.nanoTime.getAsLong();
+    keptUntil = checkpointedAt;
     measuredAt = checkpointedAt - BETWEEN_MEASURES.toNanos();
     upkeepNanos = checkpointedAt - BETWEEN_UPKEEP.toNanos();
     account(columns.bytes() + fields.bytes() + records.bytes());
@@ -228,8 +229,8 @@ final class ColumnarIndex implements ShardIndex {
     if (upkeepNanos - measuredAt >= BETWEEN_MEASURES.toNanos()) {
       measuredAt = upkeepNanos;
       node.bytesByField.put(folder, fields.bytesByField());
-      keepCachedIfSearched();
     }
+    keepCachedIfSearched();
     if (checkpoint == null && isCheckpointDue()) {
       checkpoint = startCheckpoint();
     }
@@ -237,18 +238,19 @@ final class ColumnarIndex implements ShardIndex {
 
   /** So a second index takes nothing from the one that serves. */
   private void keepCachedIfSearched() {
-    measuresToKeep =
-        retired.views().takeWasSearched() ? MEASURES_KEPT : Math.max(0, measuresToKeep - 1);
+    if (retired.views().takeWasSearched()) {
+      keptUntil = upkeepNanos + KEPT_FOR.toNanos();
+    }
     node.keeper.keep(
         folder,
-        measuresToKeep > 0 ? Stream.concat(fields.files(), vectors.files()).toList() : List.of());
+        keptUntil - upkeepNanos > 0 ? Stream.concat(fields.files(), vectors.files()).toList() : List.of());
   }
 
   private void upkeep() throws IOException {
     bytesSinceUpkeep = 0;
     heapBytes = fields.bytes() + records.bytes() + vectors.bytes();
     records.upkeep(node.nanoTime.getAsLong());
-    fields.upkeep(node.nanoTime.getAsLong(), node.overlayBudget(heapBytes), records::latest);
+    fields.upkeep(node.nanoTime.getAsLong(), node.overlayBudget(heapBytes), records);
     if (checkpoint != null
         && (checkpoint.isDone()
             || columns.undoBytes() - undoBytesAtCheckpoint

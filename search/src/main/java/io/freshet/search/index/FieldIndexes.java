@@ -64,11 +64,6 @@ final class FieldIndexes implements Closeable {
       FilterCache.View filters,
       ForeignDocs foreign) {}
 
-  /** Reads an item's latest record. */
-  interface Records {
-    StoredRecord of(int ordinal);
-  }
-
   /** Takes a field's new value. */
   private interface Setter {
     void set(int ordinal, Fields.Slices group) throws IOException;
@@ -478,12 +473,17 @@ final class FieldIndexes implements Closeable {
   /**
    * @param overlayBudget what the open overlays may hold together
    */
-  void upkeep(long nowNanos, long overlayBudget, Records records) throws IOException {
+  void upkeep(long nowNanos, long overlayBudget, RecordStore records) throws IOException {
     long bytes = 0;
     for (TextChange part : List.of(TextChange.SHORT_FIELDS, TextChange.ALL)) {
-      for (int ordinal : text.stragglers(part == TextChange.ALL, STRAGGLERS_AT_A_TIME)) {
+      int[] stragglers = text.stragglers(part == TextChange.ALL, STRAGGLERS_AT_A_TIME);
+      for (int ordinal : stragglers) {
+        records.willRead(ordinal, shortTextGroups(ordinal));
+      }
+      records.prefetch();
+      for (int ordinal : stragglers) {
         if (bytes < STRAGGLERS_BYTES_AT_A_TIME) {
-          bytes += indexText(ordinal, part, records.of(ordinal)::codedValue);
+          bytes += indexText(ordinal, part, records.latest(ordinal)::codedValue);
         }
       }
     }

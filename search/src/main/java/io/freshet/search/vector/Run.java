@@ -78,13 +78,13 @@ final class Run implements Slots, Retired.Stored {
     extents = Extents.readFrom(in, clusters.count());
     size = extents.starts()[clusters.count()];
     long head = in.getFilePointer();
-    MemorySegment body =
-        ((MemorySegmentAccessInput) in).segmentSliceOrNull(head, in.length() - head);
-    verify(body != null, "%s is too large to map in one piece", path);
+    MemorySegment whole = ((MemorySegmentAccessInput) in).segmentSliceOrNull(0, in.length());
+    verify(whole != null, "%s is too large to map in one piece", path);
+    MemorySegment body = whole.asSlice(head);
     sketches = body.asSlice(0, (long) size * words * Long.BYTES);
     codes = body.asSlice(sketches.byteSize(), (long) size * codeBytes);
     slots = SlotTable.at(body.asSlice(sketches.byteSize() + codes.byteSize()));
-    MappedFiles.mapPages(body);
+    MappedFiles.mapPages(path, whole);
   }
 
   /**

@@ -87,10 +87,22 @@ final class DiskSegment implements Segment.Contents, Dictionary, TermList, Retir
         MappedFiles.check(path);
       }
       DiskSegment segment = new DiskSegment(path, in);
-      MappedFiles.mapPages(segment.file);
+      MappedFiles.mapPages(path, segment.file);
       return segment;
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(in);
+      throw e;
+    }
+  }
+
+  /** The same once more, for a merge, which would otherwise wait for each missing page alone. */
+  DiskSegment reopenInOrder() throws IOException {
+    IndexInput again = null;
+    try (Directory folder = MappedFiles.readInOrder(requireNonNull(path.getParent()))) {
+      again = folder.openInput(path.getFileName().toString(), IOContext.DEFAULT);
+      return new DiskSegment(path, again);
+    } catch (IOException | RuntimeException e) {
+      IOUtils.closeWhileHandlingException(again);
       throw e;
     }
   }

@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import com.google.common.io.Closer;
 import static io.freshet.search.index.terms.Postings.CODE_BITS;
 import static io.freshet.search.index.terms.Postings.CODE_MASK;
 import static java.util.Objects.requireNonNull;
@@ -56,7 +57,7 @@ final class SegmentWriter {
   private final Stretches stretches = new Stretches();
 
   private final class Source {
-    final SegmentView segment;
+    final Dictionary dictionary;
     final TermCursor terms;
 
     final int number = sources.size();
@@ -71,23 +72,24 @@ final class SegmentWriter {
 
     int firstTaken;
 
-    Source(SegmentView segment) {
-      this.segment = segment;
-      Dictionary dictionary = segment.dictionary();
-      reweighed = dictionary.yardstick().equals(yardstick) ? null : new Layout(dictionary);
+    Source(Dictionary held, Closer opened) throws IOException {
+      dictionary = held instanceof DiskSegment stored ? opened.register(stored.reopenInOrder()) : held;
+      reweighed = held.yardstick().equals(yardstick) ? null : new Layout(dictionary);
       terms = dictionary.terms();
       term = terms.next();
     }
   }
 
-  private SegmentWriter(DocOrder order, boolean isText, Yardstick yardstick, IndexOutput out) {
+  private SegmentWriter(DocOrder order, boolean isText, Yardstick yardstick, IndexOutput out, Closer opened) throws IOException {
     this.isText = isText;
     this.yardstick = yardstick;
     this.out = out;
     positions = new ListsWriter(out, StoredLists.POSITIONS_SKIP_BITS);
     this.order = order;
     maxDoc = order.size();
-    order.sources().forEach(segment -> sources.add(new Source(segment)));
+    for (SegmentView segment : order.sources()) {
+      sources.add(new Source(segment.dictionary(), opened));
+    }
   }
 
   static DiskSegment write(Path path, DocOrder order, boolean isText, Yardstick yardstick)
@@ -95,8 +97,8 @@ final class SegmentWriter {
     String name = path.getFileName().toString();
     try (Directory folder =
         new MMapDirectory(requireNonNull(path.getParent()), NoLockFactory.INSTANCE)) {
-      try (IndexOutput out = NewFile.create(path)) {
-        new SegmentWriter(order, isText, yardstick, out).write(folder, name + ".terms");
+      try (IndexOutput out = NewFile.create(path); Closer opened = Closer.create()) {
+        new SegmentWriter(order, isText, yardstick, out, opened).write(folder, name + ".terms");
       }
 
       folder.syncMetaData();
@@ -272,8 +274,7 @@ final class SegmentWriter {
         .forEach((number, from, to) ->
             sources
                 .get(number)
-                .segment
-                .dictionary()
+                .dictionary
                 .layouts()
                 .copy(from, Arrays.copyOfRange(order.moves[number], from, to), to - from, layouts));
     layouts.finish();

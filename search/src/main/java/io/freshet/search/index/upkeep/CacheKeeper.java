@@ -1,5 +1,7 @@
 package io.freshet.search.index.upkeep;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Comparators;
@@ -36,8 +38,6 @@ public final class CacheKeeper {
   /** This bounds its CPU on a large machine, and its reads if other processes take the cache. */
   private static final int REST_PER_ROUND = 20;
 
-  private static final Path NOWHERE = Path.of("/dev/null");
-
   /** The rest is for what passes through: logs, merges and compactions. */
   private static final double MOST_SHARE_KEPT = 0.88;
 
@@ -47,9 +47,11 @@ public final class CacheKeeper {
   /** With more of the cache taken, a record is seldom still there when it is wanted again. */
   private static final double FULL_SHARE = 0.67;
 
-  record Kept(Path path, long bytes) {}
+  /** Dictionaries and sketches lie at the ends of files, so what is left out is in the middle. */
+  record Kept(Path path, long bytes, long leftOut) {}
 
   private final Map<Path, List<Path>> byIndex = new ConcurrentHashMap<>();
+  private final Semaphore newIndexes = new Semaphore(0);
   private final LongSupplier cacheBytes;
   private volatile boolean isCacheFull;
 
@@ -62,7 +64,11 @@ public final class CacheKeeper {
 
   /** Replaces what an index has said before. */
   public void keep(Path index, List<Path> files) {
-    byIndex.compute(index, (_, _) -> files.isEmpty() ? null : files);
+    if (files.isEmpty()) {
+      byIndex.remove(index);
+    } else if (byIndex.put(index, files) == null) {
+      newIndexes.release();
+    }
   }
 
   /** Whether ranking's files left hardly any of the page cache in the last round. */
@@ -74,7 +80,9 @@ public final class CacheKeeper {
   public void run() {
     try {
       for (Duration took = Duration.ZERO; ; ) {
-        Thread.sleep(Comparators.max(LEAST_REST, took.multipliedBy(REST_PER_ROUND)));
+        Duration rest = Comparators.max(LEAST_REST, took.multipliedBy(REST_PER_ROUND));
+        boolean _ = newIndexes.tryAcquire(rest.toNanos(), TimeUnit.NANOSECONDS);
+        newIndexes.drainPermits();
         long began = System.nanoTime();
         makeRound();
         took = Duration.ofNanos(System.nanoTime() - began);
@@ -86,9 +94,9 @@ public final class CacheKeeper {
 
   /** A failure costs only speed. */
   public void makeRound() {
-    try (FileChannel nowhere = FileChannel.open(NOWHERE, WRITE)) {
+    try {
       for (Kept file : choose()) {
-        read(file, nowhere);
+        read(file);
       }
     } catch (IOException e) {
       LOG.debug("Ranking's files were not kept in the page cache", e);
@@ -96,7 +104,7 @@ public final class CacheKeeper {
   }
 
   /**
-   * The starts of files that fit in the cache together. They are the same in each round, or one
+   * The parts of the files that fit in the cache together. They are the same in each round, or one
    * round would push out what the last has read.
    */
   List<Kept> choose() throws IOException {
@@ -107,15 +115,10 @@ public final class CacheKeeper {
     if (ALL_FILES_PER_RANKING * bytes <= cache) {
       return List.of();
     }
-    List<Kept> chosen = new ArrayList<>();
-    long room = (long) (MOST_SHARE_KEPT * cache);
-    for (Kept file : files) {
-      if (room > 0) {
-        chosen.add(new Kept(file.path(), Math.min(room, file.bytes())));
-      }
-      room -= file.bytes();
-    }
-    return chosen;
+    double leftOut = Math.max(0, 1 - MOST_SHARE_KEPT * cache / bytes);
+    return files.stream()
+        .map(file -> new Kept(file.path(), file.bytes(), Math.round(leftOut * file.bytes())))
+        .toList();
   }
 
   /** A file that two indexes share counts once. */
@@ -124,7 +127,7 @@ public final class CacheKeeper {
     for (Path path : byIndex.values().stream().flatMap(List::stream).toList()) {
       try {
         BasicFileAttributes found = Files.readAttributes(path, BasicFileAttributes.class);
-        files.put(found.fileKey(), new Kept(path, found.size()));
+        files.put(found.fileKey(), new Kept(path, found.size(), 0));
       } catch (NoSuchFileException _) {
         // It has been merged since.
       }
@@ -132,11 +135,11 @@ public final class CacheKeeper {
     return files.values().stream().sorted(Comparator.comparingLong(Kept::bytes)).toList();
   }
 
-  private static void read(Kept kept, WritableByteChannel into) throws IOException {
+  private static void read(Kept kept) throws IOException {
     try (FileChannel file = FileChannel.open(kept.path())) {
-      for (long at = 0, step = 1; at < kept.bytes() && step > 0; at += step) {
-        step = file.transferTo(at, kept.bytes() - at, into);
-      }
+      long half = (kept.bytes() - kept.leftOut()) / 2;
+      MappedFiles.pass(file, 0, half);
+      MappedFiles.pass(file, half + kept.leftOut(), kept.bytes());
     } catch (NoSuchFileException _) {
       // It has been merged since.
     }

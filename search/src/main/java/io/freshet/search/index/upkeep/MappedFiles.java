@@ -1,5 +1,6 @@
 package io.freshet.search.index.upkeep;
 
+import java.nio.file.StandardOpenOption;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class MappedFiles {
   /** Each file is read as one segment, and Lucene would cut it at 16 GiB. */
   private static final long MAX_PIECE_BYTES = 1L << 40;
+
+  private static final Path NOWHERE = Path.of("/dev/null");
 
   private static final int MADV_WILLNEED = 3;
   private static final int READ_BYTES = 256 << 10;
@@ -73,8 +76,16 @@ public final class MappedFiles {
    * pushes as much out of the page cache.
    */
   public static MMapDirectory in(Path folder) throws IOException {
+    return in(folder, ReadAdvice.RANDOM);
+  }
+
+  public static MMapDirectory readInOrder(Path folder) throws IOException {
+    return in(folder, ReadAdvice.SEQUENTIAL);
+  }
+
+  private static MMapDirectory in(Path folder, ReadAdvice advice) throws IOException {
     MMapDirectory directory = new MMapDirectory(folder, NoLockFactory.INSTANCE, MAX_PIECE_BYTES);
-    directory.setReadAdvice((_, _) -> Optional.of(ReadAdvice.RANDOM));
+    directory.setReadAdvice((_, _) -> Optional.of(advice));
     return directory;
   }
 
@@ -92,9 +103,24 @@ public final class MappedFiles {
    * JVM cannot pause a thread that is in a long run of faults, and every other thread then waits
    * for it.
    */
-  public static void mapPages(MemorySegment file) {
-    for (long at = 0; at < file.byteSize(); at += READ_BYTES) {
-      file.asSlice(at, Math.min(READ_BYTES, file.byteSize() - at)).load();
+  public static void mapPages(Path path, MemorySegment whole) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      for (long at = 0; at < whole.byteSize(); at += READ_BYTES) {
+        pass(file, at, at + READ_BYTES);
+        whole.asSlice(at, Math.min(READ_BYTES, whole.byteSize() - at)).load();
+      }
+    }
+  }
+
+  /**
+   * Reads a range without copying it. Unlike a read through a mapping, that marks its pages as
+   * used, and brings in missing ones as huge pages.
+   */
+  static void pass(FileChannel file, long from, long to) throws IOException {
+    try (FileChannel nowhere = FileChannel.open(NOWHERE, StandardOpenOption.WRITE)) {
+      for (long at = from, step = 1; at < to && step > 0; at += step) {
+        step = file.transferTo(at, to - at, nowhere);
+      }
     }
   }
 

@@ -24,9 +24,9 @@ class CacheKeeperTest {
     cacheBytes = 100_000;
     assertThat(keeper.choose()).isEmpty();
     cacheBytes = 20_000;
-    assertThat(keeper.choose()).containsExactly(new Kept(small, 1000), new Kept(large, 9000));
+    assertThat(keeper.choose()).containsExactly(new Kept(small, 1000, 0), new Kept(large, 9000, 0));
     cacheBytes = 5000;
-    assertThat(keeper.choose()).containsExactly(new Kept(small, 1000), new Kept(large, 3400));
+    assertThat(keeper.choose()).containsExactly(new Kept(small, 1000, 560), new Kept(large, 9000, 5040));
     keeper.keep(folder, List.of());
     assertThat(keeper.choose()).isEmpty();
   }
