@@ -243,7 +243,9 @@ final class ColumnarIndex implements ShardIndex {
     }
     node.keeper.keep(
         folder,
-        keptUntil - upkeepNanos > 0 ? Stream.concat(fields.files(), vectors.files()).toList() : List.of());
+        keptUntil - upkeepNanos > 0
+            ? Stream.concat(fields.files(), vectors.files()).toList()
+            : List.of());
   }
 
   private void upkeep() throws IOException {

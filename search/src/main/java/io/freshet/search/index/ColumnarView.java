@@ -221,7 +221,7 @@ final class ColumnarView implements SearchView {
     if (ordinal < 0) {
       return () -> null;
     }
-    StoredRecord stored = read(() -> records.request(ordinal, snapshot));
+    StoredRecord stored = read(() -> records.request(ordinal, groups, snapshot));
     return () -> read(() -> stored.record(id, groups));
   }
 

@@ -19,7 +19,6 @@ import io.freshet.packing.CodedText;
 import io.freshet.packing.Vocabulary;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.records.RecordStore;
-import io.freshet.search.index.records.StoredRecord;
 import io.freshet.search.index.terms.Audience;
 import io.freshet.search.index.terms.FieldLengths;
 import io.freshet.search.index.terms.Overlays;

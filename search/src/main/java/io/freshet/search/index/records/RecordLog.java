@@ -117,14 +117,7 @@ final class RecordLog implements Closeable {
     return slot < addresses.length ? addresses[slot].at(snapshot).get(ordinal) : 0;
   }
 
-  /** Has the kernel start to read all of the item's entries. Any thread may call. */
-  void request(int ordinal, Snapshot snapshot) {
-    for (int slot = 0; slot < addresses.length; slot++) {
-      request(slot, ordinal, snapshot);
-    }
-  }
-
-  /** The same for one slot. False if the item has no entry there. */
+  /** Says that this thread will soon read an entry. False if there is none. */
   boolean request(int slot, int ordinal, Snapshot snapshot) {
     long address = addressOf(slot, ordinal, snapshot);
     if (address != 0 && !requestUncached(address)) {

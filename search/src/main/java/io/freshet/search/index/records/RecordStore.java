@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
@@ -440,10 +441,16 @@ public final class RecordStore implements Closeable {
     return new StoredRecord(logs, ordinal, snapshot, StoredRecord.UNKNOWN_MARKS);
   }
 
-  /** The same for one of several records that this thread is about to read. */
-  public StoredRecord request(int ordinal, Snapshot snapshot) {
+  /** The same for one of several of which this thread is about to read some groups. */
+  public StoredRecord request(int ordinal, IntPredicate groups, Snapshot snapshot) {
     if (coldReads.areLikely()) {
-      logs.all().forEach(log -> log.request(ordinal, snapshot));
+      packed.request(ONLY_SLOT, ordinal, snapshot);
+      boolean isAmended = amendments.request(ONLY_SLOT, ordinal, snapshot);
+      for (int group = 0; isAmended && group < values.slots(); group++) {
+        if (groups.test(group)) {
+          values.request(group, ordinal, snapshot);
+        }
+      }
     }
     return at(ordinal, snapshot);
   }
@@ -451,7 +458,7 @@ public final class RecordStore implements Closeable {
   /** A value that is known to be large. It lies in one entry, so no amendment is read. */
   public Supplier<Fields> requestLarge(int ordinal, int group, Snapshot snapshot) {
     if (coldReads.areLikely() && !values.request(group, ordinal, snapshot)) {
-      packed.request(ordinal, snapshot);
+      packed.request(ONLY_SLOT, ordinal, snapshot);
     }
     return () ->
         new StoredRecord(logs, ordinal, snapshot, Amendment.markOf(group)).largeValue(group);

@@ -1,10 +1,10 @@
 package io.freshet.search.index.terms;
 
-import com.google.common.io.Closer;
 import static io.freshet.search.index.terms.Postings.CODE_BITS;
 import static io.freshet.search.index.terms.Postings.CODE_MASK;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.Closer;
 import io.freshet.search.index.upkeep.NewFile;
 import io.freshet.search.index.upkeep.PoliteThread;
 import java.io.IOException;
@@ -73,14 +73,17 @@ final class SegmentWriter {
     int firstTaken;
 
     Source(Dictionary held, Closer opened) throws IOException {
-      dictionary = held instanceof DiskSegment stored ? opened.register(stored.reopenInOrder()) : held;
+      dictionary =
+          held instanceof DiskSegment stored ? opened.register(stored.reopenInOrder()) : held;
       reweighed = held.yardstick().equals(yardstick) ? null : new Layout(dictionary);
       terms = dictionary.terms();
       term = terms.next();
     }
   }
 
-  private SegmentWriter(DocOrder order, boolean isText, Yardstick yardstick, IndexOutput out, Closer opened) throws IOException {
+  private SegmentWriter(
+      DocOrder order, boolean isText, Yardstick yardstick, IndexOutput out, Closer opened)
+      throws IOException {
     this.isText = isText;
     this.yardstick = yardstick;
     this.out = out;
@@ -97,7 +100,8 @@ final class SegmentWriter {
     String name = path.getFileName().toString();
     try (Directory folder =
         new MMapDirectory(requireNonNull(path.getParent()), NoLockFactory.INSTANCE)) {
-      try (IndexOutput out = NewFile.create(path); Closer opened = Closer.create()) {
+      try (IndexOutput out = NewFile.create(path);
+          Closer opened = Closer.create()) {
         new SegmentWriter(order, isText, yardstick, out, opened).write(folder, name + ".terms");
       }
 

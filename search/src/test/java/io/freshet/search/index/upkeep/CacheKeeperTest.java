@@ -26,7 +26,8 @@ class CacheKeeperTest {
     cacheBytes = 20_000;
     assertThat(keeper.choose()).containsExactly(new Kept(small, 1000, 0), new Kept(large, 9000, 0));
     cacheBytes = 5000;
-    assertThat(keeper.choose()).containsExactly(new Kept(small, 1000, 560), new Kept(large, 9000, 5040));
+    assertThat(keeper.choose())
+        .containsExactly(new Kept(small, 1000, 560), new Kept(large, 9000, 5040));
     keeper.keep(folder, List.of());
     assertThat(keeper.choose()).isEmpty();
   }
