@@ -113,8 +113,13 @@ final class ColumnarIndex implements ShardIndex {
         new Workspace(folder, columns, node.lanes, retired, node.logBuffers, node::cachedLogBytes);
     columnFiles = new ColumnFiles(space);
     try {
+      if (description != null) {
+        space.checks().begin(folder, "columns");
+        space.checks().begin(folder, "{vectors,text,*-parts,keywords-*}");
+      }
       columnFiles.open(description);
     } catch (IOException | RuntimeException | InternalError e) {
+      space.checks().end();
       columns.close();
       throw e;
     }
@@ -141,6 +146,8 @@ final class ColumnarIndex implements ShardIndex {
     } catch (IOException | RuntimeException | InternalError e) {
       IOUtils.closeWhileHandlingException(this::closeParts);
       throw e;
+    } finally {
+      space.checks().end();
     }
     checkpointedAt = node.nanoTime.getAsLong();
     keptUntil = checkpointedAt;

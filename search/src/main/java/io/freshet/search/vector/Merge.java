@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.upkeep.MappedFiles;
 import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,6 +76,7 @@ record Merge(VectorStore.View source, List<Run> runs, long end, Column locations
       CodecUtil.writeFooter(out);
     }
     IOUtils.fsync(requireNonNull(path.getParent()), /* isDir= */ true);
+    MappedFiles.check(path);
     return Optional.of(Run.open(path, source.runs()));
   }
 

@@ -88,12 +88,11 @@ final class Run implements Slots, Retired.Stored {
   }
 
   /**
-   * Opens the file, and checks every byte of it.
+   * Opens a file that has been checked.
    *
    * @param others of the same store
    */
   static Run open(Path path, List<Run> others) throws IOException {
-    MappedFiles.check(path);
     IndexInput in = null;
     try (Directory folder = MappedFiles.in(requireNonNull(path.getParent()))) {
       in = folder.openInput(path.getFileName().toString(), IOContext.DEFAULT);

@@ -199,6 +199,7 @@ final class VectorStore implements Closeable {
   /** Starts from the runs of an earlier life, with an empty log. */
   void restore(List<Path> files) throws IOException {
     for (Path file : files) {
+      space.checks().require(file);
       runs.add(Run.open(file, runs));
     }
     next = runs.getLast().end;

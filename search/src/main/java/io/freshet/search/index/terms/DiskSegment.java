@@ -76,16 +76,11 @@ final class DiskSegment implements Segment.Contents, Dictionary, TermList, Retir
     layouts = lists(terms, maxDoc, StoredLists.LAYOUTS_SKIP_BITS);
   }
 
-  /**
-   * @param check whether to check every byte, as a segment of an earlier run needs
-   */
-  static DiskSegment open(Path path, boolean check) throws IOException {
+  /** A file of an earlier run must have been checked. */
+  static DiskSegment open(Path path) throws IOException {
     IndexInput in = null;
     try (Directory folder = MappedFiles.in(requireNonNull(path.getParent()))) {
       in = folder.openInput(path.getFileName().toString(), IOContext.DEFAULT);
-      if (check) {
-        MappedFiles.check(path);
-      }
       DiskSegment segment = new DiskSegment(path, in);
       MappedFiles.mapPages(path, segment.file);
       return segment;

@@ -107,7 +107,7 @@ final class SegmentWriter {
 
       folder.syncMetaData();
     }
-    return DiskSegment.open(path, /* check= */ false);
+    return DiskSegment.open(path);
   }
 
   /** The terms wait in a file of their own, since there may be more than the heap holds. */

@@ -150,7 +150,8 @@ public final class TermIndex implements Closeable {
       nextId = saved.varint32();
       for (int left = saved.varint32(); left > 0; left--) {
         int id = saved.varint32();
-        DiskSegment stored = DiskSegment.open(path(id), /* check= */ true);
+        space.checks().require(path(id));
+        DiskSegment stored = DiskSegment.open(path(id));
         segments.add(new Segment(id, stored, new int[stored.maxDoc]));
         yardsticks.latest = stored.yardstick();
       }

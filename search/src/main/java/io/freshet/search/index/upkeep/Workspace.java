@@ -16,4 +16,22 @@ public record Workspace(
     Lanes lanes,
     Retired retired,
     Buffers logBuffers,
-    LongSupplier cachedLogBytes) {}
+    LongSupplier cachedLogBytes,
+    FileChecks checks) {
+  public Workspace(
+      Path folder,
+      Columns columns,
+      Lanes lanes,
+      Retired retired,
+      Buffers logBuffers,
+      LongSupplier cachedLogBytes) {
+    this(
+        folder,
+        columns,
+        lanes,
+        retired,
+        logBuffers,
+        cachedLogBytes,
+        new FileChecks(lanes.urgent()));
+  }
+}
