@@ -82,13 +82,28 @@ final class IndexLinks {
   }
 
   /** Whether bulk rows should wait for a replica that takes searches. */
-  boolean hasStraggler(long front) {
+  boolean hasStraggler(long front, boolean hasBuilder) {
     ClusterMap map = requireNonNull(cluster.map());
     boolean has = false;
     for (Map.Entry<NodeId, ReplicaLink> link : links.entrySet()) {
-      has |= link.getValue().straggles(front) && map.isAlive(link.getKey());
+      has |= link.getValue().straggles(front, hasBuilder) && map.isAlive(link.getKey());
     }
     return has && index == configuration().index();
+  }
+
+  boolean hasApplied(NodeId node, long sequence) {
+    ReplicaLink link = links.get(node);
+    return link != null && link.hasApplied(sequence);
+  }
+
+  /** The node whose files a resting replica copies; empty if none rests. */
+  String builderOfResting() {
+    for (ReplicaLink link : links.values()) {
+      if (link.rests()) {
+        return link.builder();
+      }
+    }
+    return "";
   }
 
   /** Whether the staging replica knew of this index, and so sent and checked what it needs. */

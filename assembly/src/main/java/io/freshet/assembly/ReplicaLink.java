@@ -138,8 +138,20 @@ final class ReplicaLink {
   }
 
   /** See {@link Straggling}. A scan is too long to wait for. */
-  boolean straggles(long front) {
-    return straggling.isWorthWaitingFor(isPrompt(front), env.loop().nanoTime()) && scan == null;
+  boolean straggles(long front, boolean hasBuilder) {
+    long now = env.loop().nanoTime();
+    return rests()
+        ? straggling.isEndingARest(hasBuilder, now)
+        : straggling.isWorthWaitingFor(isPrompt(front), now) && scan == null;
+  }
+
+  /** Whether it leaves the indexing of a first load to its {@link #builder}. */
+  boolean rests() {
+    return !builder().isEmpty();
+  }
+
+  String builder() {
+    return state == null ? "" : state.getBuilder();
   }
 
   private boolean answersWithin(Duration time) {
@@ -191,8 +203,8 @@ final class ReplicaLink {
       return;
     }
     ReplicaState known = state;
-    // One that has no room names neither its progress nor its run, so it is only probed.
-    if (known != null && !known.getOutOfHeap() && promised < front) {
+    // One that has no room, or rests, names neither its progress nor its run, so it is only probed.
+    if (known != null && !known.getOutOfHeap() && !rests() && promised < front) {
       catchUp(known, front, pace != null);
     } else if (known == null || now - lastSentNanos > probePeriodNanos(now)) {
       send(ReplicaMethods.PUBLISH, publications.get().build());
@@ -200,8 +212,7 @@ final class ReplicaLink {
   }
 
   private long probePeriodNanos(long now) {
-    return Math.clamp(
-        (now - changedAtNanos) / PROBES_FOR_EACH_QUIET, SHORTEST_PROBE_NANOS, LONGEST_PROBE_NANOS);
+    return rests() ? SHORTEST_PROBE_NANOS : Math.clamp((now - changedAtNanos) / PROBES_FOR_EACH_QUIET, SHORTEST_PROBE_NANOS, LONGEST_PROBE_NANOS);
   }
 
   private void catchUp(ReplicaState known, long front, boolean paced) {

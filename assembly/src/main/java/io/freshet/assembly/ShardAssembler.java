@@ -49,6 +49,7 @@ final class ShardAssembler {
   private static final Duration SILENCE = Duration.ofMillis(600);
 
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(1);
+  private static final Duration BUILDER_MEMORY = Duration.ofSeconds(3);
 
   /** A leader that hears nothing for four times as long turns to another assembler. */
   private static final Duration ANSWER_PERIOD = Duration.ofMillis(200);
@@ -63,6 +64,7 @@ final class ShardAssembler {
   private final BuildPace pace = new BuildPace();
   private final GenerationPace generations;
   private NodeId leader;
+  private String builder = "";
   private long noticed;
   private long noticedAtNanos;
 
@@ -118,7 +120,8 @@ final class ShardAssembler {
       boolean repeated = notices.getSequence() == noticed || !from.equals(leader);
       noticed = notices.getSequence();
       leader = from;
-      source.prefer(from);
+      builder = notices.getBuilder();
+ source.prefer(from);
       if (notices.getHurry()) {
         generations.hurry();
       }
@@ -178,8 +181,17 @@ final class ShardAssembler {
         node,
         source,
         index,
-        () -> Publication.newBuilder().setShard(shard).setIndex(index.index).setCut(cut),
-        this::step);
+        () -> Publication.newBuilder().setShard(shard).setIndex(index.index).setCut(cut).setBuilder(builder()),
+this::step); }
+
+  /** The one that the leader has named, if the others may rely on it; else empty. */
+  private String builder() {
+    return !builder.isEmpty()
+            && indexes.size() == 1
+            && env.loop().nanoTime() - noticedAtNanos < BUILDER_MEMORY.toNanos()
+            && indexes.getFirst().hasApplied(new NodeId(builder), Math.max(1, cut))
+        ? builder
+        : "";
   }
 
   private void step() {
@@ -228,7 +240,7 @@ final class ShardAssembler {
   private void watchForStragglers() {
     boolean had = hasStraggler;
     hasStraggler = false;
-    indexes.forEach(index -> hasStraggler |= index.hasStraggler(front));
+    indexes.forEach(index -> hasStraggler |= index.hasStraggler(front, !builder().isEmpty()));
     if (had != hasStraggler) {
       tellLeader();
     }
@@ -378,7 +390,7 @@ final class ShardAssembler {
             Released.newBuilder()
                 .setShard(shard)
                 .setSequence(cut)
-                .setHasStraggler(hasStraggler)
+                .setHasStraggler(hasStraggler).setBuilder(indexes.getFirst().builderOfResting())
                 .build());
   }
 }

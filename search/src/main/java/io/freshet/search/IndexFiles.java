@@ -1,5 +1,7 @@
 package io.freshet.search;
 
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An index's files on their way to another node. One thread at a time uses either end. */
@@ -13,8 +15,28 @@ public final class IndexFiles {
    */
   public record Piece(String path, long offset, byte[] bytes) {}
 
+  /**
+   * What a receiver has from its last copy.
+   *
+   * @param origin names one open index, in which a path and a size determine a file's content
+   */
+  public record Holdings(long origin, Map<String, Long> sizes) {
+    public static final Holdings NONE = new Holdings(0, Map.of());
+  }
+
+  /**
+   * What comes before the pieces.
+   *
+   * @param kept those of the receiver's files that are part of this copy, and are not sent
+   * @param heldBytes the memory that the index takes while it is open
+   */
+  public record Start(long origin, List<String> kept, long heldBytes) {}
+
   /** The files of one durable state, which stay on the disk until this is closed. */
   public interface Source extends AutoCloseable {
+    /** Leaves out what the receiver has. It may be called once, before the first piece. */
+    Start begin(Holdings held);
+
     /** Null after the last piece. It fails if the index has been closed meanwhile. */
     @Nullable Piece next();
 
@@ -22,8 +44,12 @@ public final class IndexFiles {
     void close();
   }
 
-  /** Collects pieces aside from the index. Closing it removes whatever was not installed. */
+  /** Collects pieces aside from the index. Closing it removes whatever was not installed. Another copy may begin at any time. */
   public interface Target extends AutoCloseable {
+    Holdings holdings();
+
+    void begin(Start start);
+
     void write(Piece piece);
 
     /**

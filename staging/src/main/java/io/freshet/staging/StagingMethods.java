@@ -1,5 +1,6 @@
 package io.freshet.staging;
 
+import io.freshet.staging.wire.Crowded;
 import com.google.protobuf.BoolValue;
 import io.freshet.runtime.Rpc;
 import io.freshet.staging.wire.FetchReply;
@@ -43,8 +44,8 @@ public final class StagingMethods {
       new Rpc.Signal<>("staging.room", RoomReport.parser()).withDetours();
 
   /** The sender has many searches, and says whether they wait for a core. */
-  public static final Rpc.Signal<BoolValue> CROWDED =
-      new Rpc.Signal<>("staging.crowded", BoolValue.parser());
+  public static final Rpc.Signal<Crowded> CROWDED =
+      new Rpc.Signal<>("staging.crowded", Crowded.parser());
 
   /** Any replica at or past the fence answers. */
   public static final Rpc.Method<FetchRequest, FetchReply> FETCH =

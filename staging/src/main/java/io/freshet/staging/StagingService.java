@@ -109,7 +109,12 @@ public final class StagingService {
         (_, released) ->
             stepLeader(
                 released.getShard(),
-                leader -> leader.released(released.getSequence(), released.getHasStraggler())));
+                leader -> {
+if (!released.getBuilder().isEmpty()) {
+leader.heardOfBuilder(new NodeId(released.getBuilder()));
+}
+leader.released(released.getSequence(), released.getHasStraggler());
+}));
     rpc.listen(
         StagingMethods.INDEXED,
         (_, indexed) -> {

@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.upkeep.NamedFiles;
 import com.google.common.collect.Lists;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
@@ -133,6 +134,10 @@ final class ColumnFiles {
           }
           IOUtils.fsync(folder, /* isDir= */ true);
         });
+  }
+
+  void nameFiles(NamedFiles named) {
+    files.forEach(file -> named.add(file.path()));
   }
 
   private List<Integer> takeOldest(int count) {

@@ -21,7 +21,7 @@ final class ColumnarCopy implements ShardIndex.CleanCopy {
   /**
    * Holds the sequence at which the copy began. In a folder, it goes wherever the other files go.
    */
-  private static final String MARK = "clean/through";
+  static final String MARK = "clean/through";
 
   /** A generation waits behind at most so many records, or so many bytes of them. */
   private static final int RECORDS_AT_A_TIME = 256;

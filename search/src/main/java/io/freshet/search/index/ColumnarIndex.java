@@ -1,5 +1,13 @@
 package io.freshet.search.index;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.nio.file.Files;
+import io.freshet.search.index.upkeep.NamedFiles;
+import io.freshet.search.index.OfferedFiles.Checkpoint;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Lists;
@@ -77,8 +85,11 @@ final class ColumnarIndex implements ShardIndex {
   /** Set from any thread. The next call of the writer throws it, and nothing more is saved. */
   private volatile @Nullable RuntimeException failure;
 
-  /** While its files are being read for another node, none is removed. */
-  private final AtomicInteger offers = new AtomicInteger();
+  /** The snapshots of the checkpoints that are being read for other nodes, whose files must stay. */
+  private final Queue<Long> offered = new ConcurrentLinkedQueue<>();
+
+  /** See {@link IndexFiles.Holdings}. */
+  private final long origin = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
 
   /** Until the scan that builds a second index has ended. */
   private @Nullable InheritedItems inherited;
@@ -86,7 +97,7 @@ final class ColumnarIndex implements ShardIndex {
   private volatile boolean closed;
   private Progress progress = Progress.EMPTY;
   private long configurationVersion;
-  private @Nullable Job<Snapshot> checkpoint;
+  private @Nullable Checkpoint checkpoint;
   private long durableSnapshot = -1;
   private long checkpointedAt;
   private long changesSinceCheckpoint;
@@ -261,7 +272,7 @@ final class ColumnarIndex implements ShardIndex {
     records.upkeep(node.nanoTime.getAsLong());
     fields.upkeep(node.nanoTime.getAsLong(), node.overlayBudget(heapBytes), records);
     if (checkpoint != null
-        && (checkpoint.isDone()
+        && (checkpoint.job().isDone()
             || columns.undoBytes() - undoBytesAtCheckpoint
                 > MOST_UNDO_BYTES_FOR_A_CHECKPOINT + columns.bytes() / 4)) {
       finishCheckpoint(checkpoint);
@@ -272,9 +283,8 @@ final class ColumnarIndex implements ShardIndex {
   private void forgetReleased() throws IOException {
     long oldestSnapshot = columns.forgetReleased();
     records.freePlacesBefore(oldestSnapshot);
-    if (offers.get() == 0) {
-      retired.removeBefore(Math.min(oldestSnapshot, durableSnapshot));
-    }
+    long oldestNeeded = Math.min(oldestSnapshot, durableSnapshot);
+    retired.removeBefore(Math.min(oldestNeeded, requireNonNullElse(offered.peek(), oldestNeeded)));
     account(columns.bytes() + columns.undoBytes() + heapBytes);
   }
 
@@ -298,7 +308,7 @@ final class ColumnarIndex implements ShardIndex {
         || (changesSinceCheckpoint + freed > 0 && waited >= MOST_CHECKPOINT_GAP.toNanos());
   }
 
-  private Job<Snapshot> startCheckpoint() throws IOException {
+  private Checkpoint startCheckpoint() throws IOException {
     checkpointedAt = node.nanoTime.getAsLong();
     changesSinceCheckpoint = 0;
     undoBytesAtCheckpoint = columns.undoBytes();
@@ -311,20 +321,33 @@ final class ColumnarIndex implements ShardIndex {
     if (inherited != null) {
       inherited.checkpoint(parts);
     }
-    return Job.start(
-        node.lanes.checkpoints(),
+    Job<byte[]> job = Job.start(node.lanes.checkpoints(),
         () -> {
           saving.write().run();
           saving.snapshot().release();
           saveRecords.run();
           CheckpointFile.write(folder, parts.toByteArray(), node.level.getAsInt());
-          return saving.snapshot();
+          return Files.readAllBytes(folder.resolve(CheckpointFile.NAME));
         });
+    return new Checkpoint(saving.snapshot().number(), namedFiles(), job);
   }
 
-  private void finishCheckpoint(Job<Snapshot> job) throws IOException {
+  private NamedFiles namedFiles() {
+    NamedFiles files = new NamedFiles();
+    records.nameFiles(files);
+    columnFiles.nameFiles(files);
+    vectors.nameFiles(files);
+    fields.nameFiles(files);
+    if (Files.exists(folder.resolve(ColumnarCopy.MARK))) {
+      files.add(folder.resolve(ColumnarCopy.MARK));
+    }
+    return files;
+  }
+
+  private void finishCheckpoint(Checkpoint begun) throws IOException {
     checkpoint = null;
-    durableSnapshot = job.await().number();
+    begun.job().await();
+ durableSnapshot = begun.snapshot();
   }
 
   @Override
@@ -344,9 +367,15 @@ final class ColumnarIndex implements ShardIndex {
   @Override
   public IndexFiles.Source offerFiles() {
     change(() -> checkpoint = checkpoint == null ? startCheckpoint() : checkpoint);
-    offers.incrementAndGet();
+    Checkpoint latest = requireNonNull(checkpoint);
+    offered.add(latest.snapshot());
     return new OfferedFiles(
-        folder, node.cachedLogBytes(), checkpoint, () -> !closed, offers::decrementAndGet);
+        folder,
+        latest,
+        new IndexFiles.Start(origin, List.of(), accountedBytes),
+        node.cachedLogBytes(),
+        () -> !closed,
+        () -> offered.remove(latest.snapshot()));
   }
 
   /** Every ordinal is below this. */

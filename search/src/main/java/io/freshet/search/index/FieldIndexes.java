@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.upkeep.NamedFiles;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -183,6 +184,10 @@ final class FieldIndexes implements Closeable {
         keyword.checkpoint(out);
       }
     }
+  }
+
+  void nameFiles(NamedFiles named) {
+    termIndexes.forEach(index -> index.nameFiles(named));
   }
 
   /** Starts to index the fields that are new. No item has a value for them yet. */

@@ -1,65 +1,104 @@
 package io.freshet.search.index;
 
-import static java.nio.file.FileVisitResult.CONTINUE;
-import static java.util.Objects.requireNonNull;
-
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.NamedFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads an open index's checkpoint, and then every other file in its folder.
- *
- * <p>The index removes no file that a checkpoint names meanwhile, and such a file changes only by
- * growing. Any other may change or vanish while it is read, and is swept away when the copy opens.
+ * Reads one checkpoint of an open index, and then the files that it names. The index removes none
+ * of those meanwhile, and such a file changes only by growing.
  */
 final class OfferedFiles implements IndexFiles.Source {
   private static final int PIECE_BYTES = 1 << 20;
 
+  /**
+   * A checkpoint that may still be under way.
+   *
+   * @param snapshot the number of the columns' snapshot that it saves
+   * @param job gives the content of its own file
+   */
+  record Checkpoint(long snapshot, NamedFiles files, Job<byte[]> job) {}
+
   private final Path folder;
-  private final @Nullable Job<?> checkpoint;
+  private final Checkpoint checkpoint;
+  private final IndexFiles.Start whole;
+  private final long cachedBytes;
   private final BooleanSupplier indexIsOpen;
   private final Runnable whenClosed;
-  private @Nullable Queue<Path> left;
+  private final Queue<Map.Entry<Path, Long>> left = new ArrayDeque<>();
+  private boolean hasBegun;
+  private boolean staysCached;
+
+  // The file that is being read.
   private @Nullable InputStream file;
   private Path path;
+  private long size;
   private long offset;
-  private long cachedBytesLeft;
 
   /**
+   * @param whole how a copy starts that keeps nothing
    * @param cachedBytes if the files are larger, it leaves only what is in use in the page cache
-   * @param checkpoint the one that is being written, if any
    */
   OfferedFiles(
       Path folder,
+      Checkpoint checkpoint,
+      IndexFiles.Start whole,
       long cachedBytes,
-      @Nullable Job<?> checkpoint,
       BooleanSupplier indexIsOpen,
       Runnable whenClosed) {
     this.folder = folder;
-    this.cachedBytesLeft = cachedBytes;
     this.checkpoint = checkpoint;
+    this.whole = whole;
+    this.cachedBytes = cachedBytes;
     this.indexIsOpen = indexIsOpen;
     this.whenClosed = whenClosed;
     this.path = folder.resolve(CheckpointFile.NAME);
   }
 
   @Override
+  public IndexFiles.Start begin(IndexFiles.Holdings held) {
+    hasBegun = true;
+    List<String> kept = new ArrayList<>();
+    try {
+      byte[] own = checkpoint.job.await();
+      file = new ByteArrayInputStream(own);
+      size = own.length;
+      Map<Path, Long> sizes = checkpoint.files.sizes();
+      staysCached = sizes.values().stream().mapToLong(Long::longValue).sum() <= cachedBytes;
+      for (Map.Entry<Path, Long> named : sizes.entrySet()) {
+        String name = folder.relativize(named.getKey()).toString();
+        if (held.origin() == whole.origin() && named.getValue().equals(held.sizes().get(name))) {
+          kept.add(name);
+        } else {
+          left.add(named);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new IndexFiles.Start(whole.origin(), kept, whole.heldBytes());
+  }
+
+  @Override
   public IndexFiles.@Nullable Piece next() {
+    if (!hasBegun) {
+      begin(IndexFiles.Holdings.NONE);
+    }
     try {
       IndexFiles.Piece piece = read();
       checkOpen();
@@ -70,30 +109,26 @@ final class OfferedFiles implements IndexFiles.Source {
   }
 
   private IndexFiles.@Nullable Piece read() throws IOException {
-    if (left == null) {
-      if (checkpoint != null) {
-        checkpoint.await();
-      }
-      // The checkpoint comes first, so all that it names exists when the folder is listed.
-      file = Files.newInputStream(path);
-      left = otherFiles();
-    }
-    while (file == null) {
+    if (file == null) {
       if (left.isEmpty()) {
         return null;
       }
-      path = left.remove();
+      path = left.element().getKey();
+      size = left.remove().getValue();
       offset = 0;
-      file = openIfThere(path);
+      file = Files.newInputStream(path);
+    }
+    byte[] bytes = new byte[(int) Math.min(PIECE_BYTES, size - offset)];
+    if (file.readNBytes(bytes, 0, bytes.length) < bytes.length) {
+      throw new IOException(path + " is cut short");
     }
     IndexFiles.Piece piece =
-        new IndexFiles.Piece(
-            folder.relativize(path).toString(), offset, file.readNBytes(PIECE_BYTES));
-    offset += piece.bytes().length;
-    if (piece.bytes().length < PIECE_BYTES) {
+        new IndexFiles.Piece(folder.relativize(path).toString(), offset, bytes);
+    offset += bytes.length;
+    if (offset == size) {
       file.close();
       file = null;
-      if (cachedBytesLeft < 0) {
+      if (!staysCached) {
         PageCache.release(path, offset);
       }
     }
@@ -102,18 +137,10 @@ final class OfferedFiles implements IndexFiles.Source {
 
   /** Gives another folder hard links to the files, in place of reading them. */
   void linkInto(Path other) throws IOException {
-    if (checkpoint != null) {
-      checkpoint.await();
-    }
-    Files.createLink(Files.createDirectories(other).resolve(CheckpointFile.NAME), path);
-    for (Path found : otherFiles()) {
-      Path link = other.resolve(folder.relativize(found));
-      Files.createDirectories(requireNonNull(link.getParent()));
-      try {
-        Files.createLink(link, found);
-      } catch (NoSuchFileException _) {
-        // No checkpoint names it.
-      }
+    Path own = Files.createDirectories(other).resolve(CheckpointFile.NAME);
+    IOUtils.fsync(Files.write(own, checkpoint.job.await()), /* isDir= */ false);
+    for (Path named : checkpoint.files.sizes().keySet()) {
+      ReceivedFiles.link(other.resolve(folder.relativize(named)), named);
     }
     checkOpen();
   }
@@ -122,36 +149,6 @@ final class OfferedFiles implements IndexFiles.Source {
     if (!indexIsOpen.getAsBoolean()) {
       throw new IOException("the index has been closed");
     }
-  }
-
-  private static @Nullable InputStream openIfThere(Path path) throws IOException {
-    try {
-      return Files.newInputStream(path);
-    } catch (NoSuchFileException _) {
-      return null;
-    }
-  }
-
-  private Queue<Path> otherFiles() throws IOException {
-    Queue<Path> files = new ArrayDeque<>();
-    Files.walkFileTree(
-        folder,
-        new SimpleFileVisitor<>() {
-          @Override
-          public FileVisitResult visitFile(Path found, BasicFileAttributes attributes) {
-            if (!folder.equals(found.getParent())) {
-              files.add(found);
-              cachedBytesLeft -= attributes.size();
-            }
-            return CONTINUE;
-          }
-
-          @Override
-          public FileVisitResult visitFileFailed(Path found, IOException e) throws IOException {
-            return e instanceof NoSuchFileException ? CONTINUE : super.visitFileFailed(found, e);
-          }
-        });
-    return files;
   }
 
   @Override

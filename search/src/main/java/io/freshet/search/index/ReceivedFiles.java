@@ -1,32 +1,75 @@
 package io.freshet.search.index;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
+import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
-/** Gathers another index's files in a folder beside the index's own, and then swaps the two. */
+/**
+ * Gathers another index's files in a folder beside the index's own, and then swaps the two. What an
+ * earlier copy brought is linked, and not sent again.
+ */
 final class ReceivedFiles implements IndexFiles.Target {
-  /** An index loads these when it opens, if they fit in the page cache. */
   private static final String RECORDS = "records";
+
+  /** An index reads its newest records when it opens. The others would push out what ranks. */
+  private static final int RECORD_FILES_CACHED = 48;
+
+  /** Tells a file from another that has taken its name. */
+  private record Stamp(long size, @Nullable Object key, FileTime modified) {
+    static Stamp of(Path file) throws IOException {
+      BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
+      return new Stamp(now.size(), now.fileKey(), now.lastModifiedTime());
+    }
+  }
 
   private final Path folder;
   private final Path incoming;
+  private final AtomicLong heldByNode;
+  private long heldBytes;
+
+  // Of the copy that was installed last.
+  private long installedOrigin;
+  private Map<String, Stamp> installed = Map.of();
+
+  // Of the copy that is under way.
+  private long origin;
+  private final Map<String, Stamp> gathered = new HashMap<>();
+  private final Queue<Path> cachedRecords = new ArrayDeque<>();
+  private @Nullable OutputStream file;
+  private String name = "";
+  private long offset;
 
   ReceivedFiles(Path folder) {
+    this(folder, new AtomicLong());
+  }
+
+  /**
+   * @param heldByNode counts what the copy will take once it is opened, until this is closed
+   */
+  ReceivedFiles(Path folder, AtomicLong heldByNode) {
     this.folder = folder;
     this.incoming = incomingFor(folder);
+    this.heldByNode = heldByNode;
     close();
   }
 
@@ -35,20 +78,79 @@ final class ReceivedFiles implements IndexFiles.Target {
   }
 
   @Override
-  public void write(IndexFiles.Piece piece) {
-    Path file = incoming.resolve(piece.path()).normalize();
+  public IndexFiles.Holdings holdings() {
+    Map<String, Long> sizes = new HashMap<>();
+    installed.forEach((path, stamp) ->
+        unchecked(() -> {
+          Path held = folder.resolve(path);
+          if (Files.exists(held) && Stamp.of(held).equals(stamp)) {
+            sizes.put(path, stamp.size);
+          }
+        }));
+    return new IndexFiles.Holdings(installedOrigin, sizes);
+  }
+
+  @Override
+  public void begin(IndexFiles.Start start) {
+    discard();
+    account(start.heldBytes());
+    origin = start.origin();
     unchecked(() -> {
-      if (!file.startsWith(incoming.normalize()) || file.toFile().length() != piece.offset()) {
-        throw new IOException("a piece of " + piece.path() + " is out of place");
-      }
-      Files.createDirectories(requireNonNull(file.getParent()));
-      Files.write(file, piece.bytes(), CREATE, APPEND);
-      // Else the kernel would save it all at once, and hold up the fsyncs that writers wait for.
-      IOUtils.fsync(file, /* isDir= */ false);
-      if (file.startsWith(incoming.resolve(RECORDS))) {
-        PageCache.release(file, Files.size(file));
+      for (String kept : start.kept()) {
+        link(placeOf(kept), folder.resolve(kept));
+        noteWhole(kept);
       }
     });
+  }
+
+  static void link(Path link, Path existing) throws IOException {
+    Files.createDirectories(requireNonNull(link.getParent()));
+    Files.createLink(link, existing);
+  }
+
+  private Path placeOf(String path) throws IOException {
+    Path place = incoming.resolve(path).normalize();
+    if (!place.startsWith(incoming.normalize())) {
+      throw new IOException(path + " is out of place");
+    }
+    return place;
+  }
+
+  @Override
+  public void write(IndexFiles.Piece piece) {
+    unchecked(() -> {
+      if (file == null || !piece.path().equals(name)) {
+        finishFile();
+        name = piece.path();
+        offset = 0;
+        Files.createDirectories(requireNonNull(placeOf(name).getParent()));
+        file = NewFile.ofBytes(placeOf(name));
+      }
+      if (piece.offset() != offset) {
+        throw new IOException("a piece of " + name + " is out of place");
+      }
+      file.write(piece.bytes());
+      offset += piece.bytes().length;
+    });
+  }
+
+  private void finishFile() throws IOException {
+    OutputStream whole = file;
+    file = null;
+    if (whole != null) {
+      whole.close();
+      noteWhole(name);
+    }
+  }
+
+  private void noteWhole(String path) throws IOException {
+    gathered.put(path, Stamp.of(placeOf(path)));
+    if (Path.of(path).startsWith(RECORDS)) {
+      cachedRecords.add(placeOf(path));
+      if (cachedRecords.size() > RECORD_FILES_CACHED) {
+        PageCache.release(cachedRecords.remove(), Long.MAX_VALUE);
+      }
+    }
   }
 
   /** Takes the files of the same shard's present index, as the start of the next one. */
@@ -64,20 +166,52 @@ final class ReceivedFiles implements IndexFiles.Target {
   @Override
   public void install() {
     unchecked(() -> {
+      finishFile();
       try (Stream<Path> all = Files.walk(incoming)) {
         for (Path inner : all.filter(Files::isDirectory).toList()) {
           IOUtils.fsync(inner, /* isDir= */ true);
         }
       }
-      IOUtils.rm(folder);
+      // Removing takes a while, and a crash meanwhile would leave no index.
+      Path replaced = replacedFor(folder);
+      IOUtils.rm(replaced);
+      if (Files.exists(folder)) {
+        Files.move(folder, replaced, ATOMIC_MOVE);
+      }
       Files.move(incoming, folder, ATOMIC_MOVE);
       IOUtils.fsync(requireNonNull(folder.getParent()), /* isDir= */ true);
+      IOUtils.rm(replaced);
     });
+    installedOrigin = origin;
+    installed = Map.copyOf(gathered);
+  }
+
+  private static Path replacedFor(Path folder) {
+    return folder.resolveSibling(folder.getFileName() + ".replaced");
+  }
+
+  /** Removes what a crash in a copy has left beside an index's folder. */
+  static void removeLeftovers(Path folder) throws IOException {
+    IOUtils.rm(incomingFor(folder), replacedFor(folder));
+  }
+
+  private void account(long bytes) {
+    heldByNode.addAndGet(bytes - heldBytes);
+    heldBytes = bytes;
+  }
+
+  private void discard() {
+    IOUtils.closeWhileHandlingException(file);
+    file = null;
+    gathered.clear();
+    cachedRecords.clear();
+    unchecked(() -> removeLeftovers(folder));
   }
 
   @Override
   public void close() {
-    unchecked(() -> IOUtils.rm(incoming));
+    account(0);
+    discard();
   }
 
   private static void unchecked(IORunnable step) {

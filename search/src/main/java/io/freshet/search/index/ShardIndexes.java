@@ -86,7 +86,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   public ShardIndex open(int shard, Configuration configuration) {
     Path folder = folder(shard, configuration.index());
     try {
-      IOUtils.rm(ReceivedFiles.incomingFor(folder));
+      ReceivedFiles.removeLeftovers(folder);
       return new ColumnarIndex(resources, folder, configuration);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the index in " + folder + ": " + e, e);
@@ -96,7 +96,8 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   @Override
   public void delete(int shard, long index) {
     try {
-      IOUtils.rm(folder(shard, index), ReceivedFiles.incomingFor(folder(shard, index)));
+      IOUtils.rm(folder(shard, index));
+ ReceivedFiles.removeLeftovers(folder(shard, index));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -131,7 +132,23 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
 
   @Override
   public IndexFiles.Target receiveFiles(int shard, long index) {
-    return new ReceivedFiles(folder(shard, index));
+    return new ReceivedFiles(folder(shard, index), resources.heldBytes);
+  }
+
+  @Override
+  public boolean hasRoomForFiles(int shard, long index) {
+    // Twice, since the index grows meanwhile, and a node that is short of disk stops a load.
+    return hasRoomFor(2 * bytesIn(folder(shard, index)));
+  }
+
+  private boolean hasRoomFor(long bytes) {
+    return root.toFile().getUsableSpace() >= bytes + FREE_BYTES_BESIDE_A_COPY;
+  }
+
+  private static long bytesIn(Path folder) {
+    return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile()))
+        .mapToLong(File::length)
+        .sum();
   }
 
   @Override
@@ -149,12 +166,9 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   public ShardIndex.@Nullable CleanCopy beginCleanCopy(
       int shard, Configuration configuration, ShardIndex original, int lastHash) {
     Path folder = folder(shard, configuration.index());
-    long bytes =
-        Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile()))
-            .mapToLong(File::length)
-            .sum();
+    
     try {
-      return root.toFile().getUsableSpace() < bytes + FREE_BYTES_BESIDE_A_COPY
+      return !hasRoomFor(bytesIn(folder))
           ? null
           : new ColumnarCopy(resources, folder, configuration, (ColumnarIndex) original, lastHash);
     } catch (IOException e) {

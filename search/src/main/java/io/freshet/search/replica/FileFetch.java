@@ -10,14 +10,21 @@ import io.freshet.search.IndexFiles;
 import io.freshet.search.replica.wire.FilePiece;
 import io.freshet.search.replica.wire.FilesRequest;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** One try at copying a peer's files of an index, piece by piece. On the loop only. */
 final class FileFetch {
+  /** For a new copy, since the peer is serving. In a load the files must keep up with it. */
   private static final double BYTES_A_SECOND = 64 << 20;
+
+  /** Reading, sending and writing then overlap. */
+  private static final int PIECES_IN_FLIGHT = 4;
 
   /** The first piece waits for a checkpoint. */
   private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(15);
@@ -32,6 +39,8 @@ final class FileFetch {
   private final IndexFiles.Target target;
   private final BooleanSupplier wanted;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private final FilesRequest.Builder request = FilesRequest.newBuilder();
+  private final Queue<CompletableFuture<FilePiece>> inFlight = new ArrayDeque<>();
   private long bytes;
 
   FileFetch(
@@ -48,53 +57,81 @@ final class FileFetch {
     this.wanted = wanted;
   }
 
-  /** Completes with the number of bytes, once all have been written to the target. */
+  /** Makes it a round of a {@link Rest}, which neither waits for a turn nor is paced. */
+  FileFetch whileResting() {
+    request.setRests(true);
+    return this;
+  }
+
+  /** Completes with the number of bytes that were sent, once the target has them all. */
   CompletableFuture<Long> run(int shard, long index) {
-    fetch(
-        FilesRequest.newBuilder()
-            .setShard(shard)
-            .setIndex(index)
-            .setCopy(loop.random().nextLong())
-            .build());
+    request.setShard(shard).setIndex(index).setCopy(loop.random().nextLong());
+    then(Futures.supply(loop, writer, target::holdings), this::begin);
     return result;
   }
 
-  private void fetch(FilesRequest request) {
+  private void begin(IndexFiles.Holdings held) {
+    then(
+        call(request.clone().setOrigin(held.origin()).putAllHeld(held.sizes())),
+        first -> {
+          if (first.getBusy()) {
+            loop.schedule(WAIT_FOR_A_TURN, () -> begin(held));
+            return;
+          }
+          IndexFiles.Start start =
+              new IndexFiles.Start(first.getOrigin(), first.getKeptList(), first.getHeldBytes());
+          then(onWriter(() -> target.begin(start)), _ -> takeNext());
+        });
+  }
+
+  private void takeNext() {
     long began = loop.nanoTime();
-    env.rpc()
-        .call(peer, ReplicaMethods.FILES, request, PIECE_TIMEOUT)
-        .thenCompose(this::write)
-        .whenComplete((piece, failure) -> {
-          if (failure != null) {
-            result.completeExceptionally(failure);
-          } else if (piece.getBusy()) {
-            loop.schedule(WAIT_FOR_A_TURN, () -> fetch(request));
-          } else if (piece.getPath().isEmpty()) {
+    while (inFlight.size() < PIECES_IN_FLIGHT) {
+      inFlight.add(call(request.setPiece(request.getPiece() + 1)));
+    }
+    then(
+        inFlight.remove(),
+        piece -> {
+          if (piece.getPath().isEmpty()) {
             result.complete(bytes);
           } else {
-            long due = began + (long) (piece.getContent().size() * 1e9 / BYTES_A_SECOND);
-            loop.schedule(
-                Duration.ofNanos(Math.max(0, due - loop.nanoTime())),
-                () -> fetch(request.toBuilder().setPiece(request.getPiece() + 1).build()));
+            write(piece, began);
           }
         });
   }
 
-  private CompletableFuture<FilePiece> write(FilePiece piece) {
-    if (!wanted.getAsBoolean()) {
-      throw new CancellationException("the copy is no longer wanted");
-    }
-    if (piece.getPath().isEmpty()) {
-      return completedFuture(piece);
-    }
-    bytes += piece.getContent().size();
-    return Futures.run(
-            loop,
-            writer,
-            () ->
-                target.write(
-                    new IndexFiles.Piece(
-                        piece.getPath(), piece.getOffset(), piece.getContent().toByteArray())))
-        .thenApply(_ -> piece);
+  private void write(FilePiece piece, long beganNanos) {
+    int size = piece.getContent().size();
+    bytes += size;
+    long due = beganNanos + (request.getRests() ? 0 : (long) (size * 1e9 / BYTES_A_SECOND));
+    then(
+        onWriter(() ->
+            target.write(
+                new IndexFiles.Piece(
+                    piece.getPath(), piece.getOffset(), piece.getContent().toByteArray()))),
+        _ -> loop.schedule(Duration.ofNanos(Math.max(0, due - loop.nanoTime())), this::takeNext));
+  }
+
+  private CompletableFuture<FilePiece> call(FilesRequest.Builder next) {
+    return env.rpc().call(peer, ReplicaMethods.FILES, next.build(), PIECE_TIMEOUT);
+  }
+
+  private CompletableFuture<Boolean> onWriter(Runnable step) {
+    return Futures.run(loop, writer, step).thenApply(_ -> true);
+  }
+
+  private <T> void then(CompletableFuture<T> step, Consumer<T> next) {
+    var _ =
+        step.thenAccept(value -> {
+              if (!wanted.getAsBoolean()) {
+                throw new CancellationException("the copy is no longer wanted");
+              }
+              next.accept(value);
+            })
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              }
+            });
   }
 }

@@ -12,12 +12,17 @@ import io.freshet.search.IndexFiles;
 import io.freshet.search.replica.wire.FilePiece;
 import io.freshet.search.replica.wire.FilesRequest;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a replica's files to a node that starts a copy, to one at a time. On the loop only. */
+/**
+ * Gives a replica's files to other nodes. Those that start a new copy take turns, and those that
+ * rest during a load do not. On the loop only.
+ */
 final class FileSender {
   /**
    * The files take room for as long as they are offered, so a receiver that has left is given up.
@@ -27,7 +32,7 @@ final class FileSender {
   private final Loop loop;
   private final Executor reader;
   private final Function<FilesRequest, CompletableFuture<IndexFiles.Source>> offers;
-  private @Nullable Transfer transfer;
+  private final Map<Long, Transfer> transfers = new HashMap<>();
 
   FileSender(Environment env, Function<FilesRequest, CompletableFuture<IndexFiles.Source>> offers) {
     this.loop = env.loop();
@@ -36,13 +41,15 @@ final class FileSender {
   }
 
   CompletableFuture<FilePiece> answer(FilesRequest request) {
-    if (transfer == null && request.getPiece() == 0) {
-      transfer = new Transfer(request);
-    } else if (request.getPiece() == 0) {
-      return completedFuture(FilePiece.newBuilder().setBusy(true).build());
+    if (request.getPiece() == 0 && !transfers.containsKey(request.getCopy())) {
+      if (!transfers.isEmpty() && !request.getRests()) {
+        return completedFuture(FilePiece.newBuilder().setBusy(true).build());
+      }
+      transfers.put(request.getCopy(), new Transfer(request));
     }
-    return transfer != null && transfer.expects(request)
-        ? transfer.next()
+    Transfer transfer = transfers.get(request.getCopy());
+    return transfer != null && transfer.pieces == request.getPiece()
+        ? transfer.answer(request)
         : failedFuture(new UnavailableException("it is not sending this copy"));
   }
 
@@ -57,20 +64,16 @@ final class FileSender {
       source = offers.apply(first);
     }
 
-    boolean expects(FilesRequest request) {
-      return request.getCopy() == copy && request.getPiece() == pieces;
-    }
-
-    CompletableFuture<FilePiece> next() {
+    CompletableFuture<FilePiece> answer(FilesRequest request) {
       pieces++;
       if (silence != null) {
         silence.cancel();
       }
       silence = loop.schedule(LONGEST_SILENCE, this::end);
       return source
-          .thenCompose(files -> Futures.supply(loop, reader, () -> toWire(files.next())))
+          .thenCompose(files -> Futures.supply(loop, reader, () -> read(files, request)))
           .handle((piece, failure) -> {
-            if (failure != null || piece.getPath().isEmpty()) {
+            if (failure != null || (request.getPiece() > 0 && piece.getPath().isEmpty())) {
               end();
             }
             if (failure != null) {
@@ -81,14 +84,23 @@ final class FileSender {
     }
 
     private void end() {
-      if (equals(transfer)) {
-        transfer = null;
+      if (transfers.remove(copy, this)) {
         source.thenAcceptAsync(IndexFiles.Source::close, reader);
       }
     }
   }
 
-  private static FilePiece toWire(IndexFiles.@Nullable Piece piece) {
+  private static FilePiece read(IndexFiles.Source files, FilesRequest request) {
+    if (request.getPiece() == 0) {
+      IndexFiles.Start start =
+          files.begin(new IndexFiles.Holdings(request.getOrigin(), request.getHeldMap()));
+      return FilePiece.newBuilder()
+          .setOrigin(start.origin())
+          .addAllKept(start.kept())
+          .setHeldBytes(start.heldBytes())
+          .build();
+    }
+    IndexFiles.Piece piece = files.next();
     return piece == null
         ? FilePiece.getDefaultInstance()
         : FilePiece.newBuilder()

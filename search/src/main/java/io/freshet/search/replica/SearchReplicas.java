@@ -1,5 +1,6 @@
 package io.freshet.search.replica;
 
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -71,6 +72,7 @@ public final class SearchReplicas implements Views {
   private final Map<Key, SearchReplica> replicas = new ConcurrentSkipListMap<>(Key.ORDER);
 
   private final Map<Key, HeadStart> headStarts = new HashMap<>();
+  private final Map<Key, Rest> rests = new TreeMap<>(Key.ORDER);
 
   /** An index keeps its worker, so that removing it comes before opening it again. */
   private final Map<Key, Executor> workers = new HashMap<>();
@@ -96,7 +98,10 @@ public final class SearchReplicas implements Views {
     FileSender sender = new FileSender(env, this::offerFiles);
     env.rpc().serve(ReplicaMethods.FILES, (_, request) -> sender.answer(request));
     cluster.watch(this::follow);
-    env.loop().repeat(TRAILING_CHECK, this::findTrailing);
+    env.loop().repeat(TRAILING_CHECK, () -> {
+ findTrailing();
+ rests.values().forEach(Rest::step);
+});
   }
 
   @Override
@@ -182,6 +187,7 @@ public final class SearchReplicas implements Views {
       if (!placedHere || configuration.ofIndex(key.index()) == null) {
         requireNonNull(replicas.remove(key)).delete();
         headStarts.remove(key);
+ requireNonNull(rests.remove(key)).release();
         trailing.remove(key);
       }
       if (!placedHere) {
@@ -210,6 +216,9 @@ public final class SearchReplicas implements Views {
       SearchReplica replica = new SearchReplica(env, shard, key.index(), indexes, workerOf(key));
       replicas.put(key, replica);
       headStarts.put(key, new HeadStart(env, shard, key.index(), indexes, workerOf(key)));
+      rests.put(
+          key,
+          new Rest(env, shard, configuration, indexes, replica, workerOf(key), wanted(key, replica)));
       loading = loading.plusOpening(1);
       // Opens the index now, so that it can serve the cut even while no assembler runs.
       Futures.guard(
@@ -269,8 +278,13 @@ public final class SearchReplicas implements Views {
     if (key.index() > present.index() && !hasRoomForSecondIndex()) {
       return completedFuture(ReplicaState.newBuilder().setOutOfHeap(true).build());
     }
+    NodeId builder = requireNonNull(rests.get(key)).hear(publication, configuration);
+    if (builder != null) {
+      report(shard, false);
+      return completedFuture(ReplicaState.newBuilder().setBuilder(builder.address()).build());
+    }
     CompletableFuture<ReplicaState> answer = replica.receive(publication, configuration);
-    BooleanSupplier wanted = () -> !closed && replica.equals(replicas.get(key));
+    BooleanSupplier wanted = wanted(key, replica);
     if (key.index() != present.index()) {
       SearchReplica serving = replicas.get(new Key(shard, present.index()));
       return answer.thenApply(state -> {
@@ -304,6 +318,10 @@ public final class SearchReplicas implements Views {
         headStart.begin(replica, state, null, peersOf(shard, map), wanted);
       }
     });
+  }
+
+  private BooleanSupplier wanted(Key key, SearchReplica replica) {
+    return () -> !closed && replica.equals(replicas.get(key));
   }
 
   private Trailing trailingOf(Key key) {

@@ -1,5 +1,6 @@
 package io.freshet.search.vector;
 
+import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
@@ -179,6 +180,10 @@ public final class VectorIndex implements Closeable {
     stores.forEach(
         (kind, store) -> view.kinds.put(kind, new Held(store.view(), locations(kind.field()))));
     return view;
+  }
+
+  public void nameFiles(NamedFiles named) {
+    runs().forEach(run -> named.add(run.path()));
   }
 
   /** Describes the runs, which are durable already. */

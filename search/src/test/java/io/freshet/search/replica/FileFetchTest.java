@@ -28,7 +28,16 @@ class FileFetchTest {
     public void write(IndexFiles.Piece piece) {}
 
     @Override
-    public void install() {}
+public IndexFiles.Start begin(IndexFiles.Holdings held) { return new IndexFiles.Start(1, List.of(), 0); }
+
+@Override
+public void begin(IndexFiles.Start start) {}
+
+@Override
+public IndexFiles.Holdings holdings() { return IndexFiles.Holdings.NONE; }
+
+@Override
+public void install() {}
 
     @Override
     public void close() {}

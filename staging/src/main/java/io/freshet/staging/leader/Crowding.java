@@ -1,5 +1,7 @@
 package io.freshet.staging.leader;
 
+import io.freshet.staging.wire.Crowded;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.BoolValue;
@@ -37,7 +39,7 @@ public final class Crowding {
     WAITING
   }
 
-  private record Heard(Searches searches, long atNanos) {}
+  private record Heard(Searches searches, boolean areMany, long atNanos) {}
 
   private final Environment env;
   private final ClusterView cluster;
@@ -50,11 +52,11 @@ public final class Crowding {
     env.rpc()
         .listen(
             StagingMethods.CROWDED,
-            (from, waiting) ->
+            (from, crowd) ->
                 heard.put(
                     from,
                     new Heard(
-                        waiting.getValue() ? Searches.WAITING : Searches.MANY,
+                        crowd.getWaited() ? Searches.WAITING : Searches.MANY, crowd.getAreMany(),
                         env.loop().nanoTime())));
   }
 
@@ -68,25 +70,30 @@ public final class Crowding {
     meanCalls += WEIGHT * (calls - meanCalls);
     ClusterMap map = cluster.map();
     if ((waited || meanCalls > MANY_CALLS) && map != null) {
+Crowded crowd = Crowded.newBuilder().setAreMany(meanCalls > MANY_CALLS).setWaited(waited).build();
       map.placements().stream()
           .filter(shard -> shard.search().contains(env.self()))
           .flatMap(shard -> shard.staging().stream())
           .distinct()
-          .forEach(node -> env.rpc().send(node, StagingMethods.CROWDED, BoolValue.of(waited)));
+          .forEach(node -> env.rpc().send(node, StagingMethods.CROWDED, crowd));
     }
   }
 
   /** The worst of the shard's search nodes. */
   Searches of(int shard) {
-    if (heard.isEmpty()) {
-      return Searches.FEW;
+return heardOf(shard).map(Heard::searches).max(Comparator.naturalOrder()).orElse(Searches.FEW);
+}
+
+/** Whether one of them has many, which a few that wait are not. */
+boolean hasMany(int shard) {
+return heardOf(shard).anyMatch(Heard::areMany);
+}
+
+private Stream<Heard> heardOf(int shard) { if (heard.isEmpty()) { return Stream.empty();
     }
     heard.values().removeIf(last -> env.loop().nanoTime() - last.atNanos() > MEMORY.toNanos());
     return requireNonNull(cluster.map()).placement(shard).search().stream()
         .map(heard::get)
-        .filter(Objects::nonNull)
-        .map(Heard::searches)
-        .max(Comparator.naturalOrder())
-        .orElse(Searches.FEW);
+        .filter(Objects::nonNull);
   }
 }

@@ -56,6 +56,7 @@ public final class ShardLeader {
   private final UnreadWrites unread;
   private final Admission admission;
   private final Pacer pacer;
+  private final FirstLoad firstLoad;
   private final LiveWindow liveWindow;
   private final RightOfWay rightOfWay;
   private final AssemblerChoice assemblerChoice;
@@ -101,6 +102,7 @@ public final class ShardLeader {
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
+ this.firstLoad = new FirstLoad(number, shard.livingRows(), electedAtNanos);
     this.rightOfWay = new RightOfWay(electedAtNanos);
     this.liveWindow = new LiveWindow(electedAtNanos);
     this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);
@@ -182,6 +184,11 @@ public final class ShardLeader {
     return through;
   }
 
+  /** A search replica has left the indexing of a first load to this node. */
+  public void heardOfBuilder(NodeId builder) {
+    firstLoad.heardOf(builder);
+  }
+
   public void released(long cut, boolean hasStraggler) {
     boolean resumesBulk = pacer.noteStraggler(hasStraggler, env.loop().nanoTime());
     assemblerChoice.heard(cut > released);
@@ -217,6 +224,9 @@ public final class ShardLeader {
     admission.expire(now);
     cutProofs.tick();
     bulkRate.adjust(crowding.of(number), pacer.isBesideLive(now), now);
+    if (crowding.hasMany(number)) {
+      firstLoad.interrupt();
+    }
     links.step();
     proposeNext();
     assemblerChoice.tick(shard.sequence() > released, now);
@@ -451,8 +461,8 @@ public final class ShardLeader {
         bulkRows += write.batch().getCount();
         bulkRate.took(write.batch().hasLinks() ? 0 : write.batch().getCount());
       } else {
-
-        pacer.tookLive(env.loop().nanoTime());
+ pacer.tookLive(env.loop().nanoTime());
+ firstLoad.interrupt();
       }
     }
     if (applied > 0) {
@@ -505,14 +515,13 @@ public final class ShardLeader {
       return;
     }
 
-    env.rpc()
-        .send(
-            assemblerChoice.among(assemblers, map),
+    NodeId builder = firstLoad.builder(shard.livingRows(), map, noticedAtNanos);
+    env.rpc().send(assemblerChoice.among(assemblers, map),
             StagingMethods.NOTICED,
             Noticed.newBuilder()
                 .setShard(number)
                 .setSequence(shard.sequence())
-                .setHurry(hurry)
+                .setHurry(hurry).setBuilder(builder == null ? "" : builder.address())
                 .setUnlisted(!map.placement(number).serves())
                 .build());
   }

@@ -98,7 +98,7 @@ public final class Driver {
     patience = limit;
   }
 
-  /** Writes every group of this part's items, and returns how many items a second that was. */
+  /** Writes every group of this part's items, and returns how many items a second that was. The time runs until every copy has them. */
   public double load() {
     long began = System.nanoTime();
     try (Tasks requests = new Tasks(Math.ceilDiv(plan.connections(), 2))) {
@@ -106,7 +106,8 @@ public final class Driver {
           .forEachRemaining(
               items -> requests.start(() -> sender.send(wholeRecords(items), Lane.INITIAL)));
     }
-    return plan.items() * 1e9 / plan.parts() / (System.nanoTime() - began);
+    target.awaitCopies();
+ return plan.items() * 1e9 / plan.parts() / (System.nanoTime() - began);
   }
 
   private static List<Write> wholeRecords(List<Integer> items) {

@@ -1,5 +1,7 @@
 package io.freshet.testbed.load;
 
+import io.freshet.testbed.load.Tasks;
+import java.time.Duration;
 import io.freshet.client.rotation.Urgency;
 import io.freshet.model.Outcome;
 import io.freshet.runtime.rpc.Lane;
@@ -34,6 +36,19 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
   private static final double SAME_VECTOR = 0.99;
   private static final Map<String, Outcome> OUTCOMES =
       Stream.of(Outcome.values()).collect(Collectors.toMap(Outcome::label, outcome -> outcome));
+
+  @Override
+  public void awaitCopies() {
+    long deadline = System.nanoTime() + Duration.ofMinutes(5).toNanos();
+    while (hasCopyBehind() && System.nanoTime() - deadline < 0) {
+      Tasks.sleep(Duration.ofMillis(500));
+    }
+  }
+
+  private boolean hasCopyBehind() {
+    Http.Reply status = http.get(Http.ANY, "/v1/status");
+    return status.isOk() && status.json().path("problems").toString().contains("s search copy on ");
+  }
 
   @Override
   public boolean promisesMonotonicReads() {

@@ -49,6 +49,9 @@ public interface Target {
 
   Written write(int node, List<Write> writes, Lane lane);
 
+  /** Returns once every copy holds what a first load has written, if its answers do not say so. */
+  default void awaitCopies() {}
+
   /** Runs a viewer's query, for hits that hold the catalog group. */
   Http.Reply search(int node, Search search);
 

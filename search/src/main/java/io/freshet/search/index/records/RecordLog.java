@@ -1,5 +1,6 @@
 package io.freshet.search.index.records;
 
+import io.freshet.search.index.upkeep.NamedFiles;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
@@ -302,6 +303,10 @@ final class RecordLog implements Closeable {
       }
       IOUtils.fsync(folder, true);
     };
+  }
+
+  void nameFiles(NamedFiles named) {
+    files.forEach(file -> named.add(file.path(), file.size));
   }
 
   /** Opens what a checkpoint described, if there is one, and removes every other file. */

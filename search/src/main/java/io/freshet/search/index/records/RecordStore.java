@@ -1,5 +1,6 @@
 package io.freshet.search.index.records;
 
+import io.freshet.search.index.upkeep.NamedFiles;
 import static io.freshet.search.index.records.RecordLogs.ONLY_SLOT;
 import static java.util.Objects.requireNonNull;
 
@@ -484,6 +485,10 @@ public final class RecordStore implements Closeable {
     for (RecordLog log : logs.all()) {
       log.upkeep(nowNanos);
     }
+  }
+
+  public void nameFiles(NamedFiles named) {
+    logs.all().forEach(log -> log.nameFiles(named));
   }
 
   /** Describes the store as it is, and gives a task for any thread that makes it durable. */

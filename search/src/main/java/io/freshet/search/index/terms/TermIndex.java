@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import io.freshet.search.index.upkeep.NamedFiles;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ByteReader;
@@ -461,6 +462,10 @@ public final class TermIndex implements Closeable {
     List<Segment> durable = onDisk();
     out.varint(nextId).varint(durable.size());
     durable.forEach(segment -> out.varint(segment.id));
+  }
+
+  public void nameFiles(NamedFiles named) {
+    stored().forEach(segment -> named.add(segment.path()));
   }
 
   private List<Segment> onDisk() {

@@ -49,6 +49,11 @@ public final class NewFile extends OutputStream {
     return new NewFile(path, /* staysCached= */ true).output();
   }
 
+  /** For a copy of a file that has its checksum already. */
+  public static OutputStream ofBytes(Path path) throws IOException {
+    return new NewFile(path, /* staysCached= */ true);
+  }
+
   /** For a file that only a start reads. */
   public static IndexOutput createUncached(Path path) throws IOException {
     return new NewFile(path, /* staysCached= */ false).output();

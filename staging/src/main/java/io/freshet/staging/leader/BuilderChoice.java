@@ -1,0 +1,57 @@
+package io.freshet.staging.leader;
+
+import io.freshet.control.ClusterMap;
+import io.freshet.control.NodeInfo;
+import io.freshet.control.Placement;
+import io.freshet.runtime.NodeId;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deals the indexing of a first load out, so that the busiest machine has as little as possible for
+ * its speed. Every leader comes to the same choices from the same map.
+ */
+final class BuilderChoice {
+  // Shares of what a shard's load costs a machine that does everything.
+  private static final int STAGING = 45;
+  private static final int LEADING = 6;
+  private static final int BUILDING = 49;
+
+  private BuilderChoice() {}
+
+  static @Nullable NodeId of(int shard, ClusterMap map) {
+    Map<NodeId, Integer> work = new HashMap<>();
+    for (Placement placement : map.shards()) {
+      for (NodeId node : placement.staging()) {
+        work.merge(node, STAGING + (leads(node, placement) ? LEADING : 0), Integer::sum);
+      }
+    }
+    NodeId builder = null;
+    for (Placement placement : map.shards().subList(0, shard + 1)) {
+      boolean knowsSpeeds = placement.search().stream().allMatch(node -> speed(node, map) > 0);
+      Comparator<NodeId> byTime =
+          Comparator.comparingDouble(node ->
+              (work.getOrDefault(node, 0) + BUILDING) / (knowsSpeeds ? speed(node, map) : 1.0));
+      // The leader's replica gets its generations without the network.
+      builder =
+          placement.search().stream()
+              .min(byTime.thenComparing(node -> !leads(node, placement)))
+              .orElse(null);
+      if (builder != null) {
+        work.merge(builder, BUILDING, Integer::sum);
+      }
+    }
+    return builder;
+  }
+
+  private static boolean leads(NodeId node, Placement placement) {
+    return placement.staging().indexOf(node) == 0;
+  }
+
+  private static int speed(NodeId node, ClusterMap map) {
+    NodeInfo known = map.nodes().get(node);
+    return known == null ? 0 : known.speed();
+  }
+}
