@@ -1,5 +1,8 @@
 package io.freshet.search.index;
 
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
@@ -45,7 +48,8 @@ final class ReceivedFiles implements IndexFiles.Target {
   private final Path folder;
   private final Path incoming;
   private final AtomicLong heldByNode;
-  private long heldBytes;
+  private final Supplier<ByteBuffer> buffer = Suppliers.memoize(NewFile::newBuffer);
+ private long heldBytes;
 
   // Of the copy that was installed last.
   private long installedOrigin;
@@ -124,7 +128,7 @@ final class ReceivedFiles implements IndexFiles.Target {
         name = piece.path();
         offset = 0;
         Files.createDirectories(requireNonNull(placeOf(name).getParent()));
-        file = NewFile.ofBytes(placeOf(name));
+        file = NewFile.ofBytes(placeOf(name), buffer.get());
       }
       if (piece.offset() != offset) {
         throw new IOException("a piece of " + name + " is out of place");

@@ -18,22 +18,29 @@ final class FirstLoad {
 
   private static final int LOADED_PER_EARLIER_ITEM = 4;
 
-  /** Longer than one shard's pause usually holds up the senders of all. */
+  /** Resting replicas must open their indexes at each pause, which so much growth makes up for. */
+private static final int ITEMS_PER_ITEM_SINCE_A_PAUSE = 8;
+
+/** Longer than one shard's pause usually holds up the senders of all. */
   private static final Duration ENDED = Duration.ofSeconds(10);
 
-  private final int shard;
+  /** After so long, new items are another load's. */
+private static final Duration FORGOTTEN = Duration.ofMinutes(2);
+
+private final int shard;
 
   /** How many items there were when something else last went on. */
   private long itemsBefore;
 
-  private boolean wasInterrupted;
+  private long itemsAtPause;
+ private boolean wasInterrupted;
   private long items;
   private long grewAtNanos;
   private @Nullable NodeId chosen;
 
-  FirstLoad(int shard, long items, long nowNanos) {
+  FirstLoad(int shard, long itemsBefore, long items, long nowNanos) {
     this.shard = shard;
-    this.itemsBefore = items;
+    this.itemsBefore = itemsBefore; this.itemsAtPause = items;
     this.items = items;
     this.grewAtNanos = nowNanos;
   }
@@ -48,7 +55,7 @@ final class FirstLoad {
   void heardOf(NodeId builder) {
     if (chosen == null && !wasInterrupted) {
       chosen = builder;
-      itemsBefore = 0;
+      itemsAtPause = 0;
     }
   }
 
@@ -56,8 +63,10 @@ final class FirstLoad {
   @Nullable NodeId builder(long itemsNow, ClusterMap map, long nowNanos) {
     grewAtNanos = itemsNow > items ? nowNanos : grewAtNanos;
     items = itemsNow;
-    if (items - itemsBefore < Math.max(LEAST_ITEMS, LOADED_PER_EARLIER_ITEM * itemsBefore)
-        || nowNanos - grewAtNanos > ENDED.toNanos()
+    itemsAtPause = nowNanos - grewAtNanos > ENDED.toNanos() ? items : itemsAtPause;
+itemsBefore = nowNanos - grewAtNanos > FORGOTTEN.toNanos() ? items : itemsBefore;
+if (items - itemsBefore < Math.max(LEAST_ITEMS, LOADED_PER_EARLIER_ITEM * itemsBefore)
+|| items - itemsAtPause < items / ITEMS_PER_ITEM_SINCE_A_PAUSE
         || map.placements().size() != map.shards().size()) {
       return null;
     }

@@ -1,5 +1,6 @@
 package io.freshet.search.index.upkeep;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -31,32 +32,38 @@ public final class NewFile extends OutputStream {
   private final Path path;
   private final FileChannel file;
   private final boolean staysCached;
-  private final Arena arena;
+  private final @Nullable Arena arena;
   private final ByteBuffer unwritten;
   private long unsaved;
 
   @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.
-  private NewFile(Path path, boolean staysCached) throws IOException {
+  private NewFile(Path path, boolean staysCached, @Nullable ByteBuffer lent) throws IOException {
     this.path = path;
     this.staysCached = staysCached;
     file = FileChannel.open(path, CREATE_NEW, WRITE);
-    arena = Arena.ofConfined();
-    unwritten = arena.allocate(WRITE_BYTES).asByteBuffer();
+    if (lent == null) {
+arena = Arena.ofConfined();
+unwritten = arena.allocate(WRITE_BYTES).asByteBuffer();
+} else { arena = null; unwritten = lent.clear(); }
   }
 
   /** For a file that searches will read. */
   public static IndexOutput create(Path path) throws IOException {
-    return new NewFile(path, /* staysCached= */ true).output();
+    return new NewFile(path, /* staysCached= */ true, null).output();
   }
 
-  /** For a copy of a file that has its checksum already. */
-  public static OutputStream ofBytes(Path path) throws IOException {
-    return new NewFile(path, /* staysCached= */ true);
-  }
+  /** For a copy of a file that has its checksum already. Threads may take turns at it.
+*
+* @param buffer from {@link #newBuffer}, and free again once the file is closed
+*/
+public static OutputStream ofBytes(Path path, ByteBuffer buffer) throws IOException {
+return new NewFile(path, /* staysCached= */ true, buffer); }
+
+public static ByteBuffer newBuffer() { return ByteBuffer.allocateDirect(WRITE_BYTES); }
 
   /** For a file that only a start reads. */
   public static IndexOutput createUncached(Path path) throws IOException {
-    return new NewFile(path, /* staysCached= */ false).output();
+    return new NewFile(path, /* staysCached= */ false, null).output();
   }
 
   private IndexOutput output() {
