@@ -1,5 +1,7 @@
 package io.freshet.search.index;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Objects;
 import static io.freshet.search.index.ShardIndexTest.advance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -100,8 +102,52 @@ class IndexRecoveryTest {
     }
   }
 
-  @Test
-  void aCopyFailsOnceItsSourceHasBeenClosed() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {31, 32, 33})
+  void laterCopiesKeepWhatIsUnchangedEvenIfTheReceiverOpenedItOrTheSenderRestarted(long seed) throws IOException {
+    Random random = new Random(seed);
+    ModelShard shard = new ModelShard(random, 1000);
+    Map<Long, ModelShard.State> history = new HashMap<>();
+    SteppedNode node = new SteppedNode(random, TINY_HEAP);
+    Path folder = root.resolve("copy");
+    AtomicLong heldBytes = new AtomicLong();
+    try (IndexFiles.Target target = new ReceivedFiles(folder, heldBytes)) {
+      for (int life = 0; life < 2; life++) {
+        try (ShardIndex index = node.open(root.resolve("source"))) {
+          for (int round = 0; round < 6; round++) {
+            for (int generation = history.isEmpty() ? -20 : 0; generation < 3; generation++) {
+              ModelShard.State state = shard.change(50);
+              history.put(state.sequence(), state);
+              advance(index, state).view().release();
+              node.step();
+            }
+            try (IndexFiles.Source source = index.offerFiles()) {
+              IndexFiles.Start start = source.begin(target.holdings());
+              assertThat(start.kept().isEmpty()).isEqualTo(round == 0);
+              target.begin(start);
+              assertThat(heldBytes).hasPositiveValue();
+              // One round breaks off, which must leave the last one's files.
+              Stream.generate(source::next).limit(round == 3 ? 2 : Long.MAX_VALUE).takeWhile(Objects::nonNull).forEach(target::write);
+            }
+            if (round != 3) {
+              target.install();
+            }
+            if (round % 2 == 1) {
+              try (ShardIndex copy = new SteppedNode(random, TINY_HEAP).open(folder)) {
+                SearchView view = (SearchView) copy.openView();
+                new ViewCheck(view, history.get(copy.progress().newest())).run(shard);
+                view.release();
+                advance(copy, shard.change(50)).run(shard);
+              }
+            }
+          }
+        }
+      }
+    }
+    assertThat(heldBytes).hasValue(0);
+  }
+
+  @Test void aCopyFailsOnceItsSourceHasBeenClosed() throws IOException {
     Random random = new Random(24);
     ShardIndex index = new SteppedNode(random, TINY_HEAP).open(root);
     advance(index, new ModelShard(random, 300).change(300)).view().release();

@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * journal/building-once.md.
  */
 final class FirstLoad {
-  /** A smaller load is over before it would gain. The property is for tests and comparisons. */
-  private static final long LEAST_ITEMS = Long.getLong("freshet.buildOnceFrom", 200_000);
+  /** A smaller load is over before it would gain. */
+private static final long LEAST_ITEMS = 200_000;
+
+/** So simulated nodes, whose heaps are tiny, need fewer. */
+private static final int HEAP_BYTES_PER_LEAST_ITEM = 512;
 
   private static final int LOADED_PER_EARLIER_ITEM = 4;
 
@@ -28,6 +31,7 @@ private static final int ITEMS_PER_ITEM_SINCE_A_PAUSE = 8;
 private static final Duration FORGOTTEN = Duration.ofMinutes(2);
 
 private final int shard;
+ private final long leastItems;
 
   /** How many items there were when something else last went on. */
   private long itemsBefore;
@@ -38,7 +42,8 @@ private final int shard;
   private long grewAtNanos;
   private @Nullable NodeId chosen;
 
-  FirstLoad(int shard, long itemsBefore, long items, long nowNanos) {
+  FirstLoad(int shard, long heapBytes, long itemsBefore, long items, long nowNanos) {
+this.leastItems = Long.getLong("freshet.buildOnceFrom", Math.min(LEAST_ITEMS, heapBytes / HEAP_BYTES_PER_LEAST_ITEM));
     this.shard = shard;
     this.itemsBefore = itemsBefore; this.itemsAtPause = items;
     this.items = items;
@@ -65,7 +70,7 @@ private final int shard;
     items = itemsNow;
     itemsAtPause = nowNanos - grewAtNanos > ENDED.toNanos() ? items : itemsAtPause;
 itemsBefore = nowNanos - grewAtNanos > FORGOTTEN.toNanos() ? items : itemsBefore;
-if (items - itemsBefore < Math.max(LEAST_ITEMS, LOADED_PER_EARLIER_ITEM * itemsBefore)
+if (items - itemsBefore < Math.max(leastItems, LOADED_PER_EARLIER_ITEM * itemsBefore)
 || items - itemsAtPause < items / ITEMS_PER_ITEM_SINCE_A_PAUSE
         || map.placements().size() != map.shards().size()) {
       return null;

@@ -102,7 +102,7 @@ public final class ShardLeader {
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
- this.firstLoad = new FirstLoad(number, shard.rowsAtLastLiveWrite(), shard.livingRows(), electedAtNanos);
+ this.firstLoad = new FirstLoad(number, env.heapBytes(), shard.rowsAtLastLiveWrite(), shard.livingRows(), electedAtNanos);
     this.rightOfWay = new RightOfWay(electedAtNanos);
     this.liveWindow = new LiveWindow(electedAtNanos);
     this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);

@@ -1,5 +1,6 @@
 package io.freshet.testbed.simulate;
 
+import java.util.function.BiFunction;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
@@ -52,6 +53,7 @@ final class Cluster {
   private final List<BiConsumer<NodeId, ClusterMap>> mapWatchers = new ArrayList<>();
   private final List<ViewWatcher> viewWatchers = new ArrayList<>();
   private int founders;
+ private BiFunction<ShardIndex.Factory, Environment, ShardIndex.Factory> indexKind = (plain, _) -> plain;
 
   /** The newest map that any node ever held. After a power cut, they may all hold older ones. */
   private @Nullable ClusterMap latestSeen;
@@ -145,7 +147,10 @@ final class Cluster {
     return newest;
   }
 
-  /** Makes each record take this long to index. */
+  /** Nodes that start from now on get indexes that are made from the plain ones. */
+void wrapIndexes(BiFunction<ShardIndex.Factory, Environment, ShardIndex.Factory> wrap) { indexKind = wrap; }
+
+/** Makes each record take this long to index. */
   void setIndexCost(Duration cost) {
     indexCost = cost;
   }
@@ -178,7 +183,7 @@ final class Cluster {
             .withCopies(shape.stagingCopies(), shape.searchCopies())
             .withReplaceAfter(shape.replaceAfter())
             .withConfiguration(Schema.CONFIGURATION);
-    ShardIndex.Factory indexes = StoreIndex.factory(env.disk(), new IndexWatch(machine));
+    ShardIndex.Factory indexes = indexKind.apply(StoreIndex.factory(env.disk(), new IndexWatch(machine)), env);
     env.loop()
         .execute(() -> {
           Node node =

@@ -80,13 +80,17 @@ final class Simulation {
 
   /** Starts the nodes within a second of each other, and the traffic once the cluster is whole. */
   void boot() {
+ bootQuietly();
+ traffic.start();
+ viewers.searchAt(USUAL_SEARCHES);
+ }
+
+ void bootQuietly() {
     for (SimulatedNode machine : cluster.machines()) {
       world.schedule(Duration.ofMillis(world.random().nextInt(1000)), () -> cluster.start(machine));
     }
     await(health::problem);
     referee.tell("the cluster is whole");
-    traffic.start();
-    viewers.searchAt(USUAL_SEARCHES);
   }
 
   /** Ends all faults, and waits until every copy is back. */

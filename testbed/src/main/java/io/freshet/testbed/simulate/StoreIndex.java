@@ -97,7 +97,7 @@ final class StoreIndex implements ShardIndex {
     return ((View) view).hotItems();
   }
 
-  private static String name(int shard, long index) {
+  static String name(int shard, long index) {
     return "search/" + shard + "/" + index;
   }
 
@@ -141,7 +141,9 @@ final class StoreIndex implements ShardIndex {
     return view;
   }
 
-  private long digestUpTo(int lastHash) {
+  void scan(KeyValueStore.Visitor everyEntry) { store.scan(STATE_KEY, null, everyEntry); }
+
+ private long digestUpTo(int lastHash) {
     long[] sum = {digest};
     if (lastHash != -1) {
       store.scan(

@@ -1,0 +1,206 @@
+package io.freshet.testbed.simulate;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fence;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.simulation.SimulatedNode;
+import io.freshet.staging.Origin;
+import io.freshet.model.Outcome;
+import io.freshet.simulation.World;
+import io.freshet.model.ItemRecord;
+import io.freshet.search.query.ItemLookup;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * One shard's first load, which one search copy indexes for all three. A viewer checks all along
+ * that no item which it has seen goes away, and the checker that equal sequences give equal views.
+ */
+class BuildOnceTest {
+  private static final int ITEMS_A_BATCH = 20;
+  private static final Duration BETWEEN_BATCHES = Duration.ofMillis(100);
+
+  private final Simulation simulation =
+      new Simulation(new Trial(Scenario.SNAPSHOT, 3, Long.getLong("seed", 1)), _ -> {});
+  private final World world = simulation.world;
+  private final Cluster cluster = simulation.cluster;
+  private boolean loads = true;
+  private int loaded;
+  private int seen;
+
+  enum Fault {
+    NONE(_ -> {}),
+    BUILDER_CRASHES(test -> test.builder().crash()),
+    BUILDER_IS_WIPED(test -> test.builder().disk().wipe()),
+    BUILDER_FREEZES(test -> test.builder().pause()),
+    LEADER_CRASHES(test -> test.simulation.health.shardLeader(0).orElseThrow().crash()),
+    ALL_CRASH(test -> test.cluster.machines().forEach(SimulatedNode::crash));
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final Consumer<BuildOnceTest> strike;
+
+    Fault(Consumer<BuildOnceTest> strike) {
+      this.strike = strike;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyCopyEndsWithEveryItem(Fault fault) {
+    loadUntilTwoCopiesRest();
+    world.runFor(Duration.ofSeconds(8));
+    int seenBefore = seen;
+    fault.strike.accept(this);
+    world.runFor(Duration.ofSeconds(40));
+    if (fault != Fault.ALL_CRASH) {
+      assertThat(seen).isGreaterThan(seenBefore + 1000);
+    }
+    if (fault == Fault.NONE) {
+      assertThat(copiesBehind()).hasSize(2);
+    }
+    simulation.heal();
+    endTheLoad();
+  }
+
+  @Test
+  void liveWriteIsFreshBeatsTheLoadAndBringsTheOtherCopiesBack() {
+    loadUntilTwoCopiesRest();
+    world.runFor(Duration.ofSeconds(8));
+    int item = loaded + 1000;
+    write(Origin.live("edits"), List.of(put(item, 2)), () -> {});
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(servedVersion(item)).isEqualTo(Version.of(2));
+
+    world.runFor(Duration.ofSeconds(12));
+    assertThat(copiesBehind()).isEmpty();
+    assertThat(loaded).isGreaterThan(item);
+    endTheLoad();
+    assertThat(servedVersion(item)).isEqualTo(Version.of(2));
+  }
+
+  private void loadUntilTwoCopiesRest() {
+    cluster.wrapIndexes(CopyableIndexes::new);
+    simulation.bootQuietly();
+    world.runFor(Duration.ofSeconds(3));
+    loadNext();
+    lookNext();
+    simulation.await(() -> Optional.of("copies index").filter(_ -> copiesBehind().size() < 2));
+  }
+
+  private void endTheLoad() {
+    loads = false;
+    simulation.await(() -> copiesBehind().stream().findAny());
+    world.runFor(Duration.ofSeconds(10));
+    Fence head =
+        simulation.<Fence>insist((done, failed) ->
+            cluster.ask(cluster.anyMachine(), node -> node.staging().fence(), done, failed));
+    simulation.await(() -> simulation.health.replicaBehind(head));
+    for (SimulatedNode machine : cluster.machines()) {
+      var view =
+          requireNonNull(
+              requireNonNull(cluster.nodeOn(machine))
+                  .views()
+                  .acquire(0, configuration().index(), head.sequence(0)));
+      assertThat(IntStream.range(0, loaded)).allMatch(item -> view.get(id(item)) != null);
+      view.release();
+    }
+    cluster.machines().forEach(cluster::checkHandlers);
+    simulation.referee.throwIfViolated();
+  }
+
+  private void loadNext() {
+    if (loads) {
+      write(
+          Origin.bulk("load"),
+          IntStream.range(loaded, loaded + ITEMS_A_BATCH).mapToObj(item -> put(item, 1)).toList(),
+          () -> {
+            loaded += ITEMS_A_BATCH;
+            world.schedule(BETWEEN_BATCHES, this::loadNext);
+          });
+    }
+  }
+
+  private void write(Origin origin, List<Change> changes, Runnable done) {
+    Runnable again = () -> world.schedule(BETWEEN_BATCHES, () -> write(origin, changes, done));
+    if (cluster.map() == null) {
+      again.run();
+      return;
+    }
+    Configuration configuration = configuration();
+    cluster.ask(
+        cluster.anyMachine(),
+        node -> node.staging().write(configuration, origin, changes),
+        results ->
+            (results.stream().allMatch(result -> isSaved(result.outcome())) ? done : again).run(),
+        again);
+  }
+
+  private static boolean isSaved(Outcome outcome) {
+    return List.of(Outcome.APPLIED, Outcome.DUPLICATE, Outcome.SUPERSEDED).contains(outcome);
+  }
+
+  /** Items are loaded in their order, so one that shows vouches for all before it. */
+  private void lookNext() {
+    world.schedule(BETWEEN_BATCHES, this::lookNext);
+    int item = world.random().nextBoolean() ? seen : Math.max(0, loaded - 5 * ITEMS_A_BATCH);
+    boolean mustShow = item <= seen && seen > 0;
+    cluster.ask(
+        cluster.anyMachine(),
+        node -> node.queries().inspect(id(item)),
+        found -> {
+          simulation.referee.require(
+              found.record() != null || !mustShow, Check.READS_NEVER_GO_BACKWARDS, "item %d went away", item);
+          seen = found.record() != null ? Math.max(seen, item) : seen;
+        },
+        () -> {});
+  }
+
+  private Version servedVersion(int item) {
+    ItemLookup found =
+        simulation.<ItemLookup>insist((done, failed) ->
+            cluster.ask(cluster.anyMachine(), node -> node.queries().inspect(id(item)), done, failed));
+    return requireNonNull(requireNonNull(found.record()).row().cell(Schema.CATALOG).version());
+  }
+
+  private List<String> copiesBehind() {
+    return simulation.<List<String>>insist((done, failed) ->
+        cluster.ask(
+            cluster.anyMachine(), node -> node.control().admin().missingCopies(), done, failed));
+  }
+
+  private SimulatedNode builder() {
+    String behind = copiesBehind().toString();
+    SimulatedNode builder =
+        cluster.machines().stream()
+            .filter(machine -> !behind.contains(" on " + machine.id() + " "))
+            .findAny()
+            .orElseThrow();
+    cluster.avoid(builder);
+    return builder;
+  }
+
+  private Configuration configuration() {
+    return requireNonNull(requireNonNull(cluster.map()).configuration());
+  }
+
+  private static Change put(int item, long number) {
+    Version version = Version.of(number);
+    return new Change.Put(
+        id(item), Schema.CATALOG, version, Schema.value(id(item), Schema.CATALOG, version, false));
+  }
+
+  private static ItemId id(int item) {
+    return ItemId.of("loaded" + item);
+  }
+}

@@ -1,0 +1,136 @@
+package io.freshet.testbed.simulate;
+
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Disk;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.search.IndexFiles;
+import io.freshet.search.ShardIndex;
+import io.freshet.search.IndexView;
+import io.freshet.search.Progress;
+import io.freshet.model.ItemRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import java.util.List;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** Simulated indexes that give and take files. */
+final class CopyableIndexes implements ShardIndex.Factory {
+  private final ShardIndex.Factory plain;
+  private final Disk disk;
+
+  CopyableIndexes(ShardIndex.Factory plain, Environment env) {
+    this.plain = plain;
+    this.disk = env.disk();
+  }
+
+  @Override
+  public ShardIndex open(int shard, Configuration configuration) {
+    return new Offering((StoreIndex) plain.open(shard, configuration));
+  }
+
+  @Override
+  public void delete(int shard, long index) {
+    plain.delete(shard, index);
+  }
+
+  @Override public List<Long> stored(int shard) { return plain.stored(shard); }
+
+  @Override
+  public long cleanThrough(int shard, long index) {
+    return 0;
+  }
+
+  @Override
+  public boolean hasRoomForFiles(int shard, long index) {
+    return true;
+  }
+
+  @Override
+  public IndexFiles.Target receiveFiles(int shard, long index) {
+    List<KeyValueStore.Write> entries = new ArrayList<>();
+    return new IndexFiles.Target() {
+      @Override
+      public IndexFiles.Holdings holdings() {
+        return IndexFiles.Holdings.NONE;
+      }
+
+      @Override
+      public void begin(IndexFiles.Start start) {
+        entries.clear();
+      }
+
+      @Override
+      public void write(IndexFiles.Piece piece) {
+        for (ByteReader in = new ByteReader(piece.bytes()); in.hasMore(); ) {
+          entries.add(new KeyValueStore.Write(in.sized(), in.sized()));
+        }
+      }
+
+      @Override
+      public void install() {
+        delete(shard, index);
+        try (KeyValueStore store = disk.openStore(StoreIndex.name(shard, index))) {
+          store.write(entries);
+          store.sync();
+        }
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private record Offering(StoreIndex index) implements ShardIndex {
+    @Override
+    public IndexFiles.Source offerFiles() {
+      Deque<ByteWriter> pieces = new ArrayDeque<>();
+      index.scan((key, value) -> {
+        if (pieces.isEmpty() || pieces.getLast().size() > 16 << 10) {
+          pieces.add(new ByteWriter(0));
+        }
+        pieces.getLast().sized(key).sized(value);
+        return true;
+      });
+      return new IndexFiles.Source() {
+        @Override
+        public IndexFiles.Start begin(IndexFiles.Holdings held) {
+          return new IndexFiles.Start(1, List.of(), 0);
+        }
+
+        @Override
+        public IndexFiles.@Nullable Piece next() {
+          return pieces.isEmpty()
+              ? null
+              : new IndexFiles.Piece("entries", 0, pieces.remove().toByteArray());
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    @Override
+    public Progress progress() {
+      return index.progress();
+    }
+
+    @Override
+    public void apply(Configuration configuration, List<ItemRecord> records, Progress progress) {
+      index.apply(configuration, records, progress);
+    }
+
+    @Override
+    public IndexView openView() {
+      return index.openView();
+    }
+
+    @Override
+    public void close() {
+      index.close();
+    }
+  }
+}
