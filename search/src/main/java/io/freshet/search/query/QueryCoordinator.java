@@ -166,8 +166,15 @@ public final class QueryCoordinator {
 
   /** For a rehearsal, which should cost other nodes next to nothing. */
   public CompletableFuture<SearchResult> searchOwnShards(JsonNode body) {
+    return searchOwnShards(body, Set.of());
+  }
+
+  public CompletableFuture<SearchResult> searchOwnShards(JsonNode body, Set<Integer> leftOut) {
     return briefly(
-        memory -> search(body, Sight.ALL, memory, (_, map) -> ShardsInPlay.on(self, map)));
+        memory -> search(body, Sight.ALL, memory, (_, map) -> {
+        BitSet shards = ShardsInPlay.on(self, map);
+        leftOut.forEach(shards::clear);
+        return shards; }));
   }
 
   private <T> CompletableFuture<T> briefly(Function<Reservation, CompletableFuture<T>> query) {

@@ -280,6 +280,7 @@ public final class SearchReplicas implements Views {
     }
     NodeId builder = requireNonNull(rests.get(key)).hear(publication, configuration);
     if (builder != null) {
+ loading = loading.withBehind(shard, true);
       report(shard, false);
       return completedFuture(ReplicaState.newBuilder().setBuilder(builder.address()).build());
     }

@@ -1,5 +1,7 @@
 package io.freshet.server.warm;
 
+import java.util.function.Supplier;
+import io.freshet.search.replica.Loading;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.server.routes.Backend;
@@ -27,7 +29,9 @@ final class LoadPractice {
 
   private final Backend backend;
 
-  LoadPractice(Backend backend) {
+  private final Supplier<Loading> loading;
+
+ LoadPractice(Backend backend, Supplier<Loading> loading) { this.loading = loading;
     this.backend = backend;
   }
 
@@ -54,20 +58,21 @@ final class LoadPractice {
 
   private void search(Sample sample) throws InterruptedException {
     SampleSearches searches = new SampleSearches(sample, new SplittableRandom());
-    for (int i = 0; i < SEARCHES_A_SAMPLE; i++) {
-      backend.attempt(backend.queries().searchOwnShards(searches.next())).join();
+    for (int i = 0; i < SEARCHES_A_SAMPLE && ownShard().isPresent(); i++) {
+      backend.attempt(backend.queries().searchOwnShards(searches.nextCheap(), loading.get().behind())).join();
       Thread.sleep(BETWEEN_SEARCHES);
     }
   }
 
-  private Optional<Integer> ownShard() {
+  /** One that it can search. */
+private Optional<Integer> ownShard() {
     ClusterMap map = backend.view().map();
     if (map == null) {
       return Optional.empty();
     }
     return map.shards().stream()
         .filter(shard -> shard.search().contains(backend.environment().self()))
-        .map(Placement::shard)
+        .map(Placement::shard).filter(shard -> !loading.get().behind().contains(shard))
         .findFirst();
   }
 }

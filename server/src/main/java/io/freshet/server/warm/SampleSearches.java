@@ -92,6 +92,20 @@ final class SampleSearches {
     return search;
   }
 
+  /**
+   * The same without what costs a step for each match or each item of a large index. All ranges of a field
+   * are alike, since the index keeps the items of every range that comes again.
+   */
+  JsonNode nextCheap() {
+    ObjectNode search = ((ObjectNode) next()).without(List.of("count", "facets", "sort", "match", "prefix", "typos"));
+    for (JsonNode condition : search.path("filter")) {
+      if (condition instanceof ObjectNode range) {
+        range.put("lte", Integer.MAX_VALUE);
+      }
+    }
+    return search;
+  }
+
   private void addOptions(ObjectNode search) {
     if (oneIn(4)) {
       search.put("count", true).put("limit", random.nextInt(LONGEST_PAGE));

@@ -186,7 +186,7 @@ public final class Warming implements WarmUp, AutoCloseable {
     try {
       var _ =
           beside.submit(() -> {
-            new LoadPractice(backend).run();
+            new LoadPractice(backend, loading).run();
             return true;
           });
       new WordTableKeeper(backend).run();

@@ -57,6 +57,7 @@ public final class TermIndex implements Closeable {
 
   private final RestingOverlays resting = new RestingOverlays();
   private long upkeepNanos;
+ private int spareSegments;
 
   /** It rises by two, since a {@link #twin} has the even ones. */
   private int nextId = 1;
@@ -363,7 +364,9 @@ public final class TermIndex implements Closeable {
     if (open > MAX_SEGMENTS && !merges.isEmpty()) {
       install(merges.removeLast());
     }
-    boolean urgent = open > SEGMENTS_THAT_CANNOT_WAIT + choice.spareSegments();
+    // What a load has left gives way to the searches that follow it.
+    spareSegments = open > SEGMENTS_THAT_CANNOT_WAIT ? Math.max(spareSegments, choice.spareSegments()) : choice.spareSegments();
+    boolean urgent = open > SEGMENTS_THAT_CANNOT_WAIT + spareSegments;
     if (urgent) {
       merges.forEach(waiting -> waiting.result().hurry());
     }
