@@ -212,7 +212,12 @@ final class ReplicaLink {
   }
 
   private long probePeriodNanos(long now) {
-    return rests() ? SHORTEST_PROBE_NANOS : Math.clamp((now - changedAtNanos) / PROBES_FOR_EACH_QUIET, SHORTEST_PROBE_NANOS, LONGEST_PROBE_NANOS);
+    return rests()
+        ? SHORTEST_PROBE_NANOS
+        : Math.clamp(
+            (now - changedAtNanos) / PROBES_FOR_EACH_QUIET,
+            SHORTEST_PROBE_NANOS,
+            LONGEST_PROBE_NANOS);
   }
 
   private void catchUp(ReplicaState known, long front, boolean paced) {

@@ -121,7 +121,7 @@ final class ShardAssembler {
       noticed = notices.getSequence();
       leader = from;
       builder = notices.getBuilder();
- source.prefer(from);
+      source.prefer(from);
       if (notices.getHurry()) {
         generations.hurry();
       }
@@ -181,8 +181,14 @@ final class ShardAssembler {
         node,
         source,
         index,
-        () -> Publication.newBuilder().setShard(shard).setIndex(index.index).setCut(cut).setBuilder(builder()),
-this::step); }
+        () ->
+            Publication.newBuilder()
+                .setShard(shard)
+                .setIndex(index.index)
+                .setCut(cut)
+                .setBuilder(builder()),
+        this::step);
+  }
 
   /** The one that the leader has named, if the others may rely on it; else empty. */
   private String builder() {
@@ -390,7 +396,8 @@ this::step); }
             Released.newBuilder()
                 .setShard(shard)
                 .setSequence(cut)
-                .setHasStraggler(hasStraggler).setBuilder(indexes.getFirst().builderOfResting())
+                .setHasStraggler(hasStraggler)
+                .setBuilder(indexes.getFirst().builderOfResting())
                 .build());
   }
 }

@@ -1,7 +1,7 @@
 package io.freshet.assembly;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a search replica has only just fallen behind, so that bulk rows should wait for it.

@@ -44,7 +44,10 @@ public final class IndexFiles {
     void close();
   }
 
-  /** Collects pieces aside from the index. Closing it removes whatever was not installed. Another copy may begin at any time. */
+  /**
+   * Collects pieces aside from the index. Closing it removes whatever was not installed. Another
+   * copy may begin at any time.
+   */
   public interface Target extends AutoCloseable {
     Holdings holdings();
 

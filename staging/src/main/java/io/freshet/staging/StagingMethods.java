@@ -1,8 +1,7 @@
 package io.freshet.staging;
 
-import io.freshet.staging.wire.Crowded;
-import com.google.protobuf.BoolValue;
 import io.freshet.runtime.Rpc;
+import io.freshet.staging.wire.Crowded;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.FetchRequest;
 import io.freshet.staging.wire.Noticed;

@@ -110,11 +110,11 @@ public final class StagingService {
             stepLeader(
                 released.getShard(),
                 leader -> {
-if (!released.getBuilder().isEmpty()) {
-leader.heardOfBuilder(new NodeId(released.getBuilder()));
-}
-leader.released(released.getSequence(), released.getHasStraggler());
-}));
+                  if (!released.getBuilder().isEmpty()) {
+                    leader.heardOfBuilder(new NodeId(released.getBuilder()));
+                  }
+                  leader.released(released.getSequence(), released.getHasStraggler());
+                }));
     rpc.listen(
         StagingMethods.INDEXED,
         (_, indexed) -> {

@@ -112,7 +112,7 @@ final class RowBlocks {
 
   /** A table's hashes may all start alike. */
   private static int wordOf(int hash, long[] filter) {
-    return (int) (Integer.toUnsignedLong(Integer.reverse(hash)) * filter.length >>> Integer.SIZE);
+    return (int) ((Integer.toUnsignedLong(Integer.reverse(hash)) * filter.length) >>> Integer.SIZE);
   }
 
   private static long bitsOf(int hash) {

@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import io.freshet.search.index.upkeep.NamedFiles;
 import com.google.common.collect.Lists;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
@@ -9,6 +8,7 @@ import io.freshet.search.index.column.ColumnFormat;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.upkeep.MappedFiles;
+import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.NewFile;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;

@@ -1,14 +1,8 @@
 package io.freshet.search.index;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
-import java.nio.file.Files;
-import io.freshet.search.index.upkeep.NamedFiles;
-import io.freshet.search.index.OfferedFiles.Checkpoint;
-import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Lists;
 import io.freshet.model.ByteReader;
@@ -19,20 +13,25 @@ import io.freshet.search.IndexFiles;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
+import io.freshet.search.index.OfferedFiles.Checkpoint;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.records.RecordStore;
 import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import io.freshet.search.vector.VectorIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
@@ -85,7 +84,9 @@ final class ColumnarIndex implements ShardIndex {
   /** Set from any thread. The next call of the writer throws it, and nothing more is saved. */
   private volatile @Nullable RuntimeException failure;
 
-  /** The snapshots of the checkpoints that are being read for other nodes, whose files must stay. */
+  /**
+   * The snapshots of the checkpoints that are being read for other nodes, whose files must stay.
+   */
   private final Queue<Long> offered = new ConcurrentLinkedQueue<>();
 
   /** See {@link IndexFiles.Holdings}. */
@@ -321,14 +322,16 @@ final class ColumnarIndex implements ShardIndex {
     if (inherited != null) {
       inherited.checkpoint(parts);
     }
-    Job<byte[]> job = Job.start(node.lanes.checkpoints(),
-        () -> {
-          saving.write().run();
-          saving.snapshot().release();
-          saveRecords.run();
-          CheckpointFile.write(folder, parts.toByteArray(), node.level.getAsInt());
-          return Files.readAllBytes(folder.resolve(CheckpointFile.NAME));
-        });
+    Job<byte[]> job =
+        Job.start(
+            node.lanes.checkpoints(),
+            () -> {
+              saving.write().run();
+              saving.snapshot().release();
+              saveRecords.run();
+              CheckpointFile.write(folder, parts.toByteArray(), node.level.getAsInt());
+              return Files.readAllBytes(folder.resolve(CheckpointFile.NAME));
+            });
     return new Checkpoint(saving.snapshot().number(), namedFiles(), job);
   }
 
@@ -347,7 +350,7 @@ final class ColumnarIndex implements ShardIndex {
   private void finishCheckpoint(Checkpoint begun) throws IOException {
     checkpoint = null;
     begun.job().await();
- durableSnapshot = begun.snapshot();
+    durableSnapshot = begun.snapshot();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import io.freshet.search.index.upkeep.NamedFiles;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -28,6 +27,7 @@ import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.index.terms.TextIndex;
 import io.freshet.search.index.text.WordAnalysis;
 import io.freshet.search.index.text.WordSplitter;
+import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.Workspace;
 import io.freshet.search.vector.VectorIndex;
 import java.io.Closeable;

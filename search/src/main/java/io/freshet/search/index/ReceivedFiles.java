@@ -1,11 +1,9 @@
 package io.freshet.search.index;
 
-import java.nio.ByteBuffer;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
@@ -13,6 +11,7 @@ import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
@@ -49,7 +49,7 @@ final class ReceivedFiles implements IndexFiles.Target {
   private final Path incoming;
   private final AtomicLong heldByNode;
   private final Supplier<ByteBuffer> buffer = Suppliers.memoize(NewFile::newBuffer);
- private long heldBytes;
+  private long heldBytes;
 
   // Of the copy that was installed last.
   private long installedOrigin;

@@ -97,7 +97,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   public void delete(int shard, long index) {
     try {
       IOUtils.rm(folder(shard, index));
- ReceivedFiles.removeLeftovers(folder(shard, index));
+      ReceivedFiles.removeLeftovers(folder(shard, index));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -166,7 +166,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   public ShardIndex.@Nullable CleanCopy beginCleanCopy(
       int shard, Configuration configuration, ShardIndex original, int lastHash) {
     Path folder = folder(shard, configuration.index());
-    
+
     try {
       return !hasRoomFor(bytesIn(folder))
           ? null

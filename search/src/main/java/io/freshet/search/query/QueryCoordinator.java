@@ -170,11 +170,16 @@ public final class QueryCoordinator {
   }
 
   public CompletableFuture<SearchResult> searchOwnShards(JsonNode body, Set<Integer> leftOut) {
-    return briefly(
-        memory -> search(body, Sight.ALL, memory, (_, map) -> {
-        BitSet shards = ShardsInPlay.on(self, map);
-        leftOut.forEach(shards::clear);
-        return shards; }));
+    return briefly(memory ->
+        search(
+            body,
+            Sight.ALL,
+            memory,
+            (_, map) -> {
+              BitSet shards = ShardsInPlay.on(self, map);
+              leftOut.forEach(shards::clear);
+              return shards;
+            }));
   }
 
   private <T> CompletableFuture<T> briefly(Function<Reservation, CompletableFuture<T>> query) {

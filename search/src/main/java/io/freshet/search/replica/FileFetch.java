@@ -1,7 +1,5 @@
 package io.freshet.search.replica;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -122,12 +120,13 @@ final class FileFetch {
 
   private <T> void then(CompletableFuture<T> step, Consumer<T> next) {
     var _ =
-        step.thenAccept(value -> {
-              if (!wanted.getAsBoolean()) {
-                throw new CancellationException("the copy is no longer wanted");
-              }
-              next.accept(value);
-            })
+        step.thenAccept(
+                value -> {
+                  if (!wanted.getAsBoolean()) {
+                    throw new CancellationException("the copy is no longer wanted");
+                  }
+                  next.accept(value);
+                })
             .whenComplete((_, failure) -> {
               if (failure != null) {
                 result.completeExceptionally(failure);

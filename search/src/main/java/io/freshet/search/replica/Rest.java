@@ -2,14 +2,12 @@ package io.freshet.search.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.search.IndexFiles;
-import io.freshet.search.replica.wire.FilePiece;
-import io.freshet.search.replica.wire.FilesRequest;
-import io.freshet.model.config.Configuration;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.replica.wire.Publication;
 import java.time.Duration;
@@ -122,6 +120,11 @@ final class Rest {
     }
     step();
     return builder;
+  }
+
+  /** A {@link HeadStart} must not begin meanwhile, since both gather files in one place. */
+  boolean isUnderWay() {
+    return builder != null || isBusy;
   }
 
   private void consider(NodeId named) {

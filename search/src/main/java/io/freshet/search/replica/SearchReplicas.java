@@ -1,6 +1,5 @@
 package io.freshet.search.replica;
 
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -32,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -98,10 +98,13 @@ public final class SearchReplicas implements Views {
     FileSender sender = new FileSender(env, this::offerFiles);
     env.rpc().serve(ReplicaMethods.FILES, (_, request) -> sender.answer(request));
     cluster.watch(this::follow);
-    env.loop().repeat(TRAILING_CHECK, () -> {
- findTrailing();
- rests.values().forEach(Rest::step);
-});
+    env.loop()
+        .repeat(
+            TRAILING_CHECK,
+            () -> {
+              findTrailing();
+              rests.values().forEach(Rest::step);
+            });
   }
 
   @Override
@@ -187,7 +190,7 @@ public final class SearchReplicas implements Views {
       if (!placedHere || configuration.ofIndex(key.index()) == null) {
         requireNonNull(replicas.remove(key)).delete();
         headStarts.remove(key);
- requireNonNull(rests.remove(key)).release();
+        requireNonNull(rests.remove(key)).release();
         trailing.remove(key);
       }
       if (!placedHere) {
@@ -218,7 +221,8 @@ public final class SearchReplicas implements Views {
       headStarts.put(key, new HeadStart(env, shard, key.index(), indexes, workerOf(key)));
       rests.put(
           key,
-          new Rest(env, shard, configuration, indexes, replica, workerOf(key), wanted(key, replica)));
+          new Rest(
+              env, shard, configuration, indexes, replica, workerOf(key), wanted(key, replica)));
       loading = loading.plusOpening(1);
       // Opens the index now, so that it can serve the cut even while no assembler runs.
       Futures.guard(
@@ -278,9 +282,10 @@ public final class SearchReplicas implements Views {
     if (key.index() > present.index() && !hasRoomForSecondIndex()) {
       return completedFuture(ReplicaState.newBuilder().setOutOfHeap(true).build());
     }
-    NodeId builder = requireNonNull(rests.get(key)).hear(publication, configuration);
+    Rest rest = requireNonNull(rests.get(key));
+    NodeId builder = rest.hear(publication, configuration);
     if (builder != null) {
- loading = loading.withBehind(shard, true);
+      loading = loading.withBehind(shard, true);
       report(shard, false);
       return completedFuture(ReplicaState.newBuilder().setBuilder(builder.address()).build());
     }
@@ -311,10 +316,11 @@ public final class SearchReplicas implements Views {
           && replica.equals(replicas.get(key))) {
         loading = loading.withBehind(shard, false);
         report(shard, !lag.isFarBehind());
-      } else if (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)
-          || (aPeerIsCurrent
-              && publication.getGeneration().getIncarnation() != 0
-              && headStart.wouldBeatAScan(state, publication.getCut()))) {
+      } else if (!rest.isUnderWay()
+          && (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)
+              || (aPeerIsCurrent
+                  && publication.getGeneration().getIncarnation() != 0
+                  && headStart.wouldBeatAScan(state, publication.getCut())))) {
         loading = loading.withBehind(shard, wanted.getAsBoolean() && map.placement(shard).serves());
         headStart.begin(replica, state, null, peersOf(shard, map), wanted);
       }

@@ -1,9 +1,9 @@
 package io.freshet.search.vector;
 
-import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
+import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;

@@ -1,7 +1,5 @@
 package io.freshet.search.index;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Objects;
 import static io.freshet.search.index.ShardIndexTest.advance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,8 +17,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,7 +104,8 @@ class IndexRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(longs = {31, 32, 33})
-  void laterCopiesKeepWhatIsUnchangedEvenIfTheReceiverOpenedItOrTheSenderRestarted(long seed) throws IOException {
+  void laterCopiesKeepWhatIsUnchangedEvenIfTheReceiverOpenedItOrTheSenderRestarted(long seed)
+      throws IOException {
     Random random = new Random(seed);
     ModelShard shard = new ModelShard(random, 1000);
     Map<Long, ModelShard.State> history = new HashMap<>();
@@ -127,7 +128,10 @@ class IndexRecoveryTest {
               target.begin(start);
               assertThat(heldBytes).hasPositiveValue();
               // One round breaks off, which must leave the last one's files.
-              Stream.generate(source::next).limit(round == 3 ? 2 : Long.MAX_VALUE).takeWhile(Objects::nonNull).forEach(target::write);
+              Stream.generate(source::next)
+                  .limit(round == 3 ? 2 : Long.MAX_VALUE)
+                  .takeWhile(Objects::nonNull)
+                  .forEach(target::write);
             }
             if (round != 3) {
               target.install();
@@ -147,7 +151,8 @@ class IndexRecoveryTest {
     assertThat(heldBytes).hasValue(0);
   }
 
-  @Test void aCopyFailsOnceItsSourceHasBeenClosed() throws IOException {
+  @Test
+  void aCopyFailsOnceItsSourceHasBeenClosed() throws IOException {
     Random random = new Random(24);
     ShardIndex index = new SteppedNode(random, TINY_HEAP).open(root);
     advance(index, new ModelShard(random, 300).change(300)).view().release();

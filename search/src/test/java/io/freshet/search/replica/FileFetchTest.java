@@ -28,16 +28,20 @@ class FileFetchTest {
     public void write(IndexFiles.Piece piece) {}
 
     @Override
-public IndexFiles.Start begin(IndexFiles.Holdings held) { return new IndexFiles.Start(1, List.of(), 0); }
+    public IndexFiles.Start begin(IndexFiles.Holdings held) {
+      return new IndexFiles.Start(1, List.of(), 0);
+    }
 
-@Override
-public void begin(IndexFiles.Start start) {}
+    @Override
+    public void begin(IndexFiles.Start start) {}
 
-@Override
-public IndexFiles.Holdings holdings() { return IndexFiles.Holdings.NONE; }
+    @Override
+    public IndexFiles.Holdings holdings() {
+      return IndexFiles.Holdings.NONE;
+    }
 
-@Override
-public void install() {}
+    @Override
+    public void install() {}
 
     @Override
     public void close() {}

@@ -1,14 +1,14 @@
 package io.freshet.server.warm;
 
-import java.util.function.Supplier;
-import io.freshet.search.replica.Loading;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
+import io.freshet.search.replica.Loading;
 import io.freshet.server.routes.Backend;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 
 /**
  * Searches a node's own shards now and then while a long load fills them, and after any load while
@@ -31,7 +31,8 @@ final class LoadPractice {
 
   private final Supplier<Loading> loading;
 
- LoadPractice(Backend backend, Supplier<Loading> loading) { this.loading = loading;
+  LoadPractice(Backend backend, Supplier<Loading> loading) {
+    this.loading = loading;
     this.backend = backend;
   }
 
@@ -59,20 +60,23 @@ final class LoadPractice {
   private void search(Sample sample) throws InterruptedException {
     SampleSearches searches = new SampleSearches(sample, new SplittableRandom());
     for (int i = 0; i < SEARCHES_A_SAMPLE && ownShard().isPresent(); i++) {
-      backend.attempt(backend.queries().searchOwnShards(searches.nextCheap(), loading.get().behind())).join();
+      backend
+          .attempt(backend.queries().searchOwnShards(searches.nextCheap(), loading.get().behind()))
+          .join();
       Thread.sleep(BETWEEN_SEARCHES);
     }
   }
 
   /** One that it can search. */
-private Optional<Integer> ownShard() {
+  private Optional<Integer> ownShard() {
     ClusterMap map = backend.view().map();
     if (map == null) {
       return Optional.empty();
     }
     return map.shards().stream()
         .filter(shard -> shard.search().contains(backend.environment().self()))
-        .map(Placement::shard).filter(shard -> !loading.get().behind().contains(shard))
+        .map(Placement::shard)
+        .filter(shard -> !loading.get().behind().contains(shard))
         .findFirst();
   }
 }

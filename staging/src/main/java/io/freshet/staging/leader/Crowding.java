@@ -1,20 +1,19 @@
 package io.freshet.staging.leader;
 
-import io.freshet.staging.wire.Crowded;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.BoolValue;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.staging.StagingMethods;
+import io.freshet.staging.wire.Crowded;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Tells shards' leaders which nodes have many searches, so that bulk rows yield to them. It sends
@@ -56,7 +55,8 @@ public final class Crowding {
                 heard.put(
                     from,
                     new Heard(
-                        crowd.getWaited() ? Searches.WAITING : Searches.MANY, crowd.getAreMany(),
+                        crowd.getWaited() ? Searches.WAITING : Searches.MANY,
+                        crowd.getAreMany(),
                         env.loop().nanoTime())));
   }
 
@@ -70,7 +70,8 @@ public final class Crowding {
     meanCalls += WEIGHT * (calls - meanCalls);
     ClusterMap map = cluster.map();
     if ((waited || meanCalls > MANY_CALLS) && map != null) {
-Crowded crowd = Crowded.newBuilder().setAreMany(meanCalls > MANY_CALLS).setWaited(waited).build();
+      Crowded crowd =
+          Crowded.newBuilder().setAreMany(meanCalls > MANY_CALLS).setWaited(waited).build();
       map.placements().stream()
           .filter(shard -> shard.search().contains(env.self()))
           .flatMap(shard -> shard.staging().stream())
@@ -81,15 +82,17 @@ Crowded crowd = Crowded.newBuilder().setAreMany(meanCalls > MANY_CALLS).setWaite
 
   /** The worst of the shard's search nodes. */
   Searches of(int shard) {
-return heardOf(shard).map(Heard::searches).max(Comparator.naturalOrder()).orElse(Searches.FEW);
-}
+    return heardOf(shard).map(Heard::searches).max(Comparator.naturalOrder()).orElse(Searches.FEW);
+  }
 
-/** Whether one of them has many, which a few that wait are not. */
-boolean hasMany(int shard) {
-return heardOf(shard).anyMatch(Heard::areMany);
-}
+  /** Whether one of them has many, which a few that wait are not. */
+  boolean hasMany(int shard) {
+    return heardOf(shard).anyMatch(Heard::areMany);
+  }
 
-private Stream<Heard> heardOf(int shard) { if (heard.isEmpty()) { return Stream.empty();
+  private Stream<Heard> heardOf(int shard) {
+    if (heard.isEmpty()) {
+      return Stream.empty();
     }
     heard.values().removeIf(last -> env.loop().nanoTime() - last.atNanos() > MEMORY.toNanos());
     return requireNonNull(cluster.map()).placement(shard).search().stream()

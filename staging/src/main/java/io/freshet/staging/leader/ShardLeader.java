@@ -102,7 +102,13 @@ public final class ShardLeader {
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
- this.firstLoad = new FirstLoad(number, env.heapBytes(), shard.rowsAtLastLiveWrite(), shard.livingRows(), electedAtNanos);
+    this.firstLoad =
+        new FirstLoad(
+            number,
+            env.heapBytes(),
+            shard.rowsAtLastLiveWrite(),
+            shard.livingRows(),
+            electedAtNanos);
     this.rightOfWay = new RightOfWay(electedAtNanos);
     this.liveWindow = new LiveWindow(electedAtNanos);
     this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);
@@ -461,8 +467,8 @@ public final class ShardLeader {
         bulkRows += write.batch().getCount();
         bulkRate.took(write.batch().hasLinks() ? 0 : write.batch().getCount());
       } else {
- pacer.tookLive(env.loop().nanoTime());
- firstLoad.interrupt();
+        pacer.tookLive(env.loop().nanoTime());
+        firstLoad.interrupt();
       }
     }
     if (applied > 0) {
@@ -516,12 +522,15 @@ public final class ShardLeader {
     }
 
     NodeId builder = firstLoad.builder(shard.livingRows(), map, noticedAtNanos);
-    env.rpc().send(assemblerChoice.among(assemblers, map),
+    env.rpc()
+        .send(
+            assemblerChoice.among(assemblers, map),
             StagingMethods.NOTICED,
             Noticed.newBuilder()
                 .setShard(number)
                 .setSequence(shard.sequence())
-                .setHurry(hurry).setBuilder(builder == null ? "" : builder.address())
+                .setHurry(hurry)
+                .setBuilder(builder == null ? "" : builder.address())
                 .setUnlisted(!map.placement(number).serves())
                 .build());
   }

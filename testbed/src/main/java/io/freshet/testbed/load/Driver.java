@@ -98,7 +98,10 @@ public final class Driver {
     patience = limit;
   }
 
-  /** Writes every group of this part's items, and returns how many items a second that was. The time runs until every copy has them. */
+  /**
+   * Writes every group of this part's items, and returns how many items a second that was. The time
+   * runs until every copy has them.
+   */
   public double load() {
     long began = System.nanoTime();
     try (Tasks requests = new Tasks(Math.ceilDiv(plan.connections(), 2))) {
@@ -107,7 +110,7 @@ public final class Driver {
               items -> requests.start(() -> sender.send(wholeRecords(items), Lane.INITIAL)));
     }
     target.awaitCopies();
- return plan.items() * 1e9 / plan.parts() / (System.nanoTime() - began);
+    return plan.items() * 1e9 / plan.parts() / (System.nanoTime() - began);
   }
 
   private static List<Write> wholeRecords(List<Integer> items) {

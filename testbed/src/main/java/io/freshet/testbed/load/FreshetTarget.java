@@ -1,7 +1,5 @@
 package io.freshet.testbed.load;
 
-import io.freshet.testbed.load.Tasks;
-import java.time.Duration;
 import io.freshet.client.rotation.Urgency;
 import io.freshet.model.Outcome;
 import io.freshet.runtime.rpc.Lane;
@@ -10,6 +8,7 @@ import io.freshet.testbed.workload.Group;
 import io.freshet.testbed.workload.Items;
 import io.freshet.testbed.workload.Search;
 import io.freshet.testbed.workload.Write;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import java.util.function.BiFunction;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
@@ -53,7 +53,8 @@ final class Cluster {
   private final List<BiConsumer<NodeId, ClusterMap>> mapWatchers = new ArrayList<>();
   private final List<ViewWatcher> viewWatchers = new ArrayList<>();
   private int founders;
- private BiFunction<ShardIndex.Factory, Environment, ShardIndex.Factory> indexKind = (plain, _) -> plain;
+  private BiFunction<ShardIndex.Factory, Environment, ShardIndex.Factory> indexKind =
+      (plain, _) -> plain;
 
   /** The newest map that any node ever held. After a power cut, they may all hold older ones. */
   private @Nullable ClusterMap latestSeen;
@@ -148,9 +149,11 @@ final class Cluster {
   }
 
   /** Nodes that start from now on get indexes that are made from the plain ones. */
-void wrapIndexes(BiFunction<ShardIndex.Factory, Environment, ShardIndex.Factory> wrap) { indexKind = wrap; }
+  void wrapIndexes(BiFunction<ShardIndex.Factory, Environment, ShardIndex.Factory> wrap) {
+    indexKind = wrap;
+  }
 
-/** Makes each record take this long to index. */
+  /** Makes each record take this long to index. */
   void setIndexCost(Duration cost) {
     indexCost = cost;
   }
@@ -183,7 +186,8 @@ void wrapIndexes(BiFunction<ShardIndex.Factory, Environment, ShardIndex.Factory>
             .withCopies(shape.stagingCopies(), shape.searchCopies())
             .withReplaceAfter(shape.replaceAfter())
             .withConfiguration(Schema.CONFIGURATION);
-    ShardIndex.Factory indexes = indexKind.apply(StoreIndex.factory(env.disk(), new IndexWatch(machine)), env);
+    ShardIndex.Factory indexes =
+        indexKind.apply(StoreIndex.factory(env.disk(), new IndexWatch(machine)), env);
     env.loop()
         .execute(() -> {
           Node node =

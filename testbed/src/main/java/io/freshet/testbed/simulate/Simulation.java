@@ -80,12 +80,12 @@ final class Simulation {
 
   /** Starts the nodes within a second of each other, and the traffic once the cluster is whole. */
   void boot() {
- bootQuietly();
- traffic.start();
- viewers.searchAt(USUAL_SEARCHES);
- }
+    bootQuietly();
+    traffic.start();
+    viewers.searchAt(USUAL_SEARCHES);
+  }
 
- void bootQuietly() {
+  void bootQuietly() {
     for (SimulatedNode machine : cluster.machines()) {
       world.schedule(Duration.ofMillis(world.random().nextInt(1000)), () -> cluster.start(machine));
     }

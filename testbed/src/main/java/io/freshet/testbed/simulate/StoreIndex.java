@@ -141,9 +141,11 @@ final class StoreIndex implements ShardIndex {
     return view;
   }
 
-  void scan(KeyValueStore.Visitor everyEntry) { store.scan(STATE_KEY, null, everyEntry); }
+  void scan(KeyValueStore.Visitor everyEntry) {
+    store.scan(STATE_KEY, null, everyEntry);
+  }
 
- private long digestUpTo(int lastHash) {
+  private long digestUpTo(int lastHash) {
     long[] sum = {digest};
     if (lastHash != -1) {
       store.scan(

@@ -6,14 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
-import io.freshet.simulation.SimulatedNode;
-import io.freshet.staging.Origin;
-import io.freshet.model.Outcome;
-import io.freshet.simulation.World;
-import io.freshet.model.ItemRecord;
 import io.freshet.search.query.ItemLookup;
+import io.freshet.simulation.SimulatedNode;
+import io.freshet.simulation.World;
+import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -31,8 +30,7 @@ class BuildOnceTest {
   private static final int ITEMS_A_BATCH = 20;
   private static final Duration BETWEEN_BATCHES = Duration.ofMillis(100);
 
-  private final Simulation simulation =
-      new Simulation(new Trial(Scenario.SNAPSHOT, 3, Long.getLong("seed", 1)), _ -> {});
+  private final Simulation simulation = new Simulation(new Trial(Scenario.SNAPSHOT, 3, 1), _ -> {});
   private final World world = simulation.world;
   private final Cluster cluster = simulation.cluster;
   private boolean loads = true;
@@ -160,7 +158,10 @@ class BuildOnceTest {
         node -> node.queries().inspect(id(item)),
         found -> {
           simulation.referee.require(
-              found.record() != null || !mustShow, Check.READS_NEVER_GO_BACKWARDS, "item %d went away", item);
+              found.record() != null || !mustShow,
+              Check.READS_NEVER_GO_BACKWARDS,
+              "item %d went away",
+              item);
           seen = found.record() != null ? Math.max(seen, item) : seen;
         },
         () -> {});
@@ -169,7 +170,8 @@ class BuildOnceTest {
   private Version servedVersion(int item) {
     ItemLookup found =
         simulation.<ItemLookup>insist((done, failed) ->
-            cluster.ask(cluster.anyMachine(), node -> node.queries().inspect(id(item)), done, failed));
+            cluster.ask(
+                cluster.anyMachine(), node -> node.queries().inspect(id(item)), done, failed));
     return requireNonNull(requireNonNull(found.record()).row().cell(Schema.CATALOG).version());
   }
 

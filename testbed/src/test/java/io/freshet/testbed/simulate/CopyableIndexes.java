@@ -1,20 +1,21 @@
 package io.freshet.testbed.simulate;
 
+import com.google.common.collect.Multimap;
+import io.freshet.model.ByteReader;
+import io.freshet.model.ByteWriter;
+import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Disk;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.search.IndexFiles;
-import io.freshet.search.ShardIndex;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
-import io.freshet.model.ItemRecord;
+import io.freshet.search.ShardIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.freshet.model.ByteReader;
-import io.freshet.model.ByteWriter;
-import java.util.List;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Simulated indexes that give and take files. */
@@ -37,7 +38,10 @@ final class CopyableIndexes implements ShardIndex.Factory {
     plain.delete(shard, index);
   }
 
-  @Override public List<Long> stored(int shard) { return plain.stored(shard); }
+  @Override
+  public Multimap<Integer, Long> stored() {
+    return plain.stored();
+  }
 
   @Override
   public long cleanThrough(int shard, long index) {

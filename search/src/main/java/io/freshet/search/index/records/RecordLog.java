@@ -1,6 +1,5 @@
 package io.freshet.search.index.records;
 
-import io.freshet.search.index.upkeep.NamedFiles;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;

@@ -1,6 +1,5 @@
 package io.freshet.search.index.records;
 
-import io.freshet.search.index.upkeep.NamedFiles;
 import static io.freshet.search.index.records.RecordLogs.ONLY_SLOT;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import io.freshet.packing.WordCoder;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.records.LogCleaner.Policy;
+import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
 import java.io.IOException;

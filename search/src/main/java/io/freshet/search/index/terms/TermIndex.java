@@ -1,6 +1,5 @@
 package io.freshet.search.index.terms;
 
-import io.freshet.search.index.upkeep.NamedFiles;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ByteReader;
@@ -8,6 +7,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.packing.CodedText;
 import io.freshet.packing.Vocabulary;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.Closeable;
@@ -57,7 +57,7 @@ public final class TermIndex implements Closeable {
 
   private final RestingOverlays resting = new RestingOverlays();
   private long upkeepNanos;
- private int spareSegments;
+  private int spareSegments;
 
   /** It rises by two, since a {@link #twin} has the even ones. */
   private int nextId = 1;
@@ -365,7 +365,10 @@ public final class TermIndex implements Closeable {
       install(merges.removeLast());
     }
     // What a load has left gives way to the searches that follow it.
-    spareSegments = open > SEGMENTS_THAT_CANNOT_WAIT ? Math.max(spareSegments, choice.spareSegments()) : choice.spareSegments();
+    spareSegments =
+        open > SEGMENTS_THAT_CANNOT_WAIT
+            ? Math.max(spareSegments, choice.spareSegments())
+            : choice.spareSegments();
     boolean urgent = open > SEGMENTS_THAT_CANNOT_WAIT + spareSegments;
     if (urgent) {
       merges.forEach(waiting -> waiting.result().hurry());

@@ -1,6 +1,5 @@
 package io.freshet.search.index.upkeep;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -13,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a file, on one thread, that is durable once it is closed. It goes to the disk in steps, or
@@ -42,9 +42,12 @@ public final class NewFile extends OutputStream {
     this.staysCached = staysCached;
     file = FileChannel.open(path, CREATE_NEW, WRITE);
     if (lent == null) {
-arena = Arena.ofConfined();
-unwritten = arena.allocate(WRITE_BYTES).asByteBuffer();
-} else { arena = null; unwritten = lent.clear(); }
+      arena = Arena.ofConfined();
+      unwritten = arena.allocate(WRITE_BYTES).asByteBuffer();
+    } else {
+      arena = null;
+      unwritten = lent.clear();
+    }
   }
 
   /** For a file that searches will read. */
@@ -52,14 +55,18 @@ unwritten = arena.allocate(WRITE_BYTES).asByteBuffer();
     return new NewFile(path, /* staysCached= */ true, null).output();
   }
 
-  /** For a copy of a file that has its checksum already. Threads may take turns at it.
-*
-* @param buffer from {@link #newBuffer}, and free again once the file is closed
-*/
-public static OutputStream ofBytes(Path path, ByteBuffer buffer) throws IOException {
-return new NewFile(path, /* staysCached= */ true, buffer); }
+  /**
+   * For a copy of a file that has its checksum already. Threads may take turns at it.
+   *
+   * @param buffer from {@link #newBuffer}, and free again once the file is closed
+   */
+  public static OutputStream ofBytes(Path path, ByteBuffer buffer) throws IOException {
+    return new NewFile(path, /* staysCached= */ true, buffer);
+  }
 
-public static ByteBuffer newBuffer() { return ByteBuffer.allocateDirect(WRITE_BYTES); }
+  public static ByteBuffer newBuffer() {
+    return ByteBuffer.allocateDirect(WRITE_BYTES);
+  }
 
   /** For a file that only a start reads. */
   public static IndexOutput createUncached(Path path) throws IOException {
