@@ -19,11 +19,14 @@ public record Gap(
   /** Begins the cause of a gap that lies in how stored ids are spelled. */
   public static final String OF_IDS = "ids:";
 
+  /** The cause of a gap that ends only when the configuration tells an id's items apart. */
+  public static final String REUSED_IDS = "reused-ids";
+
   private static final int FORMAT = 1;
 
-  /** A reload may spell the ids as before. */
+  /** A reload may spell the ids as before, and does not say which item a row is of. */
   public boolean endsWithAReload() {
-    return !cause.startsWith(OF_IDS);
+    return !cause.startsWith(OF_IDS) && !cause.equals(REUSED_IDS);
   }
 
   public Gap withAccepted(boolean isAccepted) {

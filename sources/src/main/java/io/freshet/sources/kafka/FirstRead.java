@@ -70,7 +70,7 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
     ended.addAll(snapshots.judged());
     for (SnapshotArrival arrival :
         ended.stream().map(each -> new SnapshotArrival(source, activity, each)).toList()) {
-      while (!arrival.isComplete()) {
+      while (!arrival.isComplete() && !arrival.isSilent()) {
         Thread.sleep(Duration.ofSeconds(1));
       }
       awaitPresentEnds();

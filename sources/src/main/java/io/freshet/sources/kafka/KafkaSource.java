@@ -283,9 +283,10 @@ public final class KafkaSource implements Source {
   @Override
   public Context viewOf(Context cluster, Activity activity) {
     ChildEvents children = reader.children;
-    return children == null
-        ? cluster
-        : new ChildCopier(cluster, filled, activity, children::itemOfUnfit).ofChildRows();
+    if (children != null) {
+      return new ChildCopier(cluster, filled, activity, children::itemOfUnfit).ofChildRows();
+    }
+    return isDebezium ? OldItemsRows.watch(cluster, filled.id()) : cluster;
   }
 
   @Override

@@ -112,7 +112,8 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
    */
   boolean fromSnapshot(Snapshot snapshot, SnapshotLog log, boolean approved, boolean isEarly)
       throws InterruptedException {
-    List<Gap> open = openGaps("");
+    List<Gap> open =
+ openGaps("").stream().filter(gap -> !gap.cause().equals(Gap.REUSED_IDS)).toList();
     // It may be filtered, and then asks about most of the table for no reason.
     if (snapshot.isOnDemand() && open.isEmpty() && !approved) {
       return true;
@@ -186,7 +187,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
   private List<Gap> losses() throws InterruptedException {
     return openGaps("").stream()
         .filter(Gap::endsWithAReload)
-        .filter(gap -> !Set.of(UNDECIDED_GAP, UNLISTED_GAP, ReuseOfIds.GAP).contains(gap.cause()))
+        .filter(gap -> !Set.of(UNDECIDED_GAP, UNLISTED_GAP).contains(gap.cause()))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -15,12 +16,9 @@ import org.apache.kafka.common.KafkaException;
  * other groups' values are the deleted item's.
  */
 final class ReuseOfIds {
-  /** The cause of the gap. No reading of the topic ends it. */
-  static final String GAP = "reused-ids";
-
   static final String REMEDY =
-      "name a column such as created_at with paths.life, or set `reuses_ids: false` if no id is"
-          + " ever used again";
+      "name a column such as created_at with paths.life in each source that has it, or set"
+          + " `reuses_ids: false` in the owner's if no id is ever used again";
 
   private ReuseOfIds() {}
 
@@ -33,6 +31,12 @@ final class ReuseOfIds {
                 other -> other.id() != group.id() && other.inputs().isEmpty() && !other.canHide());
   }
 
+  /** Whether it is the owner's source, and lacks a life or has another table that does. */
+  static boolean isUnguarded(Context context, KafkaSource source) {
+    OldItemsRows.Tables tables = OldItemsRows.Tables.of(context.configuration());
+    return source.mayMissLives || (tables != null && tables.ownersSource().equals(source.name));
+  }
+
   /** Those that are known to be. Brokers that do not answer must not stop a change. */
   static List<String> compactedAmong(List<String> names, KafkaSource source) {
     Activity activity = new Activity(source.name, source.kind(), new SimpleMeterRegistry());
@@ -43,25 +47,26 @@ final class ReuseOfIds {
     }
   }
 
-  static void reportCompaction(Context context, KafkaSource source) throws InterruptedException {
+  static void report(Context context, String source, String doubt) throws InterruptedException {
     context
         .gaps()
         .openAccepted(
-            source.name,
-            source.group.id(),
-            GAP,
-            "compaction has taken unread events, so an item may have values of a deleted one with"
-                + " its id; "
-                + REMEDY);
+            source,
+            context.configuration().owner(),
+            Gap.REUSED_IDS,
+            doubt + ", so an item may have values of a deleted one with its id; " + REMEDY);
   }
 
   /** Either remedy ends the gap. */
-  static void endGap(Context context, KafkaSource source) throws InterruptedException {
+  static void endGapIfRemedied(Context context, KafkaSource source) throws InterruptedException {
+    if (isUnguarded(context, source)) {
+      return;
+    }
     context
         .gaps()
         .end(
             context.gaps().ofSource(source.name).stream()
-                .filter(gap -> gap.cause().equals(GAP))
+                .filter(gap -> gap.cause().equals(Gap.REUSED_IDS))
                 .toList());
   }
 }

@@ -38,6 +38,11 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
     return "snapshot:" + topic + ":" + table() + ":";
   }
 
+  /** What the question is called whether all its rows are sent. */
+  String nameOfArrival() {
+    return "unsent-" + name() + last.sentAt();
+  }
+
   @JsonIgnore
   boolean isOnDemand() {
     return first.onDemand() || last.onDemand();

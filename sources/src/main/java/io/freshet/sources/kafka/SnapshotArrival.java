@@ -15,8 +15,7 @@ import org.apache.kafka.common.TopicPartition;
  * within a partition, so the last row speaks for its own alone. Another has its rows once it shows
  * a later change, and all have once Kafka Connect has committed the snapshot's end.
  *
- * <p>Without Connect's address, nothing tells a quiet partition from a stalled one, and silence
- * must do: see journal/late-partitions.md. One thread uses it.
+ * <p>Without Connect's address, nothing tells a quiet partition from a stalled one: see journal/late-partitions.md. One thread uses it.
  */
 final class SnapshotArrival {
   private static final long SILENCE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -47,15 +46,23 @@ final class SnapshotArrival {
     }
   }
 
+  /** Takes an operator's word that every row is sent. */
+  void vouch() {
+    unproven.clear();
+  }
+
+  /** Whether the looks so far leave no evidence to expect, other than a change some day. */
+  boolean isSilent() {
+    return source.connectCheck == null && lookedAt - silentSince >= SILENCE_NANOS;
+  }
+
   /** Takes one more look. Call it about once a second. */
   boolean isComplete() throws InterruptedException {
-    long began = System.nanoTime();
-    readTails();
-    if (unproven.isEmpty()) {
-      return true;
+    if (!unproven.isEmpty()) {
+      readTails();
     }
-    if (source.connectCheck == null) {
-      return began - silentSince >= SILENCE_NANOS;
+    if (unproven.isEmpty() || source.connectCheck == null) {
+      return unproven.isEmpty();
     }
     try {
       return source.connectCheck.hasCommitted(activity.secrets(), snapshot);

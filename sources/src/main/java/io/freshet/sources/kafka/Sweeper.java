@@ -49,6 +49,10 @@ final class Sweeper {
   private final Lock namelessLock = new ReentrantLock();
   private final Queue<SnapshotArrival> postponed = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable Floors> floors = new AtomicReference<>();
+
+  /** The first of the postponed snapshots, once an operator has been asked whether it is whole. */
+  private @Nullable SnapshotArrival inQuestion;
+
   private volatile long answered;
   private volatile long choresSettled;
   private volatile long namelessSettled;
@@ -170,6 +174,7 @@ final class Sweeper {
     Questions.Approval answer = approval.get();
     if (answer == Questions.Approval.GIVEN) {
       settleTruncations(true);
+      vouchForArrival();
       reloads.settleApproved(snapshots);
     } else if (areOpen) {
       return true;
@@ -179,6 +184,22 @@ final class Sweeper {
     }
     reloads.endUndecidedGap();
     return false;
+  }
+
+  /** Takes a yes for the snapshot that was asked about. After a start it is not yet postponed. */
+  private void vouchForArrival() throws InterruptedException {
+    if (postponed.isEmpty()) {
+      for (Snapshot snapshot : snapshots.endingAt(snapshots.unjudgedEnds())) {
+        if (questions.isOpen(snapshot.nameOfArrival())) {
+          postponed.add(new SnapshotArrival(source, activity, snapshot));
+        }
+      }
+    }
+    for (SnapshotArrival arrival : postponed) {
+      if (questions.isOpen(arrival.snapshot.nameOfArrival())) {
+        arrival.vouch();
+      }
+    }
   }
 
   /** Says whether there were any. */
@@ -207,6 +228,7 @@ final class Sweeper {
       for (Snapshot snapshot : snapshots.endingAt(ends)) {
         // They keep their order, since the one that is judged last stays noted.
         if (postponed.isEmpty() && reloads.fromSnapshot(snapshot, snapshots, false, true)) {
+          questions.close(snapshot.nameOfArrival());
           snapshots.noteJudged(snapshot);
         } else if (postponed.stream().noneMatch(each -> each.snapshot.equals(snapshot))) {
           postponed.add(new SnapshotArrival(source, activity, snapshot));
@@ -215,15 +237,28 @@ final class Sweeper {
     }
   }
 
-  /** Says whether it has settled one. */
+  /** Says whether it has settled one, or asked about it. */
   private boolean settlePostponed() throws InterruptedException {
     SnapshotArrival next = postponed.peek();
-    if (next == null || !next.isComplete()) {
+    if (next == null) {
       return false;
     }
-    awaitOtherPartitions();
-    var _ = reloads.fromSnapshot(next.snapshot, snapshots, false, false);
+    if (next.isComplete()) {
+      questions.close(next.snapshot.nameOfArrival());
+      awaitOtherPartitions();
+      var _ = reloads.fromSnapshot(next.snapshot, snapshots, false, false);
+    } else if (inQuestion == null && next.isSilent()) {
+      questions.askAboutReload(
+          next.snapshot.nameOfArrival(),
+          "Debezium's snapshot lacks rows, which were kept: without `connect`, nothing shows that"
+              + " they are not still on their way to a quiet partition");
+      inQuestion = next;
+      return true;
+    } else if (inQuestion == null || questions.isOpen(next.snapshot.nameOfArrival())) {
+      return false;
+    }
     snapshots.noteJudged(next.snapshot);
+    inQuestion = null;
     postponed.remove();
     return true;
   }

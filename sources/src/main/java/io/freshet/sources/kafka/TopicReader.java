@@ -135,9 +135,7 @@ final class TopicReader {
   }
 
   private Map<TopicPartition, OffsetAndMetadata> start(Topics topics) throws InterruptedException {
-    if (!source.mayMissLives) {
-      ReuseOfIds.endGap(context, source);
-    }
+    ReuseOfIds.endGapIfRemedied(context, source);
     // Before any fetch, so that a topic that is replaced later is noticed.
     consumer.assign(topics.partitions());
     String group = consumer.groupMetadata().groupId();
@@ -193,9 +191,9 @@ final class TopicReader {
         Progress at = requireNonNull(progress.get(partition));
         long end = next.getValue().offset() + consumer.currentLag(partition).orElse(0);
         if (at.pass(records.records(partition), next.getValue(), end, topics, sweeper)
-            && source.mayMissLives
+            && ReuseOfIds.isUnguarded(context, source)
             && !hasReportedCompaction) {
-          ReuseOfIds.reportCompaction(context, source);
+          ReuseOfIds.report(context, source.name, "compaction has taken unread events");
           hasReportedCompaction = true;
         }
         List<ConsumerRecord<byte[], byte[]>> read = records.records(partition);

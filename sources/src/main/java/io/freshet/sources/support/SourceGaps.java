@@ -57,6 +57,7 @@ public final class SourceGaps {
     List<Gap> alike =
         gaps.stream()
             .filter(each -> each.source().equals(gap.source()) && each.group() == gap.group())
+            .filter(each -> each.endsWithAReload() == gap.endsWithAReload())
             .toList();
     if (alike.stream().anyMatch(each -> each.cause().equals(gap.cause()))) {
       return;

@@ -123,6 +123,9 @@ class ModelDatabaseTest {
 
     private long sequence;
 
+    /** The ids for whose sake replies would name the owner's source. */
+    private final Set<String> inDoubt = new HashSet<>();
+
     Run(Configuration configuration, Brand brand, String paths, boolean cascades, Random random) {
       this.cascades = cascades;
       this.configuration = configuration;
@@ -204,6 +207,21 @@ class ModelDatabaseTest {
       }
     }
 
+    private void checkOldStatsAreReported(Change change, Row found) {
+      String id = change.id().toString();
+      OldItemsRows.Tables tables = OldItemsRows.Tables.of(configuration);
+      if (tables != null
+          && ((tables.isBesideLog(change) && tables.replacesItem(change, found))
+              || (tables.mayLeaveUnorderedRow(change) && tables.hasUnorderedRow(row(id))))) {
+        inDoubt.add(id);
+      }
+      if (!inDoubt.contains(id) && valueOf(id, 0) != null && valueOf(id, 1) != null) {
+        assertThat((Long) row(id).cell(1).fields().get(1))
+            .as("the item of stats that are in no doubt")
+            .isGreaterThanOrEqualTo((Long) row(id).cell(0).fields().get(1));
+      }
+    }
+
     private Row row(String id) {
       return rows.getOrDefault(id, Row.EMPTY);
     }
@@ -224,9 +242,11 @@ class ModelDatabaseTest {
       histories
           .computeIfAbsent(id, _ -> new StringBuilder())
           .append("%s: %s%n".formatted(change, decision.outcome()));
+      Row found = row(id);
       if (decision.row() != null) {
         rows.put(id, Row.wrap(decision.row().bytes()));
       }
+      checkOldStatsAreReported(change, found);
       if (paths.equals(ALL_LIVES) && valueOf(id, 0) != null && valueOf(id, 1) != null) {
         assertThat((Long) row(id).cell(1).fields().get(1))
             .as("the item of the stats")
@@ -287,6 +307,10 @@ class ModelDatabaseTest {
         List<Reading> readings = new ArrayList<>();
         for (int left = most; left > 0 && next < topic.size(); left--, next++) {
           Message message = topic.get(next);
+          if (message == null && table.equals("items")) {
+            // As the connector does for compaction that has taken the owner's unread events.
+            inDoubt.addAll(IDS);
+          }
           if (message != null && (message.value() != null || topic.get(next - 1) == null)) {
             Reading reading = events.read(eventOf(message));
             assertThat(reading.rejection()).isNull();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.json.Json;
 import io.freshet.testbed.load.Http;
@@ -129,7 +130,11 @@ final class DebeziumTrial {
         assertThat(reads.idsThatShowedOldStats()).isEmpty();
       }
     }
+    if (!steps.idsThatShowedOldStats().isEmpty()) {
+      assertThat(rig.gaps()).anyMatch(gap -> gap.cause().equals(Gap.REUSED_IDS));
+    }
     Rig.eventually(() -> {
+      assertThat(searches.idsThatShowedOldStats().isEmpty() || onlyAsksForALife()).isTrue();
       for (JsonNode source : http.get(0, "/v1/sources").require("list sources").path("sources")) {
         String letters = "/v1/sources/" + source.path("name").asString() + "/dead-letters";
         assertThat(http.get(0, letters).json().findValuesAsString("reason")).isEmpty();
@@ -299,9 +304,20 @@ final class DebeziumTrial {
           .as(() -> http.get(0, "/v1/sources").json().toString())
           .isEmpty();
       assertThat(steps.differences()).as(() -> rig.sources.status().join().toString()).isEmpty();
-      assertThat(reply.json().path("stale_sources")).isEmpty();
+      assertThat(reply.json().path("stale_sources").valueStream().map(JsonNode::asString))
+          .isEqualTo(!namesLives && onlyAsksForALife() ? List.of(ITEMS) : List.of());
     });
     maySearchesFail = false;
+  }
+
+  /** Whether the owner's source is current, but for a gap that a life would end. */
+  private boolean onlyAsksForALife() {
+    return http.get(0, "/v1/sources").json().path("sources").valueStream()
+        .anyMatch(source ->
+            source.path("name").asString().equals(ITEMS)
+                && source.path("lag_ms").asLong(Long.MAX_VALUE) <= 5000
+                && source.path("gaps").size() == 1
+                && source.path("gaps").toString().contains("paths.life"));
   }
 
   private String connector() {
@@ -327,11 +343,12 @@ final class DebeziumTrial {
             """);
     for (String table : TABLES) {
       yaml.append(
-          "  %s: {type: kafka, brokers: \"%s\", topic: %s, group: %1$s, format: debezium%s}\n"
+          "  %s: {type: kafka, brokers: \"%s\", topic: %s, group: %1$s, format: debezium, connect: {url: \"%s\"}%s}\n"
               .formatted(
                   table,
                   broker.address(),
                   topicOf(table),
+                  connect.url(),
                   namesLives ? ", paths: {life: after.born}" : ""));
     }
     return yaml.toString();

@@ -93,7 +93,7 @@ class KafkaFirstReadTest extends KafkaFixture {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void emptyTopicCountsOnlyOnceConnectHasDeliveredTheSnapshot(boolean isTableEmpty)
-      throws IOException {
+      {
     broker.createTopic(verdicts, 2);
     items("last");
     try (StandInConnect connect = new StandInConnect(verdicts)) {
@@ -116,7 +116,7 @@ class KafkaFirstReadTest extends KafkaFixture {
   }
 
   @Test
-  void topicThatShowsItsLastRowNeedsNoWordOfConnect() throws IOException {
+  void topicThatShowsItsLastRowNeedsNoWordOfConnect() {
     broker.createTopic(verdicts, 1);
     row(verdicts, "a", "'state':'taken_down'", "last_in_data_collection");
     items("last");

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,12 +30,24 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Debezium's snapshots and a group's lookup make up for lost events, if they are known to be whole.
  */
 class KafkaReloadTest extends KafkaFixture {
-  private static final String CATALOG =
+  private static final String WITHOUT_CONNECT =
       "group: catalog, format: debezium, paths: {version: after.rev}";
   private static final String BLOCKING = ",'sequence':'[\\'5\\',\\'5\\']'";
 
   private long clock = 1000;
   private String origin = "'table':'videos'";
+  private final StandInConnect connect = new StandInConnect(topic);
+  private final String catalog = WITHOUT_CONNECT + connect.setting();
+
+  @BeforeEach
+  void haveEverySnapshotCommitted() {
+    connect.commit("{'ts_usec':9000000}");
+  }
+
+  @AfterEach
+  void stopConnect() {
+    connect.close();
+  }
 
   @Test
   void repeatedSnapshotWithdrawsOnlyTheRowsThatWentBeforeIt() throws Exception {
@@ -41,92 +55,79 @@ class KafkaReloadTest extends KafkaFixture {
     insert(1, "gone too");
     snapshot("a", "b", "c");
     insert(1, "later");
-    start(CATALOG);
+    start(catalog);
     settle();
 
     assertThat(shown("gone", "gone too")).containsOnly("withdrawn");
     assertThat(shown("a", "b", "c", "later")).containsOnly("{}");
     assertThat(rig.letters("events")).isEmpty();
-    readAgain(CATALOG);
+    readAgain(catalog);
     assertThat(shown("gone", "a", "later")).containsExactly("withdrawn", "{}", "{}");
   }
 
-  @Test
-  void rowThatReachesItsPartitionAfterTheSnapshotsLastIsNeverWithdrawn() throws Exception {
-    start(CATALOG);
+  @ParameterizedTest
+  @ValueSource(strings = {"a later change", "yes", "yes after a restart", "no"})
+  void rowOfAStalledPartitionIsNeverWithdrawn(String word) throws Exception {
+    start(WITHOUT_CONNECT);
     snapshot("a", "late", "b", "c", "d", "gone");
     settle();
     snapshot("a", "b", "c", "e", "d");
-    rig.expect("e", "catalog", "{}");
-    Thread.sleep(4000);
-    row(1, "true", "late");
-    settle();
-
-    assertThat(shown("gone", "late")).containsExactly("withdrawn", "{}");
-    assertThat(rig.appliedTo("late")).noneMatch(Change.Withdraw.class::isInstance);
-  }
-
-  @Test
-  void rowsThatTrickleInLongAfterTheLastAreNeverWithdrawn() throws Exception {
-    start(CATALOG);
-    snapshot("a", "late", "b", "c", "d", "gone");
-    settle();
-    snapshot("a", "b", "c", "e", "d");
-    for (int i = 0; i < 15; i++) {
-      row(1, "true", "slow" + i);
-      Thread.sleep(1000);
-    }
+    rig.expectState("events", "paused", "quiet partition");
     assertThat(rig.sources.wholeAsOfNanos()).isEmpty();
+    assertThat(shown("gone", "late")).containsOnly("{}");
     row(1, "true", "late");
+    producer.flush();
+    if (word.contains("restart")) {
+      restart(yaml(WITHOUT_CONNECT));
+    }
+    switch (word) {
+      case "a later change" -> insert(1, "later");
+      case "no" -> discard(rig.letters("events").getFirst());
+      default -> rig.sources.resume("events").join();
+    }
     settle();
 
-    assertThat(shown("gone", "late")).containsExactly("withdrawn", "{}");
+    rig.expectState("events", "running", "");
+    assertThat(rig.letters("events")).isEmpty();
+    assertThat(shown("gone", "late")).containsExactly(word.equals("no") ? "{}" : "withdrawn", "{}");
     assertThat(rig.appliedTo("late")).noneMatch(Change.Withdraw.class::isInstance);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void sweepThatCanAskConnectWaitsForItsOffsetOrALaterChange(boolean commits) throws Exception {
-    AtomicReference<String> offset = new AtomicReference<>("{'ts_usec':1001000}");
-    AtomicLong asked = new AtomicLong();
-    try (JsonServer connect =
-        new JsonServer(request -> {
-          String reply =
-              "{'c':{'info':{'config':{'topic.prefix':'c'}},'topics':['%s']}}".formatted(topic);
-          if (request.uri().endsWith("/offsets")) {
-            reply = "{'offsets':[{'offset':" + offset.get() + "}]}";
-            asked.incrementAndGet();
-          }
-          return new JsonServer.Reply(200, Json.MAPPER.readTree(reply.replace('\'', '"')));
-        })) {
-      start(CATALOG + ", connect: {url: '" + connect.url() + "'}");
-      snapshot("a", "late", "b", "c", "d", "gone");
-      settle();
-      snapshot("a", "b", "c", "e", "d");
-      Rig.eventually(() -> assertThat(asked).hasValueGreaterThan(6));
-      offset.set("{'ts_usec':1002000,'snapshot':'INITIAL','snapshot_completed':false}");
-      Rig.eventually(() -> assertThat(asked).hasValueGreaterThan(12));
-      // The signal that asks for a snapshot is often of the snapshot's own second.
-      offset.set("{'ts_sec':1,'server_id':7}");
-      Rig.eventually(() -> assertThat(asked).hasValueGreaterThan(16));
-      assertThat(rig.sources.wholeAsOfNanos()).isEmpty();
-      row(1, "true", "late");
-      producer.flush();
-      if (commits) {
-        offset.set("{'ts_usec':1002000}");
-      } else {
-        insert(1, "later");
-      }
-      settle();
-
-      assertThat(shown("gone", "late")).containsExactly("withdrawn", "{}");
-      assertThat(rig.appliedTo("late")).noneMatch(Change.Withdraw.class::isInstance);
+    connect.commit("{'ts_usec':1001000}");
+    start(catalog);
+    snapshot("a", "late", "b", "c", "d", "gone");
+    settle();
+    snapshot("a", "b", "c", "e", "d");
+    // For longer than the silence after which a source without Connect's address asks.
+    for (int round = 0; round < 4; round++) {
+      connect.expectMoreQuestions();
     }
+    connect.commit("{'ts_usec':1002000,'snapshot':'INITIAL','snapshot_completed':false}");
+    connect.expectMoreQuestions();
+    // The signal that asks for a snapshot is often of the snapshot's own second.
+    connect.commit("{'ts_sec':1,'server_id':7}");
+    connect.expectMoreQuestions();
+    assertThat(rig.sources.wholeAsOfNanos()).isEmpty();
+    assertThat(rig.letters("events")).isEmpty();
+    row(1, "true", "late");
+    producer.flush();
+    if (commits) {
+      connect.commit("{'ts_usec':1002000}");
+    } else {
+      insert(1, "later");
+    }
+    settle();
+
+    assertThat(shown("gone", "late")).containsExactly("withdrawn", "{}");
+    assertThat(rig.appliedTo("late")).noneMatch(Change.Withdraw.class::isInstance);
   }
 
   @Test
   void rowThatComesAfterTheSweepIsServedAgain() throws Exception {
-    start(CATALOG);
+    start(catalog);
     snapshot("a", "late", "b", "c");
     settle();
     snapshot("a", "c", "b");
@@ -139,7 +140,7 @@ class KafkaReloadTest extends KafkaFixture {
   @Test
   void valueThatOutlivesItsItemDuringTheSweepIsStillWithdrawn() throws Exception {
     String yaml =
-        yaml(CATALOG.replace("catalog", "verdict"))
+        yaml(catalog.replace("catalog", "verdict"))
             .replace("state:", "title:")
             .replace("reason: keyword", "rev: long");
     rig = new Rig(yaml, folder).start();
@@ -169,7 +170,7 @@ class KafkaReloadTest extends KafkaFixture {
 
   @Test
   void firstSnapshotAsksNothingAboutOtherWritersValues() throws Exception {
-    start(CATALOG);
+    start(catalog);
     writeByHand("by hand");
     snapshot("a", "b");
     settle();
@@ -180,7 +181,7 @@ class KafkaReloadTest extends KafkaFixture {
 
   @Test
   void snapshotThatMayBePartialWithdrawsNothing() throws Exception {
-    start(CATALOG);
+    start(catalog);
     snapshot("a", "b", "c", "d");
     settle();
     Stream.of("a", "b", "c").forEach(id -> row(0, "incremental", id));
@@ -202,12 +203,12 @@ class KafkaReloadTest extends KafkaFixture {
 
   @Test
   void snapshotOutlastsARestart() throws Exception {
-    start(CATALOG);
+    start(catalog);
     snapshot("a", "b", "gone");
     nextMoment();
     row(0, "first_in_data_collection", "a");
     settle();
-    restart(yaml(CATALOG));
+    restart(yaml(catalog));
     row(1, "last_in_data_collection", "b");
     settle();
 
@@ -216,7 +217,7 @@ class KafkaReloadTest extends KafkaFixture {
 
   @Test
   void wholeSnapshotEndsAGapAndAsksAboutOtherWritersValues() throws Exception {
-    start(CATALOG);
+    start(catalog);
     snapshot("a", "b", "c", "gone");
     writeByHand("by hand");
     loseEvents();
@@ -235,7 +236,7 @@ class KafkaReloadTest extends KafkaFixture {
   @ValueSource(booleans = {false, true})
   void snapshotThatIsBlockingOrLacksMostRowsEndsAGapOnlyWithAYes(boolean isBlocking)
       throws Exception {
-    start(CATALOG);
+    start(catalog);
     snapshot("a", "b", "c", "gone");
     loseEvents();
     if (isBlocking) {
@@ -255,7 +256,7 @@ class KafkaReloadTest extends KafkaFixture {
 
   @Test
   void snapshotWhoseOwnRowsWereDroppedEndsNoGap() throws Exception {
-    start(CATALOG);
+    start(catalog);
     snapshot("a", "b", "c");
     settle();
     rig.stop();
@@ -270,7 +271,7 @@ class KafkaReloadTest extends KafkaFixture {
 
   @Test
   void gapOfListedTablesNeedsASnapshotOfEach() throws Exception {
-    start(CATALOG + ", tables: [videos, films]");
+    start(catalog + ", tables: [videos, films]");
     snapshot("a", "b", "gone");
     origin = "'table':'films'";
     snapshot("x", "y");
@@ -331,6 +332,8 @@ class KafkaReloadTest extends KafkaFixture {
   private void snapshot(String... ids) throws InterruptedException {
     nextMoment();
     for (int i = 0; i < ids.length; i++) {
+      // The stand-in's offset says that every row before the last is with the broker.
+      producer.flush();
       row(i % 2, i == ids.length - 1 ? "last" : i == 0 ? "first" : "true", ids[i]);
     }
   }

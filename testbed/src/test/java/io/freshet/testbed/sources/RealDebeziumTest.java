@@ -129,6 +129,11 @@ class RealDebeziumTest {
         // MySQL dates a snapshot to the second.
         Thread.sleep(1000);
         connect.capture(name, database, settings);
+        if (!asksConnect) {
+          rig.expectState("items", "paused", "quiet partition");
+          rig.expect("gone", "catalog", "{'title':'x'}");
+          rig.sources.resume("items").join();
+        }
 
         rig.expect("gone", "catalog", "withdrawn");
         rig.expectState("items", "running", "");

@@ -3,7 +3,6 @@ package io.freshet.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.json.Json;
-import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A Kafka Connect with one Debezium connector, "db", whose committed offset a test sets. */
@@ -12,7 +11,7 @@ final class StandInConnect implements AutoCloseable {
   private final JsonServer server;
   private volatile String offsets = "";
 
-  StandInConnect(String topic) throws IOException {
+  StandInConnect(String topic) {
     server =
         new JsonServer(request -> {
           String reply =

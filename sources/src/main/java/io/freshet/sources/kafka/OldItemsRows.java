@@ -1,0 +1,195 @@
+package io.freshet.sources.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.LogEvent;
+import io.freshet.model.Row;
+import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Task;
+import io.freshet.sources.support.WriteStep;
+import io.freshet.staging.Origin;
+import io.freshet.staging.rules.LogOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Without lives, only the database's log tells another table's row of an item from that of an
+ * earlier one with its id. This step sees when the log has not told, and opens the {@linkplain
+ * ReuseOfIds gap} that asks for a life. See journal/bugs/snapshot-shows-old-items-row.md.
+ */
+final class OldItemsRows implements WriteStep {
+  /**
+   * Debezium's tables that nothing but their log ties to one item.
+   *
+   * @param ownersSource the name of one that may use an id again
+   */
+  record Tables(String ownersSource, int owner, List<Integer> others) {
+    /** Null if there are none. */
+    static @Nullable Tables of(Configuration configuration) {
+      GroupSpec owner = requireNonNull(configuration.group(configuration.owner()));
+      for (String name : configuration.sourcesOf(owner)) {
+        JsonNode owning = requireNonNull(configuration.sources().get(name));
+        List<Integer> others = new ArrayList<>();
+        for (GroupSpec group : configuration.groups()) {
+          if (group.id() != owner.id()
+              && endsWithItsItem(group)
+              && configuration.sourcesOf(group).stream()
+                  .map(other -> requireNonNull(configuration.sources().get(other)))
+                  .anyMatch(other -> isDebezium(other) && !(hasLife(other) && hasLife(owning)))) {
+            others.add(group.id());
+          }
+        }
+        if (isDebezium(owning) && owning.path("reuses_ids").asBoolean(true) && !others.isEmpty()) {
+          return new Tables(name, owner.id(), others);
+        }
+      }
+      return null;
+    }
+
+    private static boolean endsWithItsItem(GroupSpec group) {
+      return group.link() == null && !group.many() && (!group.canHide() || group.required());
+    }
+
+    private static boolean isDebezium(JsonNode source) {
+      return source.path("format").asString("").equals("debezium");
+    }
+
+    private static boolean hasLife(JsonNode source) {
+      return source.path("paths").hasNonNull("life");
+    }
+
+    /** Whether it speaks of an item's own row, and is no change from the log. */
+    boolean isBesideLog(Change change) {
+      LogEvent log = logOf(change);
+      return change.group() == owner
+          && (log == null
+              ? change.stated().deletes() || change.stated() instanceof Change.Withdraw
+              : isOfLaterSnapshot(log));
+    }
+
+    /** Whether such a change brings, changes or ends an item, at a moment that nothing states. */
+    boolean replacesItem(Change change, Row before) {
+      Cell cell = before.cell(owner);
+      boolean wasRead =
+          change.lifeless() instanceof Change.Placed placed
+              && (placed.place().isAtOrBefore(cell.marks().valueAt())
+                  || placed.place().isAtOrBefore(cell.marks().lastDelete()));
+      return !wasRead && !WaitingChanges.isContentOf(cell, change.stated());
+    }
+
+    /** Whether {@link #hasUnorderedRow} may hold after it. */
+    boolean mayLeaveUnorderedRow(Change change) {
+      LogEvent log = logOf(change);
+      return change.stated().deletes()
+          || (log != null
+              && others.contains(change.group())
+              && (isOfLaterSnapshot(log) || log.images() != null));
+    }
+
+    /** Whether it has a snapshot's row that may be from after its last delete, or one at that very position. */
+    boolean hasUnorderedRow(Row row) {
+      Change.Place delete = row.cell(owner).marks().lastDelete();
+      return delete != null
+          && others.stream()
+              .map(row::cell)
+              .filter(Cell::hasRow)
+              .anyMatch(cell -> isUnordered(cell, delete));
+    }
+
+    private static boolean isUnordered(Cell cell, Change.Place delete) {
+      Change.Place row = cell.marks().valueAt();
+      if (row == null || !row.hasSource()) {
+        return false;
+      }
+      return row.sourcePosition() == 0
+          ? Math.max(row.latestMillis(), LogOrder.aheadUntil(cell)) >= delete.sourceMillis()
+          : row.sourcePosition() == delete.sourcePosition();
+    }
+
+    private static boolean isOfLaterSnapshot(LogEvent log) {
+      return log.kind() == LogEvent.Kind.LATER_ROW || log.aheadUntil() != 0;
+    }
+
+    private static @Nullable LogEvent logOf(Change change) {
+      return change.lifeless() instanceof Change.Placed placed ? placed.log() : null;
+    }
+  }
+
+  private final Context context;
+  private final Tables tables;
+  private volatile boolean isReported;
+
+  private OldItemsRows(Context context, Tables tables) {
+    this.context = context;
+    this.tables = tables;
+  }
+
+  /** The context whose writes to this group take the step, if they need it. */
+  static Context watch(Context context, int group) {
+    Tables tables = Tables.of(context.configuration());
+    return tables != null && (tables.owner() == group || tables.others().contains(group))
+        ? new OldItemsRows(context, tables).before(context)
+        : context;
+  }
+
+  /** A crash before the report stages the changes again, and so finds the same doubt. */
+  @Override
+  public List<WriteResult> write(Origin origin, List<? extends Change> changes)
+      throws InterruptedException {
+    if (!isReported && replacesAnItem(changes)) {
+      report("a snapshot, a sweep or a lone tombstone has brought, changed or ended an item");
+    }
+    List<WriteResult> results = Task.await(WriteStep.send(context, origin, changes));
+    if (!isReported
+        && rowsOf(changes.stream().filter(tables::mayLeaveUnorderedRow).toList()).values().stream()
+            .anyMatch(tables::hasUnorderedRow)) {
+      report("the database's log does not order an item's delete and its row of another table");
+    }
+    return results;
+  }
+
+  private boolean replacesAnItem(List<? extends Change> changes) throws InterruptedException {
+    List<Target> targets = changes.stream().filter(tables::isBesideLog).map(Target::of).toList();
+    if (targets.isEmpty()) {
+      return false;
+    }
+    Map<Target, Row> rows = Target.read(context, targets, cell -> cell);
+    Map<ItemId, Change> latest = new HashMap<>();
+    for (Change change : changes) {
+      Change earlier = latest.put(change.id(), change.stated());
+      if (tables.isBesideLog(change)
+          && (earlier == null
+              ? tables.replacesItem(change, requireNonNull(rows.get(Target.of(change))))
+              : differ(earlier, change.stated()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean differ(Change earlier, Change later) {
+    return !(earlier instanceof Change.Valued one
+        && later instanceof Change.Valued other
+        && one.fields().equals(other.fields()));
+  }
+
+  private Map<Target, Row> rowsOf(List<? extends Change> changes) throws InterruptedException {
+    return Target.read(context, changes.stream().map(Target::of).toList());
+  }
+
+  private void report(String doubt) throws InterruptedException {
+    ReuseOfIds.report(context, tables.ownersSource(), doubt);
+    isReported = true;
+  }
+}
