@@ -14,25 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags for a run against a cluster that is already there. */
-final class RemoteOptions {
-  @Option(
-      names = "--url",
-      split = ",",
-      description =
-          "The nodes of a running cluster to load, in place of a new one. CPU is counted for these.")
-  List<String> urls = List.of();
-
-  @Option(
-      names = "--key-file",
-      description = "Holds an admin key (default: the key in FRESHET_API_KEY).")
-  @Nullable Path keyFile;
-
-  @Option(
-      names = "--ca",
-      defaultValue = "${env:FRESHET_CA}",
-      description = "The cluster's ca.pem (default: FRESHET_CA).")
-  @Nullable Path authority;
-
+final class RemoteOptions extends ClusterOptions {
   @Option(
       names = "--configure",
       description = "First replaces the cluster's configuration with Quillmarket's.")
@@ -67,10 +49,6 @@ final class RemoteOptions {
           "Waits up to ten minutes for a cluster that is down, and starts when every node is ready.")
   boolean awaitReady;
 
-  boolean usesTls() {
-    return urls.stream().anyMatch(url -> url.startsWith("https:"));
-  }
-
   /** Asks only for health, so that the nodes stay as cold as they were. */
   static void awaitReady(Http http) {
     long deadline = System.nanoTime() + Duration.ofMinutes(10).toNanos();
@@ -87,23 +65,6 @@ final class RemoteOptions {
         });
       }
     }
-  }
-
-  boolean isRemote() {
-    return !urls.isEmpty();
-  }
-
-  Http connect(Duration timeout) throws IOException {
-    for (String url : urls) {
-      if (!url.matches("https?://[^/]+/?")) {
-        throw new InvalidInputException(
-            "--url takes addresses such as http://host:7400, not '" + url + "'");
-      }
-    }
-    List<String> bare = urls.stream().map(url -> url.replaceAll("/$", "")).toList();
-    String key =
-        keyFile != null ? Files.readString(keyFile).strip() : System.getenv("FRESHET_API_KEY");
-    return new Http(bare, authority, key, timeout);
   }
 
   /** Where the stand-in for the moderation service listens; null if no node could reach it. */

@@ -1,5 +1,7 @@
 package io.freshet.testbed.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.freshet.cli.Subcommand;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.LocalClusterBuilder;
@@ -39,6 +41,7 @@ import picocli.CommandLine.Spec;
 public final class SourceBenchCommand implements Subcommand {
   private static final int PROBES_A_SECOND = 10;
   private static final int OPEN_SEARCHES = 1000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   @Spec private CommandSpec spec;
@@ -46,7 +49,7 @@ public final class SourceBenchCommand implements Subcommand {
   @Option(
       names = "--connectors",
       paramLabel = "CHANGES",
-      description = "Times each connector alone, on a backlog of this size. No cluster is started.")
+      description = "Times each connector on a backlog of this size, each with a new cluster.")
   private @Nullable Integer backlog;
 
   @Option(
@@ -73,7 +76,15 @@ public final class SourceBenchCommand implements Subcommand {
   @Option(names = "--seed", description = "The workload's seed (default: ${DEFAULT-VALUE}).")
   private long seed = 1;
 
+  @Option(
+      names = "--sources-host",
+      description =
+          "With --url, this machine's host at which the nodes reach its servers. Kafka and the"
+              + " services ask for no login there (default: ${DEFAULT-VALUE}).")
+  private String host = "127.0.0.1";
+
   @Mixin private LocalOptions local;
+  @Mixin private ClusterOptions remote;
 
   @Override
   public Integer call() throws IOException {
@@ -86,64 +97,77 @@ public final class SourceBenchCommand implements Subcommand {
       throw new InvalidInputException(
           "--items, --rate and --seconds must be above 0, and --connectors at least 10000");
     }
+    if (remote.isRemote() && backlog != null) {
+      throw new InvalidInputException("--connectors starts its own clusters, and takes no --url");
+    }
     PrintWriter out = spec.commandLine().getOut();
-    try (Scratch scratch = local.scratch()) {
-      if (backlog != null) {
-        timeConnectors(new ConnectorTimer(backlog, scratch.path()), out);
-      } else {
-        timeFreshness(local.builder(scratch, out::println), scratch.path(), out);
-      }
+    if (backlog != null) {
+      timeConnectors(new ConnectorTimer(new Catalogue(seed), backlog), out);
+    } else {
+      timeFreshness(out);
     }
     return 0;
   }
 
   private void timeConnectors(ConnectorTimer timer, PrintWriter out) throws IOException {
-    boolean withLog = only.matcher("postgres log").find();
-    if (withLog || only.matcher("postgres snapshot").find()) {
-      timer.postgres(withLog).forEach(timed -> print(timed, out));
-    }
-    for (ConnectorTimer.Topic topic : ConnectorTimer.Topic.values()) {
-      if (only.matcher(topic.label()).find()) {
-        print(timer.kafka(topic), out);
+    for (ConnectorTimer.Backlog each : ConnectorTimer.Backlog.values()) {
+      if (only.matcher(each.label).find()) {
+        try (Scratch scratch = local.scratch()) {
+          ConnectorTimer.Rate timed = timer.time(each, local.builder(scratch, out::println));
+          out.printf(
+              "%s: %,d rows a second staged (%,d once warm), %,d searchable, %.1f us of CPU each%n",
+              each.label, timed.staged(), timed.warm(), timed.searchable(), timed.cpuMicros());
+        }
       }
     }
   }
 
-  private void timeFreshness(LocalClusterBuilder builder, Path folder, PrintWriter out)
-      throws IOException {
-    try (RealSources sources = new RealSources(new Catalogue(seed));
-        LocalCluster cluster = builder.yaml(sources.yaml()).start();
-        Http http = new Http(cluster.urls(), Duration.ofSeconds(10))) {
-      SourceTraffic traffic = new SourceTraffic(sources, http, items);
-      SourceProbes probes = new SourceProbes(sources, http, PROBES_A_SECOND);
-      ScoreFiles files = new ScoreFiles(sources.catalogue(), folder, cluster.url(0));
-      traffic.loadScoresWith(files);
-      traffic.load();
-      traffic.awaitEqual(PATIENCE);
-      out.printf("%,d items are searchable%n", items);
-      AtomicBoolean stop = new AtomicBoolean();
-      try (Tasks tasks = new Tasks()) {
-        tasks.start(() -> {
-          long began = System.nanoTime();
-          long written = traffic.run(rate, stop::get);
-          out.printf(
-              "%,.0f changes a second were written%n", written * 1e9 / (System.nanoTime() - began));
-        });
-        tasks.start(() -> search(new FreshetTarget(http, sources.catalogue(), true), stop, out));
-        try {
-          probes.run(Duration.ofSeconds(warmUp));
-          files.micros().reset();
-          SourceProbes.Times times = probes.run(Duration.ofSeconds(seconds));
-          print("UPDATE in PostgreSQL", times.updates(), out);
-          print("takedown through Kafka", times.takedowns(), out);
-          print("import of a file", files.micros().copy(), out);
-        } finally {
-          stop.set(true);
+  private void timeFreshness(PrintWriter out) throws IOException {
+    try (Scratch scratch = local.scratch()) {
+      // Before the servers start, which then keep off the nodes' cores.
+      LocalClusterBuilder nodes = remote.isRemote() ? null : local.builder(scratch, out::println);
+      try (RealSources sources = new RealSources(new Catalogue(seed), host);
+          LocalCluster cluster = nodes == null ? null : nodes.yaml(sources.yaml()).start();
+          Http http = cluster == null ? remote.connect(TIMEOUT) : new Http(cluster.urls(), TIMEOUT)) {
+        if (cluster == null) {
+          http.call(0, "PUT", "/v1/config", sources.yaml().getBytes(UTF_8))
+              .require("apply the configuration");
         }
+        List<String> flags = cluster == null ? remote.asFlags() : List.of("--url=" + cluster.url(0));
+        probe(sources, http, new ScoreFiles(sources.catalogue(), scratch.path(), flags), out);
       }
-      traffic.awaitEqual(PATIENCE);
-      out.println("the index equals the sources");
     }
+  }
+
+  private void probe(RealSources sources, Http http, ScoreFiles files, PrintWriter out) {
+    SourceTraffic traffic = new SourceTraffic(sources, http, items);
+    SourceProbes probes = new SourceProbes(sources, http, PROBES_A_SECOND);
+    traffic.loadScoresWith(files);
+    traffic.load();
+    traffic.awaitEqual(PATIENCE);
+    out.printf("%,d items are searchable%n", items);
+    AtomicBoolean stop = new AtomicBoolean();
+    try (Tasks tasks = new Tasks()) {
+      tasks.start(() -> {
+        long began = System.nanoTime();
+        long written = traffic.run(rate, stop::get);
+        out.printf(
+            "%,.0f changes a second were written%n", written * 1e9 / (System.nanoTime() - began));
+      });
+      tasks.start(() -> search(new FreshetTarget(http, sources.catalogue(), true), stop, out));
+      try {
+        probes.run(Duration.ofSeconds(warmUp));
+        files.micros().reset();
+        SourceProbes.Times times = probes.run(Duration.ofSeconds(seconds));
+        print("UPDATE in PostgreSQL", times.updates(), out);
+        print("takedown through Kafka", times.takedowns(), out);
+        print("import of a file", files.micros().copy(), out);
+      } finally {
+        stop.set(true);
+      }
+    }
+    traffic.awaitEqual(PATIENCE);
+    out.println("the index equals the sources");
   }
 
   /** The searches only load the cluster. {@code bench} times them, and checks their answers. */
@@ -165,12 +189,6 @@ public final class SourceBenchCommand implements Subcommand {
     out.printf(
         "%,.0f searches a second were answered%n",
         answered.sum() * 1e9 / (System.nanoTime() - began));
-  }
-
-  private static void print(ConnectorTimer.Rate timed, PrintWriter out) {
-    out.printf(
-        "%-44s %,9d changes/s %6.1f us of CPU each%n",
-        timed.connector(), timed.changesPerSecond(), timed.cpuMicros());
   }
 
   private static void print(String what, Histogram micros, PrintWriter out) {

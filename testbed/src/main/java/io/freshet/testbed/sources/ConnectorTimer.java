@@ -1,123 +1,59 @@
 package io.freshet.testbed.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
 import io.freshet.cli.CommandException;
-import io.freshet.cli.cluster.Quillmarket;
-import io.freshet.model.Change;
-import io.freshet.model.Outcome;
-import io.freshet.model.WriteResult;
-import io.freshet.model.config.Configuration;
-import io.freshet.runtime.Defence;
-import io.freshet.sources.Sources;
-import io.freshet.staging.Origin;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.LocalClusterBuilder;
+import io.freshet.model.json.Json;
+import io.freshet.testbed.load.FreshetTarget;
+import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
 import io.freshet.testbed.workload.Catalogue;
 import io.freshet.testbed.workload.Group;
 import io.freshet.testbed.workload.Items;
 import io.freshet.testbed.workload.Write;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import tools.jackson.databind.JsonNode;
+import io.freshet.cli.cluster.Quillmarket;
 
 /**
- * Times one connector at a time as it works off a backlog on a real server. Staging is replaced by
- * one that acknowledges every batch after a fixed delay, and keeps nothing.
+ * Times a new cluster as one connector works off a backlog on a real server, with one row for each
+ * item. It then counts the items, and compares a sample of them with the source.
  */
-public final class ConnectorTimer {
-  private static final Duration STAGING_DELAY = Duration.ofMillis(10);
+public record ConnectorTimer(Catalogue catalogue, int rows) {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
   private static final long FIRST_LSN = 22_900_808;
-  private static final int SAMPLE_ROWS = 1000;
+  private static final int ROWS_A_WRITE = 1000;
+  private static final int COMPARED_ITEMS = 20_000;
+  private static final int ITEMS_A_SEARCH = 200;
 
-  /**
-   * @param cpuMicros of this process for each change, without the server's
-   */
-  public record Rate(String connector, long changesPerSecond, double cpuMicros) {}
+  /** What a connector is timed on. */
+  public enum Backlog {
+    TABLE("postgres snapshot", Group.CATALOG, 0),
+    SMALL("kafka, engagement events, 3 partitions", Group.ENGAGEMENT, 3),
+    WIDE("kafka, engagement events, 800 partitions", Group.ENGAGEMENT, 800),
+    LARGE("kafka, catalog events, 3 partitions", Group.CATALOG, 3),
+    DEBEZIUM("kafka, Debezium with schemas, 1 partition", Group.CATALOG, 1),
+    DEBEZIUM_WIDE("kafka, Debezium with schemas, 24 partitions", Group.CATALOG, 24);
 
-  private final Catalogue catalogue = new Catalogue(1);
-  private final int changes;
-  private final Path folder;
-  private final AtomicLong acknowledged = new AtomicLong();
-  private int nodes;
-
-  public ConnectorTimer(int changes, Path folder) {
-    this.changes = changes;
-    this.folder = folder;
-  }
-
-  /** Catalog rows: a snapshot of them, then perhaps updates in transactions of 1 and 1,000 rows. */
-  public List<Rate> postgres(boolean withLog) throws IOException {
-    try (PostgresServer server =
-            PostgresServer.start("synchronous_commit=off", "max_wal_size=4GB");
-        SqlClient sql = new SqlClient(server);
-        LoneSources node =
-            node(
-                "{type: postgres, url: '%s', tables: [{table: catalog, group: catalog}]}"
-                    .formatted(server.url(PostgresServer.DATABASE)))) {
-      Consumer<String> execute = statements -> server.execute(PostgresServer.DATABASE, statements);
-      execute.accept(RealSources.resource("tables.sql"));
-      sql.upsert(
-          "catalog",
-          Group.CATALOG.fields(),
-          IntStream.range(0, SAMPLE_ROWS)
-              .mapToObj(item -> SqlClient.row(catalogue, Write.put(item, Group.CATALOG, 1)))
-              .toList());
-      execute.accept(
-          """
-          create temporary table sample as table catalog;
-          truncate catalog;
-          insert into catalog
-            select n, 1, title, description, creator_id, category, duration, published_at
-            from generate_series(1, %d) n join sample on sample.id = 'v' || n %% %d
-          """
-              .formatted(changes, SAMPLE_ROWS));
-      List<Rate> rates = new ArrayList<>(List.of(time("postgres snapshot", node)));
-      for (int rows : withLog ? List.of(1, 1000) : List.<Integer>of()) {
-        execute.accept(
-            """
-            do $$ begin for n in 1..%d loop
-              update catalog set duration = duration + 1 where id = n::text;
-              if n %% %d = 0 then commit; end if;
-            end loop; end $$
-            """
-                .formatted(changes, rows));
-        rates.add(time("postgres log, " + rows + " to a transaction", node));
-      }
-      return rates;
-    }
-  }
-
-  /** What a Kafka source is timed on. */
-  public enum Topic {
-    SMALL("engagement events", Group.ENGAGEMENT, 3),
-    WIDE("engagement events, 800 partitions", Group.ENGAGEMENT, 800),
-    LARGE("catalog events", Group.CATALOG, 3),
-    DEBEZIUM("Debezium with schemas, 1 partition", Group.CATALOG, 1),
-    DEBEZIUM_WIDE("Debezium with schemas, 12 partitions", Group.CATALOG, 12);
-
-    private final String label;
+    public final String label;
     private final Group group;
     private final int partitions;
 
-    Topic(String label, Group group, int partitions) {
-      this.label = "kafka, " + label;
+    Backlog(String label, Group group, int partitions) {
+      this.label = label;
       this.group = group;
       this.partitions = partitions;
-    }
-
-    public String label() {
-      return label;
     }
 
     private boolean isDebezium() {
@@ -125,90 +61,147 @@ public final class ConnectorTimer {
     }
   }
 
-  public Rate kafka(Topic topic) throws IOException {
+  /**
+   * Rows a second, from the moment at which the source is configured.
+   *
+   * @param warm until staged, without the first third
+   * @param cpuMicros of all nodes for each row, until it is searchable
+   */
+  public record Rate(long staged, long warm, long searchable, double cpuMicros) {}
+
+  public Rate time(Backlog backlog, LocalClusterBuilder nodes) throws IOException {
+    return backlog == Backlog.TABLE ? timeTable(nodes) : timeTopic(backlog, nodes);
+  }
+
+  private Rate timeTable(LocalClusterBuilder nodes) throws IOException {
+    try (PostgresServer server =
+            PostgresServer.start("synchronous_commit=off", "max_wal_size=4GB");
+        SqlClient sql = new SqlClient(server)) {
+      server.execute(PostgresServer.DATABASE, RealSources.resource("tables.sql"));
+      fill(
+          Group.CATALOG,
+          writes ->
+              sql.upsert(
+                  "catalog",
+                  Group.CATALOG.fields(),
+                  writes.stream().map(write -> SqlClient.row(catalogue, write)).toList()));
+      server.execute(PostgresServer.DATABASE, "vacuum analyze catalog");
+      server.execute(PostgresServer.DATABASE, "checkpoint");
+      return timeSource(
+          "{type: postgres, url: '%s', tables: [{table: catalog, group: catalog}]}"
+              .formatted(server.url(PostgresServer.DATABASE)),
+          Group.CATALOG,
+          nodes);
+    }
+  }
+
+  private Rate timeTopic(Backlog backlog, LocalClusterBuilder nodes) throws IOException {
     String envelope = RealSources.resource("debezium-update.txt");
-    String name = topic.group.label();
+    String name = backlog.group.label();
     try (KafkaBroker broker = new KafkaBroker()) {
-      broker.createTopic(name, topic.partitions);
+      broker.createTopic(name, backlog.partitions);
       try (KafkaProducer<String, String> producer = broker.producer()) {
-        for (int item = 0; item < changes; item++) {
-          Write write = Write.put(item, topic.group, 1);
-          String event =
-              topic.isDebezium()
-                  ? envelope
-                      .replace("LSN", Long.toString(FIRST_LSN + 200L * item))
-                      .replace("ROW", SqlClient.row(catalogue, write).toString())
-                  : RealSources.event(catalogue, write);
-          producer.send(new ProducerRecord<>(name, Items.id(item), event));
-        }
+        fill(
+            backlog.group,
+            writes -> {
+              for (Write write : writes) {
+                String event =
+                    backlog.isDebezium()
+                        ? envelope
+                            .replace("LSN", Long.toString(FIRST_LSN + 200L * write.item()))
+                            .replace("ROW", SqlClient.row(catalogue, write).toString())
+                        : RealSources.event(catalogue, write);
+                var _ = producer.send(new ProducerRecord<>(name, Items.id(write.item()), event));
+              }
+            });
       }
-      try (LoneSources node =
-          node(
-              "{type: kafka, brokers: '%s', topic: %2$s, group: %2$s, format: %3$s}"
-                  .formatted(broker.address(), name, topic.isDebezium() ? "debezium" : "values"))) {
-        return time(topic.label, node);
-      }
+      return timeSource(
+          "{type: kafka, brokers: '%s', topic: %2$s, group: %2$s, format: %3$s}"
+              .formatted(broker.address(), name, backlog.isDebezium() ? "debezium" : "values"),
+          backlog.group,
+          nodes);
     }
   }
 
-  private LoneSources node(String source) {
-    return new LoneSources(
-        Quillmarket.yaml() + "sources:\n  timed: " + source + "\n",
-        folder.resolve("node" + nodes++),
-        EnumSet.allOf(Defence.class));
+  private void fill(Group group, Consumer<List<Write>> server) {
+    IntStream.range(0, Math.ceilDiv(rows, ROWS_A_WRITE))
+        .parallel()
+        .mapToObj(page ->
+            IntStream.range(page * ROWS_A_WRITE, Math.min(rows, (page + 1) * ROWS_A_WRITE))
+                .mapToObj(item -> Write.put(item, group, 1))
+                .toList())
+        .forEach(server);
   }
 
-  /** The clock starts after a third of the backlog, so connecting and compiling count little. */
-  private Rate time(String name, LoneSources node) {
-    acknowledged.set(0);
-    try (Sources sources = node.start(new Acknowledger(node))) {
-      await(() -> acknowledged.get() > changes / 3, sources);
-      long first = acknowledged.get();
+  /** The group is made the owner, so that each row makes an item that a search can find. */
+  private Rate timeSource(String source, Group group, LocalClusterBuilder nodes)
+      throws IOException {
+    String yaml = Quillmarket.yaml().replace("owner: catalog", "owner: " + group.label());
+    try (LocalCluster cluster = nodes.yaml(yaml).start();
+        Http http = new Http(cluster.urls(), Duration.ofSeconds(30))) {
+      http.call(0, "PUT", "/v1/config", (yaml + "sources:\n  timed: " + source).getBytes(UTF_8))
+          .require("add the source");
       long began = System.nanoTime();
-      long cpuBefore = cpuNanos();
-      await(() -> acknowledged.get() >= changes, sources);
-      double count = (double) (acknowledged.get() - first);
-      Rate rate =
-          new Rate(
-              name,
-              Math.round(count * 1e9 / (System.nanoTime() - began)),
-              Math.round((cpuNanos() - cpuBefore) / 100.0 / count) / 10.0);
-      // Lets the connector record its position, so that the next backlog starts where this ended.
-      Tasks.sleep(Duration.ofSeconds(3));
-      return rate;
+      long cpuBefore = cpuNanos(cluster);
+      long warmAt = await(http, () -> staged(http) > rows / 3);
+      long cold = staged(http);
+      long stagedAt = await(http, () -> staged(http) >= rows);
+      long searchableAt = await(http, () -> total(http) == rows);
+      long cpu = cpuNanos(cluster) - cpuBefore;
+      compare(new FreshetTarget(http, catalogue, true), group);
+      return new Rate(
+          Math.round(rows * 1e9 / (stagedAt - began)),
+          Math.round((rows - cold) * 1e9 / (stagedAt - warmAt)),
+          Math.round(rows * 1e9 / (searchableAt - began)),
+          cpu / 1000.0 / rows);
     }
   }
 
-  private static void await(BooleanSupplier done, Sources sources) {
+  private void compare(FreshetTarget cluster, Group group) {
+    int step = Math.ceilDiv(rows, COMPARED_ITEMS);
+    List<Integer> sample = IntStream.range(0, rows).filter(item -> item % step == 0).boxed().toList();
+    for (List<Integer> page : Lists.partition(sample, ITEMS_A_SEARCH)) {
+      JsonNode hits = cluster.search(Http.ANY, page, Set.of(group)).require("search").path("hits");
+      if (hits.valueStream().filter(hit -> isRight(hit, group)).count() != page.size()) {
+        throw new CommandException("the index differs from the source among the items " + page);
+      }
+    }
+  }
+
+  private boolean isRight(JsonNode hit, Group group) {
+    Integer item = Items.number(hit.path("id").asString());
+    return item != null
+        && catalogue.matches(hit.path("groups").path(group.label()).path("fields"), item, group, 1);
+  }
+
+  private static long staged(Http http) {
+    return http.get(0, "/v1/sources").require("list the sources").path("sources").valueStream()
+        .filter(source -> source.path("name").asString().equals("timed"))
+        .mapToLong(source -> source.path("changes").asLong())
+        .sum();
+  }
+
+  private static long total(Http http) {
+    Http.Reply reply =
+        http.post(0, "/v1/search", Json.MAPPER.readTree("{\"limit\": 0, \"count\": true}"));
+    return reply.isOk() ? reply.json().path("total").asLong() : 0;
+  }
+
+  /** Gives the {@link System#nanoTime} at which it was seen to be done. */
+  private static long await(Http http, BooleanSupplier done) {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!done.getAsBoolean()) {
       if (System.nanoTime() - deadline > 0) {
-        throw new CommandException("the connector is stuck: " + sources.status().join());
+        throw new CommandException("the connector is stuck: " + http.get(0, "/v1/sources"));
       }
-      Tasks.sleep(Duration.ofMillis(2));
+      Tasks.sleep(Duration.ofMillis(200));
     }
+    return System.nanoTime();
   }
 
-  private static long cpuNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
-  }
-
-  private final class Acknowledger extends MemoryStaging {
-    Acknowledger(LoneSources node) {
-      super(node::configuration);
-    }
-
-    @Override
-    public synchronized CompletableFuture<List<WriteResult>> write(
-        Configuration configuration, Origin origin, List<? extends Change> batch) {
-      return CompletableFuture.supplyAsync(
-          () -> {
-            acknowledged.addAndGet(batch.size());
-            return Collections.nCopies(
-                batch.size(), new WriteResult(Outcome.APPLIED, null, 0, 1, null, null));
-          },
-          CompletableFuture.delayedExecutor(
-              STAGING_DELAY.toNanos(), TimeUnit.NANOSECONDS, Runnable::run));
-    }
+  private static long cpuNanos(LocalCluster cluster) {
+    return cluster.handles().stream()
+        .mapToLong(node -> node.info().totalCpuDuration().orElseThrow().toNanos())
+        .sum();
   }
 }

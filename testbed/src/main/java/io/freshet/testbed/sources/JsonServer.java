@@ -33,11 +33,15 @@ public final class JsonServer implements AutoCloseable {
   private final Vertx vertx =
       Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
   private final Function<Request, Reply> handler;
-  private final String scheme;
+  private final String origin;
   private final int port;
 
   public JsonServer(Function<Request, Reply> handler) {
-    this(handler, new HttpServerOptions());
+    this(handler, PostgresServer.LOOPBACK);
+  }
+
+  JsonServer(Function<Request, Reply> handler, String host) {
+    this(handler, new HttpServerOptions().setHost(host));
   }
 
   /** Serves HTTPS. */
@@ -45,7 +49,7 @@ public final class JsonServer implements AutoCloseable {
     this(
         handler,
         new HttpServerOptions()
-            .setSsl(true)
+            .setHost(PostgresServer.LOOPBACK).setSsl(true)
             .setKeyCertOptions(
                 new PemKeyCertOptions()
                     .setCertPath(certificates.certificate().toString())
@@ -54,7 +58,7 @@ public final class JsonServer implements AutoCloseable {
 
   private JsonServer(Function<Request, Reply> handler, HttpServerOptions options) {
     this.handler = handler;
-    scheme = options.isSsl() ? "https" : "http";
+    origin = (options.isSsl() ? "https://" : "http://") + options.getHost();
     port =
         vertx
             .createHttpServer(options)
@@ -62,13 +66,13 @@ public final class JsonServer implements AutoCloseable {
                 request
                     .body()
                     .onSuccess(body -> Thread.startVirtualThread(() -> answer(request, body))))
-            .listen(0, "127.0.0.1")
+            .listen(0, options.getHost())
             .await()
             .actualPort();
   }
 
   public String url() {
-    return scheme + "://127.0.0.1:" + port;
+    return origin + ":" + port;
   }
 
   private void answer(HttpServerRequest request, Buffer body) {

@@ -30,16 +30,18 @@ public final class KafkaBroker implements AutoCloseable {
   private final ServerProcess process = new ServerProcess("kafka");
   private final int port = ServerProcess.freePort();
   private final int saslPort = ServerProcess.freePort();
+  private final String host;
   private final String password = UUID.randomUUID().toString();
 
   /** Starts the broker. */
   public KafkaBroker() throws IOException {
-    this("");
+    this(PostgresServer.LOOPBACK, "");
   }
 
   /** Starts a broker whose {@link #saslAddress} speaks TLS, and takes SCRAM-SHA-512 as well. */
   public KafkaBroker(Certificates certificates) throws IOException {
     this(
+        PostgresServer.LOOPBACK,
         """
         listener.security.protocol.map=PLAINTEXT:PLAINTEXT,LOGIN:SASL_SSL,CONTROLLER:PLAINTEXT
         sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-512
@@ -53,9 +55,11 @@ public final class KafkaBroker implements AutoCloseable {
   }
 
   /**
+   * @param host where it listens, and what its {@link #address} names
    * @param settings replace the usual ones
    */
-  private KafkaBroker(String settings) throws IOException {
+  KafkaBroker(String host, String settings) throws IOException {
+    this.host = host;
     Files.writeString(
         process.folder.resolve("server.properties"),
         """
@@ -63,7 +67,7 @@ public final class KafkaBroker implements AutoCloseable {
         node.id=1
         controller.quorum.voters=1@127.0.0.1:%3$d
         controller.listener.names=CONTROLLER
-        listeners=PLAINTEXT://127.0.0.1:%1$d,LOGIN://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
+        listeners=PLAINTEXT://%5$s:%1$d,LOGIN://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
         listener.security.protocol.map=PLAINTEXT:PLAINTEXT,LOGIN:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT
         sasl.enabled.mechanisms=PLAIN
         listener.name.login.plain.sasl.jaas.config=\
@@ -80,7 +84,7 @@ public final class KafkaBroker implements AutoCloseable {
         broker.heartbeat.interval.ms=500
         broker.session.timeout.ms=4000
         """
-                .formatted(port, saslPort, ServerProcess.freePort(), password)
+                .formatted(port, saslPort, ServerProcess.freePort(), password, host)
             + settings);
     restart();
   }
@@ -96,7 +100,7 @@ public final class KafkaBroker implements AutoCloseable {
   }
 
   public String address() {
-    return "127.0.0.1:" + port;
+    return host + ":" + port;
   }
 
   /** Where the user {@code freshet} logs in with SASL's PLAIN and {@link #password}. */
@@ -190,7 +194,7 @@ public final class KafkaBroker implements AutoCloseable {
   }
 
   private boolean listens() {
-    try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+    try (Socket _ = new Socket(host, port)) {
       return true;
     } catch (IOException e) {
       return false;

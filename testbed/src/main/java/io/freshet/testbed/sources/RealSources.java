@@ -46,20 +46,25 @@ public final class RealSources implements AutoCloseable {
 
   /** Starts them all. They end with this program at the latest. */
   public RealSources(Catalogue catalogue) throws IOException {
+    this(catalogue, PostgresServer.LOOPBACK);
+  }
+
+  /** The same at one of this machine's hosts, for nodes on other machines. */
+  public RealSources(Catalogue catalogue, String host) throws IOException {
     this.catalogue = catalogue;
-    postgres = PostgresServer.start();
+    postgres = PostgresServer.startOn(host);
     running.register(postgres::close);
     postgres.execute(PostgresServer.DATABASE, resource("tables.sql"));
     PostgresServer standby = postgres.startReplica(Duration.ZERO);
     running.register(standby::close);
-    broker = new KafkaBroker();
+    broker = new KafkaBroker(host, "");
     running.register(broker::close);
     IN_TOPICS.forEach(group -> broker.createTopic(group.label(), PARTITIONS));
     sql = new SqlClient(postgres);
     running.register(sql::close);
     SqlClient replica = new SqlClient(standby);
     running.register(replica::close);
-    services = new StandIns(sql, replica, this::decide);
+    services = new StandIns(host, sql, replica, this::decide);
     running.register(services::close);
     producer = broker.producer();
     running.register(() -> producer.close(Duration.ZERO));

@@ -11,6 +11,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
@@ -19,13 +20,16 @@ import org.HdrHistogram.SynchronizedHistogram;
 public final class ScoreFiles {
   private final Catalogue catalogue;
   private final Path folder;
-  private final String url;
+  private final List<String> cluster;
   private final Histogram micros = new SynchronizedHistogram(3);
 
-  public ScoreFiles(Catalogue catalogue, Path folder, String url) {
+  /**
+   * @param cluster the flags that say where it is
+   */
+  public ScoreFiles(Catalogue catalogue, Path folder, List<String> cluster) {
     this.catalogue = catalogue;
     this.folder = folder;
-    this.url = url;
+    this.cluster = cluster;
   }
 
   /** From each file's last byte until all of it was searchable. */
@@ -52,16 +56,13 @@ public final class ScoreFiles {
 
   private void runImport(Path file) {
     StringWriter said = new StringWriter();
+    List<String> arguments = new ArrayList<>(List.of("import", file.toString(), "--group=" + Group.QUALITY.label(), "--version-column=version"));
+    arguments.addAll(cluster);
     int exit =
         Main.commandLine()
             .setOut(new PrintWriter(said))
             .setErr(new PrintWriter(said))
-            .execute(
-                "import",
-                file.toString(),
-                "--group=" + Group.QUALITY.label(),
-                "--version-column=version",
-                "--url=" + url);
+            .execute(arguments.toArray(String[]::new));
     if (exit != 0) {
       throw new CommandException("an import failed: " + said);
     }

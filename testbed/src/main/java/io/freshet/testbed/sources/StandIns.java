@@ -26,15 +26,16 @@ final class StandIns implements AutoCloseable {
   private final SqlClient primary;
   private final SqlClient replica;
   private final Consumer<JsonNode> decide;
-  private final JsonServer server = new JsonServer(this::answer);
+  private final JsonServer server;
 
   /**
    * @param decide takes a moderator's verdict
    */
-  StandIns(SqlClient primary, SqlClient replica, Consumer<JsonNode> decide) {
+  StandIns(String host, SqlClient primary, SqlClient replica, Consumer<JsonNode> decide) {
     this.decide = decide;
     this.primary = primary;
     this.replica = replica;
+    server = new JsonServer(this::answer, host);
   }
 
   String url() {
