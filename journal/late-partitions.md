@@ -40,5 +40,12 @@ In one history x was deleted unseen, and nothing more will ever come. In the oth
 No event counts a snapshot's rows, so until T both topics are the same. Kafka Connect retries without a limit, so T has no bound.
 A rule that ever withdraws x in the first history therefore does so in the second, for some T.
 
-One can only choose the error. To wait for good serves a deleted row on every quiet topic, and never ends a gap. To go on hides a live row, only after a stall, and only until it comes.
-Without `connect` we go on, after ten seconds in which the partitions answered and got no snapshot's row. The old timer ran from the last row, so a producer that was merely slow outlasted it.
+To go on after a silence hides a live row, and no reply says so. That was built first, with ten seconds. To wait serves a deleted row, but replies can name the source meanwhile.
+So a sweep waits. Without `connect` it asks the operator after those ten seconds, as other sweeps in doubt do.
+
+## A first read still goes on
+
+Without `connect`, a first read of takedowns still takes ten seconds of silence for a partition's end, and an empty topic for an empty table.
+The same rule would stop or mark every new cluster with no takedowns yet, or with too few to reach each partition. Their topics are, event for event, those of a stall, and stay so for good.
+A sweep's doubt is rare, and its error takes back what was served. This doubt is the ordinary case, and its error is a takedown that Debezium has not yet sent, which takes effect when it comes.
+A streamed takedown that stalls in Connect is late in just that way, and the guarantees count both from their topic.

@@ -1,9 +1,9 @@
 # snapshot-shows-old-items-row
 
-Status: a limit
+Status: fixed
 Rank: 2
 
-Unless both tables name a `life`, a new item can show the old item's row of another table if the owner's delete event is lost or late, or nothing orders the two, until that row's own delete is read.
+Unless both tables name a `life`, a new item showed the old item's row of another table in unmarked replies, if the owner's delete event was lost or late, or nothing ordered the two.
 
 ## Who found it, and how it showed
 
@@ -34,7 +34,7 @@ Until then, three histories have the same events: the row, the delete and the in
 
 The stricter model also found two late deletes that ended nothing: one that names an older life, and one for which PostgreSQL's next insert had waited. Both are mended.
 
-## What is left
+## What the events cannot decide
 
 Each case has two histories with the same events. In the first the row is the old item's. In the second it is right, and no later event would bring it back.
 
@@ -48,7 +48,29 @@ Each case has two histories with the same events. In the first the row is the ol
 
 A blocking or repeated snapshot by another connector goes by its start, so there the clocks must agree.
 
+## The rule for the rest
+
+The row is still served, but no longer in silence. **Once anything but the log has decided an item's fate, replies name the owner's source, until the configuration has lives or `reuses_ids: false`.**
+It is the gap that compaction already opened. `OldItemsRows` opens it before it stages a later snapshot's row that differs from the stored item, a lone tombstone or a withdrawal.
+It also opens it just after a write has left a row that the log does not order against the id's delete. That is after, because two sources race, and the later read sees both writes. So that row can show for a moment before the mark does.
+
+| Option | Verdict |
+|---|---|
+| Refuse such a configuration | Not built. It is right for as long as only the log speaks, which may be for good, and a cluster's first configuration cannot be refused |
+| Name the source only until the other table's stream has passed | Not built. A quiet topic never shows that |
+| Name it at any reuse | Not built. It needs a read for each insert, marks reuses that the log orders, and misses those that a snapshot hides |
+| Name it when a snapshot changes a *stored* item | Built. The model failed at seeds 385 and 404: a snapshot brought an item ahead of its stream, and an earlier item's row followed |
+| The same, also when it brings one | Chosen |
+
+The price is one line of configuration after a first repair, truncation or backfill by snapshot. Until the gap opens, such sources also read each delete's item back, and on MySQL each row of the other tables. That was not timed.
+Values of other writers are outside the rule. They belong to the id until its delete is read, unless they quote a life.
+
+A whole snapshot or a complete import used to end that gap, though neither says whose a value is. Now only the configuration does.
+
 ## The test
+
+`ModelDatabaseTest` allows an earlier item's stats only for an id whose own events have opened the gap, or after compaction. That held for 3,000 seeds in each of 19 setups.
+The older check below fails at seeds 539 and 930, beyond the 150 that the suite runs, for ids that are marked by then. The long run left such ids out of it. `OldItemsRowsTest` has the connector's part.
 
 `ModelDatabaseTest` now allows no item to show the stats of one whose delete event has been staged, except in compressed transactions and while the row is ahead of its stream.
 Before the fix, and without that last exception, ten setups failed by seed 7. It also plays unlogged cascades, with no lost events. `SnapshotLivesTest` and `RoundedSnapshotTest` have the parts that were mended earlier.

@@ -1,9 +1,9 @@
 # sweep-overtakes-snapshots-rows
 
-Status: a limit
+Status: fixed
 Rank: 2
 
-Without Kafka Connect's address, a repeated snapshot's rows are withdrawn until they come, if Debezium sends nothing to their partitions for ten seconds after its last row.
+Without Kafka Connect's address, a repeated snapshot's rows were withdrawn until they came, if Debezium sent nothing to their partitions for ten seconds after its last row.
 
 ## Who found it, and how it showed
 
@@ -19,14 +19,14 @@ Two more runs failed on a busy machine before the change below, in ways that fit
 
 A sweep that finds rows missing waits for a later change in each other partition, or for the offset that Kafka Connect commits. Replies name the source meanwhile. With `connect`, no timer is left.
 
-Without it, the events cannot tell a quiet partition from a stalled one: [late partitions](../late-partitions.md) has the proof. Ten seconds of silence then count, which the guarantees state as an assumption.
-Each row that trickles in starts them again, and so does an outage of the partition.
+Without it, the events cannot tell a quiet partition from a stalled one: [late partitions](../late-partitions.md) has the proof. So silence withdraws nothing.
+After ten seconds of it the source asks its operator, and a later change in each partition still settles the question by itself.
 
 ## The test
 
-In `KafkaReloadTest`, `rowsThatTrickleInLongAfterTheLastAreNeverWithdrawn` and `sweepThatCanAskConnectWaitsForItsOffsetOrALaterChange` failed without the fix.
+In `KafkaReloadTest`, `rowOfAStalledPartitionIsNeverWithdrawn` and `sweepThatCanAskConnectWaitsForItsOffsetOrALaterChange` failed without the fix.
 `RealDebeziumTest` reads the offsets of real connectors. No test covers the outage.
 
 ## The cost
 
-With `connect` and a quiet topic, rows that are really gone are withdrawn after up to a minute, and a gap ends as much later.
+With `connect` and a quiet topic, rows that are really gone are withdrawn after up to a minute, and a gap ends as much later. Without `connect`, both wait for a yes.

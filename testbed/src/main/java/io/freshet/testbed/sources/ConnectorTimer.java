@@ -17,6 +17,7 @@ import io.freshet.testbed.workload.Write;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -100,7 +101,9 @@ public record ConnectorTimer(Catalogue catalogue, int rows) {
     String name = backlog.group.label();
     try (KafkaBroker broker = new KafkaBroker()) {
       broker.createTopic(name, backlog.partitions);
-      try (KafkaProducer<String, String> producer = broker.producer()) {
+      // The producer's 32 MB must hold a batch for each partition.
+      int batch = Math.min(512 << 10, (16 << 20) / backlog.partitions);
+      try (KafkaProducer<String, String> producer = broker.producer(Map.of("linger.ms", 500, "batch.size", batch))) {
         fill(
             backlog.group,
             writes -> {

@@ -117,10 +117,13 @@ public final class KafkaBroker implements AutoCloseable {
   }
 
   public KafkaProducer<String, String> producer() {
-    return new KafkaProducer<>(
-        Map.of("bootstrap.servers", address(), "linger.ms", 1, "batch.size", 256 << 10),
-        new StringSerializer(),
-        new StringSerializer());
+    return producer(Map.of("linger.ms", 1, "batch.size", 256 << 10));
+  }
+
+  KafkaProducer<String, String> producer(Map<String, Object> settings) {
+    Map<String, Object> all = new HashMap<>(settings);
+    all.put("bootstrap.servers", address());
+    return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
   }
 
   /** What the topic holds now, with each partition's records in their order. */

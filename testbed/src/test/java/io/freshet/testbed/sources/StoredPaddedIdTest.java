@@ -44,6 +44,8 @@ class StoredPaddedIdTest extends KafkaFixture {
     expectGaps(false);
     snapshotRow("a", "first");
     snapshotRow("b", "last");
+    // It shows that the other partition has all its rows.
+    change(1, "c", began + 1000, "later", "'title':'made'");
     settle();
     rig.expectState("events", "paused", "missed:");
     rig.sources.resume("events").join();
