@@ -118,7 +118,9 @@ final class Gaps {
       if (state() != null) {
         List<Letter> first = letters.startingWith(PREFIX, PAGE);
         List<Letter> notices = first.stream().filter(Gaps::isNotice).toList();
-        if (!notices.isEmpty() && context.gaps().ofSource(activity.name()).stream().noneMatch(gap -> gap.endsWithAReload())) {
+        if (!notices.isEmpty()
+            && context.gaps().ofSource(activity.name()).stream()
+                .noneMatch(gap -> gap.endsWithAReload())) {
           letters.remove(notices);
         } else {
           note(first, before);

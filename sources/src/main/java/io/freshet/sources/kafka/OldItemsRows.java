@@ -97,7 +97,10 @@ final class OldItemsRows implements WriteStep {
               && (isOfLaterSnapshot(log) || log.images() != null));
     }
 
-    /** Whether it has a snapshot's row that may be from after its last delete, or one at that very position. */
+    /**
+     * Whether it has a snapshot's row that may be from after its last delete, or one at that very
+     * position.
+     */
     boolean hasUnorderedRow(Row row) {
       Change.Place delete = row.cell(owner).marks().lastDelete();
       return delete != null

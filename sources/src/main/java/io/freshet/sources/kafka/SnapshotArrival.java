@@ -15,7 +15,8 @@ import org.apache.kafka.common.TopicPartition;
  * within a partition, so the last row speaks for its own alone. Another has its rows once it shows
  * a later change, and all have once Kafka Connect has committed the snapshot's end.
  *
- * <p>Without Connect's address, nothing tells a quiet partition from a stalled one: see journal/late-partitions.md. One thread uses it.
+ * <p>Without Connect's address, nothing tells a quiet partition from a stalled one: see
+ * journal/late-partitions.md. One thread uses it.
  */
 final class SnapshotArrival {
   private static final long SILENCE_NANOS = Duration.ofSeconds(10).toNanos();

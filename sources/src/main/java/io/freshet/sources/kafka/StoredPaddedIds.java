@@ -142,6 +142,8 @@ record StoredPaddedIds(Context context, String source, int group) {
   }
 
   private List<Gap> openGaps() throws InterruptedException {
-    return context.gaps().ofSource(source).stream().filter(gap -> gap.cause().startsWith(Gap.OF_IDS)).toList();
+    return context.gaps().ofSource(source).stream()
+        .filter(gap -> gap.cause().startsWith(Gap.OF_IDS))
+        .toList();
   }
 }

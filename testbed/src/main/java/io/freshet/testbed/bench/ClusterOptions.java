@@ -1,14 +1,11 @@
 package io.freshet.testbed.bench;
 
-import com.google.common.net.HostAndPort;
 import io.freshet.model.InvalidInputException;
 import io.freshet.testbed.load.Http;
-import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

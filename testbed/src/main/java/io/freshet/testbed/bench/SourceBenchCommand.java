@@ -19,7 +19,6 @@ import io.freshet.testbed.workload.QueryStream;
 import io.freshet.testbed.workload.Search;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -129,12 +128,14 @@ public final class SourceBenchCommand implements Subcommand {
       LocalClusterBuilder nodes = remote.isRemote() ? null : local.builder(scratch, out::println);
       try (RealSources sources = new RealSources(new Catalogue(seed), host);
           LocalCluster cluster = nodes == null ? null : nodes.yaml(sources.yaml()).start();
-          Http http = cluster == null ? remote.connect(TIMEOUT) : new Http(cluster.urls(), TIMEOUT)) {
+          Http http =
+              cluster == null ? remote.connect(TIMEOUT) : new Http(cluster.urls(), TIMEOUT)) {
         if (cluster == null) {
           http.call(0, "PUT", "/v1/config", sources.yaml().getBytes(UTF_8))
               .require("apply the configuration");
         }
-        List<String> flags = cluster == null ? remote.asFlags() : List.of("--url=" + cluster.url(0));
+        List<String> flags =
+            cluster == null ? remote.asFlags() : List.of("--url=" + cluster.url(0));
         probe(sources, http, new ScoreFiles(sources.catalogue(), scratch.path(), flags), out);
       }
     }

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.LocalClusterBuilder;
+import io.freshet.cli.cluster.Quillmarket;
 import io.freshet.model.json.Json;
 import io.freshet.testbed.load.FreshetTarget;
 import io.freshet.testbed.load.Http;
@@ -25,7 +26,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import tools.jackson.databind.JsonNode;
-import io.freshet.cli.cluster.Quillmarket;
 
 /**
  * Times a new cluster as one connector works off a backlog on a real server, with one row for each
@@ -103,7 +103,8 @@ public record ConnectorTimer(Catalogue catalogue, int rows) {
       broker.createTopic(name, backlog.partitions);
       // The producer's 32 MB must hold a batch for each partition.
       int batch = Math.min(512 << 10, (16 << 20) / backlog.partitions);
-      try (KafkaProducer<String, String> producer = broker.producer(Map.of("linger.ms", 500, "batch.size", batch))) {
+      try (KafkaProducer<String, String> producer =
+          broker.producer(Map.of("linger.ms", 500, "batch.size", batch))) {
         fill(
             backlog.group,
             writes -> {
@@ -162,7 +163,8 @@ public record ConnectorTimer(Catalogue catalogue, int rows) {
 
   private void compare(FreshetTarget cluster, Group group) {
     int step = Math.ceilDiv(rows, COMPARED_ITEMS);
-    List<Integer> sample = IntStream.range(0, rows).filter(item -> item % step == 0).boxed().toList();
+    List<Integer> sample =
+        IntStream.range(0, rows).filter(item -> item % step == 0).boxed().toList();
     for (List<Integer> page : Lists.partition(sample, ITEMS_A_SEARCH)) {
       JsonNode hits = cluster.search(Http.ANY, page, Set.of(group)).require("search").path("hits");
       if (hits.valueStream().filter(hit -> isRight(hit, group)).count() != page.size()) {
@@ -178,7 +180,10 @@ public record ConnectorTimer(Catalogue catalogue, int rows) {
   }
 
   private static long staged(Http http) {
-    return http.get(0, "/v1/sources").require("list the sources").path("sources").valueStream()
+    return http.get(0, "/v1/sources")
+        .require("list the sources")
+        .path("sources")
+        .valueStream()
         .filter(source -> source.path("name").asString().equals("timed"))
         .mapToLong(source -> source.path("changes").asLong())
         .sum();

@@ -49,7 +49,8 @@ public final class JsonServer implements AutoCloseable {
     this(
         handler,
         new HttpServerOptions()
-            .setHost(PostgresServer.LOOPBACK).setSsl(true)
+            .setHost(PostgresServer.LOOPBACK)
+            .setSsl(true)
             .setKeyCertOptions(
                 new PemKeyCertOptions()
                     .setCertPath(certificates.certificate().toString())

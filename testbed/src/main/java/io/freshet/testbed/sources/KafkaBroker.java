@@ -1,7 +1,6 @@
 package io.freshet.testbed.sources;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;

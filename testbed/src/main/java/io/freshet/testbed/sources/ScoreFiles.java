@@ -56,7 +56,13 @@ public final class ScoreFiles {
 
   private void runImport(Path file) {
     StringWriter said = new StringWriter();
-    List<String> arguments = new ArrayList<>(List.of("import", file.toString(), "--group=" + Group.QUALITY.label(), "--version-column=version"));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "import",
+                file.toString(),
+                "--group=" + Group.QUALITY.label(),
+                "--version-column=version"));
     arguments.addAll(cluster);
     int exit =
         Main.commandLine()

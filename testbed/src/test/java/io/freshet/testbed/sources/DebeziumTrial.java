@@ -138,7 +138,11 @@ final class DebeziumTrial {
       for (JsonNode source : http.get(0, "/v1/sources").require("list sources").path("sources")) {
         String letters = "/v1/sources/" + source.path("name").asString() + "/dead-letters";
         assertThat(http.get(0, letters).json().findValuesAsString("reason")).isEmpty();
-        assertThat(source.path("state").asString()).as("%s", source).isEqualTo("running");
+        // A gap's reason is the detail only of a source that would otherwise be running.
+        boolean asks = !namesLives && source.path("detail").asString().contains("paths.life");
+        assertThat(source.path("state").asString())
+            .as("%s", source)
+            .isEqualTo(asks ? "paused" : "running");
       }
     });
   }
@@ -312,7 +316,10 @@ final class DebeziumTrial {
 
   /** Whether the owner's source is current, but for a gap that a life would end. */
   private boolean onlyAsksForALife() {
-    return http.get(0, "/v1/sources").json().path("sources").valueStream()
+    return http.get(0, "/v1/sources")
+        .json()
+        .path("sources")
+        .valueStream()
         .anyMatch(source ->
             source.path("name").asString().equals(ITEMS)
                 && source.path("lag_ms").asLong(Long.MAX_VALUE) <= 5000

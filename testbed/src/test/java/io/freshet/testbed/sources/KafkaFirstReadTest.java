@@ -2,7 +2,6 @@ package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -92,8 +91,7 @@ class KafkaFirstReadTest extends KafkaFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void emptyTopicCountsOnlyOnceConnectHasDeliveredTheSnapshot(boolean isTableEmpty)
-      {
+  void emptyTopicCountsOnlyOnceConnectHasDeliveredTheSnapshot(boolean isTableEmpty) {
     broker.createTopic(verdicts, 2);
     items("last");
     try (StandInConnect connect = new StandInConnect(verdicts)) {

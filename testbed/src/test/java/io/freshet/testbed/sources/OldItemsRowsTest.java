@@ -7,7 +7,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two of Debezium's tables without a life: the owner's source is named once their log is silent. */
+/**
+ * Two of Debezium's tables without a life: the owner's source is named once their log is silent.
+ */
 class OldItemsRowsTest extends KafkaFixture {
   private final String tags = topic + "-tags";
 
