@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Columns;
-import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.terms.DocOrder;
 import io.freshet.search.index.terms.SegmentView;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +37,6 @@ final class FilterCache {
   /** A test that comes once, such as a range that ends now, is not worth finding every doc. */
   private static final int USES_BEFORE_KEEPING = 3;
 
-  /**
-   * Nor is one that is only ever put to a few docs, such as beside an id. Queries must first have
-   * tested one doc for each so many items.
-   */
-  private static final int ITEMS_FOR_A_TESTED_DOC = 128;
-
   /** Several times what testing a doc takes, so that new tests never keep the writer busy. */
   private static final int PAUSE_NANOS_PER_DOC = 50;
 
@@ -52,7 +44,7 @@ final class FilterCache {
   private static final Duration UNUSED_UNTIL_REPLACED = Duration.ofSeconds(5);
   private static final Duration UNUSED_UNTIL_DROPPED = Duration.ofMinutes(10);
 
-  private final Cache<ColumnTest, Demand> demands =
+  private final Cache<ColumnTest, AtomicInteger> uses =
       Caffeine.newBuilder().maximumSize(4 * MAX_TESTS).executor(Runnable::run).build();
   private final Queue<ColumnTest> wanted = new ArrayBlockingQueue<>(MAX_TESTS);
 
@@ -105,9 +97,6 @@ final class FilterCache {
     }
   }
 
-  /** What queries have spent on a test that is not kept. */
-  private record Demand(AtomicInteger uses, AtomicInteger strides) {}
-
   private record Place(Kept kept, int index) {}
 
   /** What was kept when a view was opened, for any thread. */
@@ -119,25 +108,16 @@ final class FilterCache {
     DocBits @Nullable [] docs(ColumnTest test) {
       Place found = known.get(test);
       if (found == null) {
+        if (uses.get(test, _ -> new AtomicInteger()).incrementAndGet() % USES_BEFORE_KEEPING == 0
+            && !wanted.contains(test)) {
+          wanted.offer(test);
+        }
         return null;
       }
       if (!found.kept.isUsed) {
         found.kept.isUsed = true;
       }
       return frozen[found.index];
-    }
-
-    /** Tests ordinals for one query, and has the test kept once that would pay. */
-    IntPredicate untilKept(ColumnTest test, Snapshot snapshot) {
-      Demand demand = demands.get(test, _ -> new Demand(new AtomicInteger(), new AtomicInteger()));
-      if (demand.uses().incrementAndGet() >= USES_BEFORE_KEEPING
-          && demand.strides().get()
-              >= snapshot.items() / ITEMS_FOR_A_TESTED_DOC / SweepingTest.STRIDE
-          && !wanted.contains(test)) {
-        demands.invalidate(test);
-        wanted.offer(test);
-      }
-      return new SweepingTest(test, snapshot, demand.strides()::incrementAndGet);
     }
   }
 

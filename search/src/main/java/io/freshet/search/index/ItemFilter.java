@@ -20,6 +20,8 @@ public abstract class ItemFilter {
   /** One end of a range of keywords. */
   public record Bound(String value, boolean inclusive) {}
 
+  private boolean isWorthKeeping = true;
+
   ItemFilter() {}
 
   public static ItemFilter idIn(Collection<ItemId> ids) {
@@ -50,16 +52,6 @@ public abstract class ItemFilter {
     return new NumberFilter(field, min, max);
   }
 
-  /** The same for a range that is not worth keeping as bits, however often it is used. */
-  public static ItemFilter fleetingRange(FieldRef field, long min, long max) {
-    return new NumberFilter(field, min, max) {
-      @Override
-      boolean isWorthKeeping() {
-        return false;
-      }
-    };
-  }
-
   /** Items whose {@link ItemId#hash}, unsigned, is below a limit. */
   public static ItemFilter hashBelow(long limit) {
     return new HashFilter(limit);
@@ -76,8 +68,10 @@ public abstract class ItemFilter {
 
   void list(ColumnarView view, DocList docs) {}
 
-  boolean isWorthKeeping() {
-    return true;
+  /** Marks it as not worth keeping as bits, however often it is used. */
+  public final ItemFilter fleeting() {
+    isWorthKeeping = false;
+    return this;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -90,8 +84,8 @@ public abstract class ItemFilter {
     if (test == null) {
       return docs;
     }
-    DocBits[] kept = isWorthKeeping() ? view.fields.filters().docs(test) : null;
-    IntPredicate passes = kept == null ? oneByOne(test, view) : _ -> false;
+    DocBits[] kept = isWorthKeeping ? view.fields.filters().docs(test) : null;
+    IntPredicate passes = kept == null ? new SweepingTest(test, view.snapshot) : _ -> false;
     for (int leaf = 0; leaf < docs.length; leaf++) {
       int[] ordinals = view.segments().get(leaf).ordinals();
       DocSet passing =
@@ -99,11 +93,5 @@ public abstract class ItemFilter {
       docs[leaf] = docs[leaf] == DocSets.NONE ? passing : DocSets.any(List.of(docs[leaf], passing));
     }
     return docs;
-  }
-
-  private IntPredicate oneByOne(ColumnTest test, ColumnarView view) {
-    return isWorthKeeping()
-        ? view.fields.filters().untilKept(test, view.snapshot)
-        : new SweepingTest(test, view.snapshot, () -> {});
   }
 }

@@ -13,28 +13,21 @@ final class SweepingTest implements IntPredicate {
   /** One read at random costs as much as about so many in order. */
   private static final int ITEMS_PER_TEST = 16;
 
-  /** It reports each time that it has tested so many at random. */
-  static final int STRIDE = 32;
-
-  private final Runnable afterStride;
   private final IntPredicate test;
   private final int items;
-  private int tested;
+  private int testsLeft;
   private @Nullable FixedBitSet passing;
 
-  SweepingTest(ColumnTest test, Snapshot snapshot, Runnable afterStride) {
-    this.afterStride = afterStride;
+  SweepingTest(ColumnTest test, Snapshot snapshot) {
     this.test = test.at(snapshot);
     items = snapshot.items();
+    testsLeft = items / ITEMS_PER_TEST;
   }
 
   @Override
   public boolean test(int ordinal) {
     if (passing == null) {
-      if (tested < items / ITEMS_PER_TEST) {
-        if (++tested % STRIDE == 0) {
-          afterStride.run();
-        }
+      if (testsLeft-- > 0) {
         return test.test(ordinal);
       }
       passing = sweep(test, items);

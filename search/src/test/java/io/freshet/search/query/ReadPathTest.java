@@ -277,6 +277,17 @@ class ReadPathTest {
   }
 
   @Test
+  void aFilterBesideAnIdDoesNotMakeTheWriterTestEveryItem() {
+    start(1);
+    cluster.commit(List.of(cluster.record("a", Map.of("counts.views", 7L))));
+    cluster.tidy();
+    IntStream.range(0, 10).forEach(_ -> cluster.search("{'filter':{'id':'a','counts.views':7}}"));
+    assertThat(cluster.tidy()).isZero();
+    IntStream.range(0, 10).forEach(_ -> cluster.search("{'filter':{'counts.views':7}}"));
+    assertThat(cluster.tidy()).isPositive();
+  }
+
+  @Test
   void aStragglerIsHedged() {
     start(2);
     searchEvery(Duration.ofMillis(5), 20);

@@ -373,9 +373,15 @@ final class TestCluster implements AutoCloseable, ClusterView {
         new ClusterMap(map.version() + 1, "test", map.nodes(), map.shards(), next, new TreeMap<>());
   }
 
-  /** Lets every index do its upkeep now, such as making bit sets of the filters in use. */
-  void tidy() {
-    nodes.forEach(node -> node.indexes.values().forEach(ShardIndex::tidy));
+  /**
+   * Lets every index do its upkeep now, such as making bit sets of the filters in use. Gives the
+   * number that had any.
+   */
+  long tidy() {
+    return nodes.stream()
+        .flatMap(node -> node.indexes.values().stream())
+        .filter(ShardIndex::tidy)
+        .count();
   }
 
   void declareDead(Node node) {

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -45,6 +46,9 @@ final class FilterConditions {
   /** By group, the items that wait for it. */
   private final Map<Integer, Condition> pending = new HashMap<>();
 
+  /** While set, filters are put only to a few named items, which is not worth testing all for. */
+  private boolean isBesideIds;
+
   FilterConditions(Deadline deadline) {
     this.deadline = deadline;
   }
@@ -64,7 +68,11 @@ final class FilterConditions {
     return switch (filter.getKindCase()) {
       case KIND_NOT_SET, ALL -> {
         List<Condition> parts = new ArrayList<>();
-        filter.getAll().getFiltersList().forEach(part -> parts.add(of(part, holds)));
+        List<Filter> all = filter.getAll().getFiltersList();
+        boolean wasBesideIds = isBesideIds;
+        isBesideIds |= Iterables.any(all, Filter::hasIds);
+        all.forEach(part -> parts.add(of(part, holds)));
+        isBesideIds = wasBesideIds;
         yield segment -> DocSets.all(Lists.transform(parts, part -> part.in(segment)));
       }
       case NOT -> not(of(filter.getNot(), holds.underNegation()));
@@ -184,7 +192,7 @@ final class FilterConditions {
   }
 
   private Condition passing(ItemFilter filter) {
-    return passing(filter, deadline);
+    return passing(isBesideIds ? filter.fleeting() : filter, deadline);
   }
 
   static Condition passing(ItemFilter filter, Deadline deadline) {

@@ -34,7 +34,8 @@ final class MovingRange {
                 min == Long.MIN_VALUE ? min : (min | WITHIN_BAND) + 1,
                 max == Long.MAX_VALUE ? max : (max & ~WITHIN_BAND) - 1),
             deadline));
-    Condition exact = FilterConditions.passing(ItemFilter.fleetingRange(field, min, max), deadline);
+    Condition exact =
+        FilterConditions.passing(ItemFilter.numberRange(field, min, max).fleeting(), deadline);
     for (long end : new long[] {min, max}) {
       if (end != Long.MIN_VALUE && end != Long.MAX_VALUE) {
         Condition band =
