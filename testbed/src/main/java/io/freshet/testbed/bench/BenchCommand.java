@@ -69,7 +69,7 @@ public final class BenchCommand implements Subcommand {
       names = "--scenario",
       description =
           "Stages a failure: lagging-replica, hot-items, bulk-flood, drain, grow, rolling-restart,"
-              + " ban-beside-busy-parents, ban or reindex. The last two also come as NAME-with-crash.")
+              + " one-ban, ban-beside-busy-parents, ban or reindex. The last two also come as NAME-with-crash.")
   private @Nullable String scenarioName;
 
   @Option(

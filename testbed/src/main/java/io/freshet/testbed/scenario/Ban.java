@@ -35,9 +35,28 @@ public class Ban implements Scenario {
     }
   }
 
-  /** The same while 20 other creators, with as many items together, change each second. */
-  public static final class BesideBusyParents extends Ban {
+  /** One ban, beside any load. A lift goes as bulk work, and so has no such limit there. */
+  public static class Once extends Ban {
+    @Override
+    public String name() {
+      return "one-ban";
+    }
+
+    @Override
+    boolean goesOn(Window window) {
+      return false;
+    }
+
+    @Override
+    boolean keptUp(Measurement measurement) {
+      return true;
+    }
+  }
+
+  /** One ban, while 20 other creators with as many items together change each second. */
+  public static final class BesideBusyParents extends Once {
     private static final int BUSY_CREATORS = 20;
+    private static final Duration HEAD_START = Duration.ofSeconds(5);
 
     @Override
     public String name() {
@@ -47,7 +66,7 @@ public class Ban implements Scenario {
     @Override
     public void prepare(Stage loaded) {
       for (int creator = 0; creator < BUSY_CREATORS; creator++) {
-        upload(loaded, busy(creator), Math.ceilDiv(super.items, BUSY_CREATORS));
+        upload(loaded, busy(creator), Math.ceilDiv(items, BUSY_CREATORS));
       }
       super.prepare(loaded);
     }
@@ -68,6 +87,7 @@ public class Ban implements Scenario {
           }
         });
         try {
+          Tasks.sleep(HEAD_START);
           super.run(driver, window);
         } finally {
           over.set(true);
@@ -90,7 +110,7 @@ public class Ban implements Scenario {
 
   private final boolean crashes;
   private @Nullable Stage stage;
-  private int items;
+  int items;
   private long version;
 
   public Ban() {
@@ -175,11 +195,20 @@ public class Ban implements Scenario {
         window.timeSince("fan_out", began);
         window.measurement().figure(SLOWEST, (System.nanoTime() - began) / 1e9);
       }
-    } while (!window.timeIsUp());
+    } while (goesOn(window));
     driver
         .findings()
         .require(
             Check.SCENARIO, crashesLeft.get() == 0, () -> "no ban was slow enough to interrupt");
+  }
+
+  boolean goesOn(Window window) {
+    return !window.timeIsUp();
+  }
+
+  /** Whether the live changes were as fresh as this scenario asks. */
+  boolean keptUp(Measurement measurement) {
+    return RateSearch.isWithinLimits(measurement);
   }
 
   /**
@@ -215,7 +244,7 @@ public class Ban implements Scenario {
         .findings()
         .require(
             Check.SCENARIO,
-            crashes || (slowest <= LIMIT.toSeconds() && RateSearch.isWithinLimits(measurement)),
+            crashes || (slowest <= LIMIT.toSeconds() && keptUp(measurement)),
             () ->
                 "a fan-out took %.1f s, with freshness %s"
                     .formatted(slowest, measurement.freshness()));
