@@ -1,0 +1,17 @@
+# Keeping the suite steady
+
+A test that had passed on one machine failed in CI. It was a fault of the product, which has [its own file](bugs/large-records-exhaust-heap.md).
+Passing said little there: twelve runs of twelve passed with the heap nine tenths full. The collector's log showed the missing slack in the first run.
+
+## Ports
+
+Five test JVMs run side by side, and each picked ports at random among those that nobody listened on. A server leaves its port free while it starts, and while a test has it killed.
+Two clusters of three nodes overlap in 15 of 5,000 picks, and the suite starts clusters by the hundred. No failure is known to have come from this; it was found by reading.
+
+`Ports.claim` now holds the UDP port of the same number, which no server here uses. Lock files would need a shared folder that every user may write, and a range for each fork would not keep two suites apart.
+A process keeps its last 100 claims, so the range does not fill up.
+
+## Ordering the longest classes first
+
+It was not done. The testbed's 124 classes took 5,102 s on five JVMs, so no order could end before 1,020 s, and the module took 1,194 s with its compilation.
+That is at most a tenth of the suite, and it would run the five heaviest classes at the same moment.
