@@ -58,7 +58,7 @@ final class BackupTaker implements Client {
             .nodes(1)
             .nodeFlags("--shards=2")
             .jvmOptions("-Xmx1g")
-            .config(groupsWithoutAudit())
+            .config(backup.resolve("groups.yaml"))
             .start()) {
       restore(new Access(cluster.urls(), null, null));
     } catch (IOException e) {
@@ -93,12 +93,18 @@ final class BackupTaker implements Client {
     return List.copyOf(adds);
   }
 
-  private void restore(Access target) {
-    long start = recorder.now();
-    Access.Exit exit = target.run("restore", backup.toString());
+  private static void require(Access.Exit exit) {
     if (exit.code() != 0) {
       throw new CommandException("restore: " + exit);
     }
+  }
+
+  private void restore(Access target) throws IOException {
+    long start = recorder.now();
+    // A restore applies the backup's own configuration, and the audit waits until the cluster opens.
+    require(target.run("restore", backup.toString(), "--keep-closed"));
+    require(target.run("config", "apply", groupsWithoutAudit().toString()));
+    require(target.run("restore", backup.toString()));
     try (Http http = target.http()) {
       Recorder reads = recorder.forAnother(http);
       Operator operator = new Operator(http, reads);
