@@ -2,6 +2,7 @@ package io.freshet.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.luben.zstd.util.Native;
 import io.freshet.control.Warmth;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
@@ -112,6 +113,8 @@ public final class Server implements AutoCloseable {
     Environment environment =
         own(SystemRuntime.start(where, meters, defences, stopped::completeExceptionally))
             .environment();
+    // If the disk failed just as this library was unpacked, its classes would stay broken for good.
+    Native.load();
     environment.loop().execute(Server::favourThisThread);
     Node node = startNode(settings, environment);
     Backend backend = node.backend(environment);
