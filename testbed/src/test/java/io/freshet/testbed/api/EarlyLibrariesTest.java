@@ -21,7 +21,8 @@ class EarlyLibrariesTest {
             .yaml("{owner: a, groups: {a: {fields: {title: text}}}}")
             .jvmOptions("-Xmx512m")
             .start()) {
-      assertThat(Files.readAllLines(Path.of("/proc/" + cluster.handles().getFirst().pid() + "/maps")))
+      assertThat(
+              Files.readAllLines(Path.of("/proc/" + cluster.handles().getFirst().pid() + "/maps")))
           .filteredOn(mapping -> mapping.contains("libzstd-jni"))
           .isNotEmpty();
     }

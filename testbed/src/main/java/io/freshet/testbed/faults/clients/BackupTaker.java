@@ -2,6 +2,7 @@ package io.freshet.testbed.faults.clients;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.json.Json;
 import io.freshet.testbed.faults.history.Change;
 import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.load.Http;
@@ -71,7 +72,8 @@ final class BackupTaker implements Client {
    * staging and the search that must agree with it, and could make up for what a restore lost.
    */
   private Path groupsWithoutAudit() throws IOException {
-    String groups = Files.readString(backup.resolve("groups.yaml"));
+    String manifest = Files.readString(backup.resolve("manifest.json"));
+    String groups = Json.MAPPER.readTree(manifest).path("yaml").asString();
     return Files.writeString(
         restored.resolveSibling("restored.yaml"),
         groups.replace("    lookup:\n", "    lookup:\n      audit_per_second: 0\n"));
@@ -101,7 +103,8 @@ final class BackupTaker implements Client {
 
   private void restore(Access target) throws IOException {
     long start = recorder.now();
-    // A restore applies the backup's own configuration, and the audit waits until the cluster opens.
+    // A restore applies the backup's own configuration, and the audit waits until the cluster
+    // opens.
     require(target.run("restore", backup.toString(), "--keep-closed"));
     require(target.run("config", "apply", groupsWithoutAudit().toString()));
     require(target.run("restore", backup.toString()));
