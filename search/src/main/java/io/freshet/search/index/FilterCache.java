@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.terms.MovedBits;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -196,14 +197,12 @@ final class FilterCache {
   void rewritten(DocOrder order, int id) {
     List<SegmentView> sources = order.sources();
     sources.forEach(this::testNewDocs);
+    List<MovedBits.Move> moves = new ArrayList<>();
     for (Kept one : kept.values()) {
       List<DocBits> old = sources.stream().map(source -> one.in(source.id()).freeze()).toList();
-      DocBits.Builder.Appender docs = one.in(id).new Appender();
-      order
-          .stretches()
-          .forEach((source, from, to) ->
-              docs.append(old.get(source), sources.get(source).docs(), from, to));
+      moves.add(new MovedBits.Move(old, one.in(id)));
     }
+    MovedBits.follow(order, moves);
     tested.put(id, order.size());
   }
 

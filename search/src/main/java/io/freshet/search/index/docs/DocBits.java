@@ -229,24 +229,6 @@ public final class DocBits extends DocSet {
       return pages[number];
     }
 
-    /** Fills an empty builder from its first doc on. */
-    public final class Appender {
-      private int next;
-
-      /** Appends the bits of those docs in [from, to) that are taken. */
-      public void append(DocBits bits, DocBits taken, int from, int to) {
-        for (int doc = from; doc < to; doc = (doc | (Long.SIZE - 1)) + 1) {
-          long mask =
-              taken.word(doc) & (-1L << doc) & (to > (doc | (Long.SIZE - 1)) ? -1 : ~(-1L << to));
-          long closed = Long.compress(bits.word(doc), mask);
-          if (closed != 0) {
-            add(next, closed);
-          }
-          next += Long.bitCount(mask);
-        }
-      }
-    }
-
     public DocBits freeze() {
       if (frozen == null) {
         for (int page = 0; page < pages.length; page++) {

@@ -102,7 +102,7 @@ public final class DocOrder {
   }
 
   /** The sources' docs in their new order, with those that are left out among them. */
-  public Stretches stretches() {
+  Stretches stretches() {
     return stretches;
   }
 
