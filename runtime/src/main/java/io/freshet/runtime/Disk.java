@@ -79,6 +79,9 @@ public interface Disk {
 
   long freeBytes();
 
+  /** Says whether the compactions that a load has left should be slow. It does not block. */
+  default void giveWayToSearches(boolean givesWay) {}
+
   /** The note of this name in the machine's memory. Call it once for a name. */
   Note note(String name);
 }

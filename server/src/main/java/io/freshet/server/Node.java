@@ -38,6 +38,10 @@ import java.util.function.Consumer;
  * <p>Every node can serve every role, and placement gives it work only for those that it offers.
  */
 public final class Node {
+  /** In a period of {@link Crowding}. A node makes far fewer for practice. */
+  private static final int CALLS_OF_REAL_TRAFFIC = 60;
+
+  private volatile boolean isSearched;
   private final Loop loop;
   private final Consensus consensus;
   private final Control control;
@@ -87,6 +91,8 @@ public final class Node {
             () -> {
               RecentWaits.Period period = waits.take();
               shards.crowding().report(period.calls(), period.waited());
+              isSearched = period.calls() > CALLS_OF_REAL_TRAFFIC;
+              env.disk().giveWayToSearches(isSearched);
             });
     queries = new QueryCoordinator(env, view, control.cuts(), control.metadata(), staging::settle);
   }
@@ -118,6 +124,11 @@ public final class Node {
   /** Any thread may call. */
   public Loading loading() {
     return search.loading();
+  }
+
+  /** Whether its search replicas have real traffic. Any thread may call. */
+  boolean isSearched() {
+    return isSearched;
   }
 
   public QueryCoordinator queries() {

@@ -125,6 +125,7 @@ public final class Server implements AutoCloseable {
             ? null
             : new Keys(environment, node.control().view(), backend.metadata(), adminDigest);
     Warming warmUp = own(new Warming(backend, node::loading));
+    warmUp.practiseUnless(node::isSearched);
     List<Route> routes = Api.routes(backend, warmUp, keys, meters, settings.node().roles());
     Door door = keys == null ? Door.forLoopback() : Door.withKeys(keys);
     own(new HttpListener(routes, door, environment.memory(), meters))

@@ -18,6 +18,7 @@ record CompactionPlan(int flushes, boolean waits, boolean hasLoadedTables) {
   private static final int FLUSHES_ON_A_FILLING_DISK = 4;
 
   private static final long ROOMY_FREE_BYTES = 5L << 30;
+  private static final long LEAST_FREE_BYTES_TO_WAIT = 7L << 29;
 
   /** A read may ask each one's filter. Half of them hold only the key that ends a checkpoint. */
   private static final int MOST_TABLES_THAT_WAIT = 144;
@@ -38,6 +39,18 @@ record CompactionPlan(int flushes, boolean waits, boolean hasLoadedTables) {
             && now.freeBytes - now.storedBytes > ROOMY_FREE_BYTES,
         (now.isLoading && now.freeBytes > ROOMY_FREE_BYTES)
             || (hasLoadedTables && now.newTables > FLUSHES));
+  }
+
+  /**
+   * Whether compactions may be slow, with the disk and the count of tables far from their limits.
+   */
+  boolean canWait(Facts now) {
+    return now.freeBytes > LEAST_FREE_BYTES_TO_WAIT
+        && now.newTables < tablesThatSlowWrites() - FLUSHES / 2;
+  }
+
+  boolean isBehind(Facts now) {
+    return hasLoadedTables && now.newTables > 2 * FLUSHES;
   }
 
   int tablesThatSlowWrites() {

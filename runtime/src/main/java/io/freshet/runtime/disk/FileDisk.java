@@ -223,6 +223,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     return note;
   }
 
+  @Override
+  public void giveWayToSearches(boolean givesWay) {
+    stores.giveWayToSearches(givesWay);
+  }
+
   /** Closes the stores that are still open, and frees the folder for another node. */
   @Override
   public void close() {

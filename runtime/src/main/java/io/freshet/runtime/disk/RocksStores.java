@@ -23,6 +23,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
 
@@ -34,8 +35,15 @@ final class RocksStores implements AutoCloseable {
   /** A read may ask dozens of loaded tables, so each must be wrong less often. */
   private static final int BLOOM_BITS_PER_LOADED_KEY = 14;
 
+  /** In bytes written a second. It takes about a tenth of a core. */
+  private static final long PACE_BESIDE_SEARCHES = 10 * MIB;
+
+  private static final long UNPACED = MIB * MIB;
+
   private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
   private final Cache cache;
+  private final RateLimiter pace;
+
   private final WriteBufferManager writeBuffers;
   private final BloomFilter filter;
   private final Options options;
@@ -48,6 +56,7 @@ final class RocksStores implements AutoCloseable {
     loadLibrary();
     startCompactionThread();
     cache = new LRUCache(memoryBytes);
+    pace = new RateLimiter(UNPACED);
     writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
     filter = new BloomFilter(BLOOM_BITS_PER_KEY);
     options =
@@ -55,6 +64,7 @@ final class RocksStores implements AutoCloseable {
             .setCreateIfMissing(true)
             .setTableFormatConfig(tablesWith(filter))
             .setWriteBufferManager(writeBuffers)
+            .setRateLimiter(pace)
             .setWriteBufferSize(64 * MIB)
             .setMaxWriteBufferNumber(3)
             .setMemtablePrefixBloomSizeRatio(0.01)
@@ -87,6 +97,23 @@ final class RocksStores implements AutoCloseable {
             open,
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
     upkeep.start();
+  }
+
+  /** A low priority is not enough where a machine is slowed as a whole once it is busy. */
+  void giveWayToSearches(boolean givesWay) {
+    boolean paces =
+        givesWay
+            && open.stream().anyMatch(store -> store.tables().isAfterALoad())
+            && open.stream().allMatch(store -> store.tables().canWait());
+    synchronized (pace) {
+      if (pace.isOwningHandle() && paces != isPaced()) {
+        pace.setBytesPerSecond(paces ? PACE_BESIDE_SEARCHES : UNPACED);
+      }
+    }
+  }
+
+  boolean isPaced() {
+    return pace.getBytesPerSecond() < UNPACED;
   }
 
   private BlockBasedTableConfig tablesWith(BloomFilter keys) {
@@ -175,5 +202,8 @@ final class RocksStores implements AutoCloseable {
     loadedFilter.close();
     writeBuffers.close();
     cache.close();
+    synchronized (pace) {
+      pace.close();
+    }
   }
 }

@@ -19,6 +19,9 @@ final class Tables {
   /** A load that has added no table for so long has ended. */
   private static final Duration LOAD_MEMORY = Duration.ofSeconds(40);
 
+  /** The compaction of a load's tables sets off those of the lower levels. */
+  private static final Duration AFTERMATH = Duration.ofMinutes(5);
+
   /** Short keys and rows come before large values, and are read far more often. */
   private static final Comparator<LiveFileMetaData> BY_FIRST_KEY =
       Comparator.comparing(LiveFileMetaData::smallestKey, Arrays::compareUnsigned);
@@ -36,6 +39,8 @@ final class Tables {
   private CompactionPlan plan = CompactionPlan.BEFORE_OPENING;
   private CompactionPlan inForce = CompactionPlan.USUAL;
   private volatile long loadsUntilNanos = System.nanoTime();
+  private volatile long behindUntilNanos = System.nanoTime();
+  private volatile boolean canWait = true;
 
   Tables(Path folder, RocksDB database, Options options, NativeGuard guard) {
     this.options = options;
@@ -85,17 +90,35 @@ final class Tables {
     loadsUntilNanos = System.nanoTime() + (isWorthWaiting ? LOAD_MEMORY.toNanos() : 0);
   }
 
+  /** Whether a load's tables are still to be compacted. Any thread may call. */
+  boolean isAfterALoad() {
+    return behindUntilNanos - System.nanoTime() > 0;
+  }
+
+  /** Whether writes would go on if flushes and compactions were slow. Any thread may call. */
+  boolean canWait() {
+    return canWait;
+  }
+
   synchronized void planCompactions() {
     long newTables =
         Long.parseLong(
             use("count the tables of", () -> database.getProperty("rocksdb.num-files-at-level0")));
-    plan =
-        plan.next(
-            new CompactionPlan.Facts(
-                loadsUntilNanos - System.nanoTime() > 0,
-                newTables,
-                bytes(),
-                folder.toFile().getUsableSpace()));
+    CompactionPlan.Facts now =
+        new CompactionPlan.Facts(
+            loadsUntilNanos - System.nanoTime() > 0,
+            newTables,
+            bytes(),
+            folder.toFile().getUsableSpace());
+    plan = plan.next(now);
+    canWait =
+        plan.canWait(now)
+            && Long.parseLong(
+                    use("ask", () -> database.getProperty("rocksdb.num-immutable-mem-table")))
+                < 2;
+    if (plan.isBehind(now)) {
+      behindUntilNanos = System.nanoTime() + AFTERMATH.toNanos();
+    }
     if (!plan.equals(inForce)) {
       inForce =
           use(

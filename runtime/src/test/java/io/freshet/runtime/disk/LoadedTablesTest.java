@@ -140,6 +140,24 @@ class LoadedTablesTest {
   }
 
   @Test
+  void compactionsAreSlowOnlyAfterALoadAndWhileWritesAndTheDiskAreSafe() {
+    CompactionPlan after = next(next(CompactionPlan.USUAL, true, 100, 20), false, 100, 20);
+    assertThat(after.isBehind(facts(100, 20))).isTrue();
+    assertThat(after.canWait(facts(100, 20))).isTrue();
+    assertThat(after.canWait(facts(100, 3))).isFalse();
+    assertThat(after.canWait(facts(after.tablesThatSlowWrites() - 1, 20))).isFalse();
+    assertThat(CompactionPlan.USUAL.isBehind(facts(30, 20))).isFalse();
+
+    stores.open(folder).tables().planCompactions();
+    stores.giveWayToSearches(true);
+    assertThat(stores.isPaced()).isFalse();
+  }
+
+  private static CompactionPlan.Facts facts(int tables, long freeGib) {
+    return new CompactionPlan.Facts(false, tables, 4L << 30, freeGib << 30);
+  }
+
+  @Test
   void tablesStopWaitingWhenTheLoadEndsOrTheyAreTooManyOrTheDiskFills() {
     CompactionPlan loading = next(CompactionPlan.USUAL, true, 100, 20);
     assertThat(loading.waits()).isTrue();

@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import io.freshet.search.index.terms.MovedBits;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -8,6 +7,7 @@ import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.terms.DocOrder;
+import io.freshet.search.index.terms.MovedBits;
 import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.index.terms.TermIndex;
 import io.freshet.search.index.terms.TextIndex;

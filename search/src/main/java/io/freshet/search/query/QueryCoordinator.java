@@ -170,16 +170,17 @@ public final class QueryCoordinator {
   }
 
   public CompletableFuture<SearchResult> searchOwnShards(JsonNode body, Set<Integer> leftOut) {
-    return briefly(memory ->
-        search(
-            body,
-            Sight.ALL,
-            memory,
-            (_, map) -> {
-              BitSet shards = ShardsInPlay.on(self, map);
-              leftOut.forEach(shards::clear);
-              return shards;
-            }));
+    return briefly(memory -> search(body, Sight.ALL, memory, new OwnShards(self, leftOut)));
+  }
+
+  private record OwnShards(NodeId self, Set<Integer> leftOut)
+      implements BiFunction<Search, ClusterMap, BitSet> {
+    @Override
+    public BitSet apply(Search search, ClusterMap map) {
+      BitSet shards = ShardsInPlay.on(self, map);
+      leftOut.forEach(shards::clear);
+      return shards;
+    }
   }
 
   private <T> CompletableFuture<T> briefly(Function<Reservation, CompletableFuture<T>> query) {
@@ -466,7 +467,10 @@ public final class QueryCoordinator {
         worthBatching && asked.cardinality() == attempt.map().shards().size() ? batches : null;
     DueItems due = dueAt(attempt);
     long began = loop.nanoTime();
-    CompletableFuture<Search> prepared = statistics.complete(request.search(), attempt);
+    CompletableFuture<Search> prepared =
+        shards instanceof OwnShards
+            ? statistics.completeForPractice(request.search(), attempt)
+            : statistics.complete(request.search(), attempt);
     if (request.search().getVector().hasSource()) {
       prepared =
           answer(SourceVector.lookup(request), attempt, ShardsInPlay::of, memory)

@@ -176,7 +176,7 @@ final class Rest {
     cutOfLastRound = cut;
     long index = configuration.index();
     IndexFiles.Target known = files;
-    return Futures.supply(
+    return Futures.<IndexFiles.Target>supply(
             loop,
             worker,
             () -> known != null ? known : requireNonNull(indexes.receiveFiles(shard, index)))

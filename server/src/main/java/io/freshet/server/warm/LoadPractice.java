@@ -8,6 +8,7 @@ import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -30,8 +31,10 @@ final class LoadPractice {
   private final Backend backend;
 
   private final Supplier<Loading> loading;
+  private final BooleanSupplier isSearched;
 
-  LoadPractice(Backend backend, Supplier<Loading> loading) {
+  LoadPractice(Backend backend, Supplier<Loading> loading, BooleanSupplier isSearched) {
+    this.isSearched = isSearched;
     this.loading = loading;
     this.backend = backend;
   }
@@ -47,7 +50,7 @@ final class LoadPractice {
           .ifPresentOrElse(load::saw, load::sawNothing);
       long began = System.nanoTime();
       long cpuBefore = Warming.cpuNanos();
-      if (shard.isPresent() && load.callsForPractice(isIdle)) {
+      if (mayPractise() && load.callsForPractice(isIdle)) {
         search(Sample.of(backend, shard.get()));
         searches += SEARCHES_A_SAMPLE;
       } else {
@@ -59,12 +62,16 @@ final class LoadPractice {
 
   private void search(Sample sample) throws InterruptedException {
     SampleSearches searches = new SampleSearches(sample, new SplittableRandom());
-    for (int i = 0; i < SEARCHES_A_SAMPLE && ownShard().isPresent(); i++) {
+    for (int i = 0; i < SEARCHES_A_SAMPLE && mayPractise(); i++) {
       backend
           .attempt(backend.queries().searchOwnShards(searches.nextCheap(), loading.get().behind()))
           .join();
       Thread.sleep(BETWEEN_SEARCHES);
     }
+  }
+
+  private boolean mayPractise() {
+    return !isSearched.getAsBoolean() && ownShard().isPresent();
   }
 
   /** One that it can search. */

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -74,6 +75,7 @@ public final class Warming implements WarmUp, AutoCloseable {
   private final AtomicInteger requests = new AtomicInteger();
   private volatile Warmth warmth = Warmth.COLD;
   private volatile boolean open;
+  private volatile BooleanSupplier isSearched = () -> false;
   private volatile boolean closed;
   private volatile @Nullable Thread thread;
   private volatile @Nullable Thread rehearsal;
@@ -179,6 +181,11 @@ public final class Warming implements WarmUp, AutoCloseable {
     }
   }
 
+  /** Call it before the start. Real searches warm a node better, and need its cores. */
+  public void practiseUnless(BooleanSupplier hasRealSearches) {
+    isSearched = hasRealSearches;
+  }
+
   private void stayWarm() throws InterruptedException {
     ExecutorService beside =
         Executors.newSingleThreadExecutor(
@@ -186,7 +193,7 @@ public final class Warming implements WarmUp, AutoCloseable {
     try {
       var _ =
           beside.submit(() -> {
-            new LoadPractice(backend, loading).run();
+            new LoadPractice(backend, loading, isSearched).run();
             return true;
           });
       new WordTableKeeper(backend).run();

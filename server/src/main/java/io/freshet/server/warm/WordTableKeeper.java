@@ -20,7 +20,14 @@ final class WordTableKeeper {
    */
   private static final int AGE_PER_GROWTH = 64;
 
+  /** A count takes seconds from this age on, and a load would outrun one after another. */
+  private static final long AGE_OF_DEAR_COUNTS = 2_000_000;
+
+  private static final int AGE_PER_GROWTH_OF_A_LOAD = 4096;
+  private static final int CALM_PERIODS_AFTER_A_LOAD = 8;
+
   private final Backend backend;
+  private int calmPeriods;
   private long lastAge;
 
   WordTableKeeper(Backend backend) {
@@ -46,8 +53,12 @@ final class WordTableKeeper {
     Fence cut = backend.queries().await(Fence.NONE, Duration.ofSeconds(1)).get();
     long age = cut.sequences().values().stream().mapToLong(Long::longValue).sum();
     boolean wouldLast = (age - lastAge) * AGE_PER_GROWTH < age;
+    calmPeriods =
+        (age - lastAge) * AGE_PER_GROWTH_OF_A_LOAD < age
+            ? Math.min(calmPeriods + 1, CALM_PERIODS_AFTER_A_LOAD)
+            : 0;
     lastAge = age;
-    if (wouldLast) {
+    if (wouldLast && (age < AGE_OF_DEAR_COUNTS || calmPeriods == CALM_PERIODS_AFTER_A_LOAD)) {
       backend.queries().prepareWordTable().get();
     }
   }

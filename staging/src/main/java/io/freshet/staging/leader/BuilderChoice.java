@@ -31,9 +31,11 @@ final class BuilderChoice {
     NodeId builder = null;
     for (Placement placement : map.shards().subList(0, shard + 1)) {
       boolean knowsSpeeds = placement.search().stream().allMatch(node -> speed(node, map) > 0);
+      // Published speeds are rough, so a difference counts half.
       Comparator<NodeId> byTime =
           Comparator.comparingDouble(node ->
-              (work.getOrDefault(node, 0) + BUILDING) / (knowsSpeeds ? speed(node, map) : 1.0));
+              (work.getOrDefault(node, 0) + BUILDING)
+                  / (knowsSpeeds ? Math.sqrt(speed(node, map)) : 1));
       // The leader's replica gets its generations without the network.
       builder =
           placement.search().stream()

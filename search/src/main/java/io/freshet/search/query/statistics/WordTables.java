@@ -110,6 +110,13 @@ public final class WordTables {
         : completedFuture(search);
   }
 
+  /** The same for a search whose hits nobody reads, so that any table will do. */
+  public CompletableFuture<Search> completeForPractice(Search search, Attempt attempt) {
+    return held.isEmpty() || !WordTable.isNeededBy(search)
+        ? complete(search, attempt)
+        : completedFuture(held.lastEntry().getValue().table.applyTo(search, false));
+  }
+
   /**
    * Makes the cut's table if it is missing, and begins the next if that is due, as a search would.
    */
