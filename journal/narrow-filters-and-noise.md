@@ -31,8 +31,6 @@ Trusting a sketch to 1.5 deviations in place of 1.75 would save a third of the c
 
 Words with a vector may skip a cluster only by the triangle inequality, and so visited a third of them. They now sweep the copies too. So do searches without a filter.
 
-FINAL
-
 ## Records
 
 A hit's score is the exact cosine, so a page of ten reads at least ten records, also if it asks only for ids. On a real dense node those reads were two fifths of a vector search.
