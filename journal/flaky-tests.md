@@ -15,3 +15,8 @@ A process keeps its last 100 claims, so the range does not fill up.
 
 It was not done. The testbed's 124 classes took 5,102 s on five JVMs, so no order could end before 1,020 s, and the module took 1,194 s with its compilation.
 That is at most a tenth of the suite, and it would run the five heaviest classes at the same moment.
+
+## The client's tests and the clock
+
+Two cases of `GatewaysTest` count requests exactly, and so assumed that none takes 250 ms, after which the client rightly asks a second gateway. On a busy machine they failed.
+The rotation now takes its clock as an argument, and those cases stop it. Their assertions are as they were. Excusing slow requests would have left them checking least on the slowest machines.

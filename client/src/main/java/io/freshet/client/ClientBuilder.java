@@ -12,6 +12,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class ClientBuilder {
   private @Nullable String apiKey;
   private Duration timeout = Duration.ofSeconds(40);
   private Duration patience = Duration.ofMinutes(2);
+  private LongSupplier clock = System::nanoTime;
 
   ClientBuilder(List<String> urls) {
     if (urls.isEmpty()) {
@@ -76,13 +78,19 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** Lets a test decide which requests are late. */
+  ClientBuilder clock(LongSupplier nanos) {
+    clock = nanos;
+    return this;
+  }
+
   public FreshetClient build() {
     if (apiKey != null
         && urls.stream().anyMatch(url -> url.getScheme().equals("http") && !isLoopback(url))) {
       throw new IllegalArgumentException(
           "an API key is never sent in the clear; use an https:// URL");
     }
-    return new FreshetClient(new Gateways(http.build(), urls, apiKey, timeout, patience));
+    return new FreshetClient(new Gateways(http.build(), urls, apiKey, timeout, patience, clock));
   }
 
   private static boolean isLoopback(URI url) {

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,8 @@ final class Gateways implements AutoCloseable {
       List<URI> urls,
       @Nullable String apiKey,
       Duration timeout,
-      Duration patience) {
+      Duration patience,
+      LongSupplier clock) {
     this.http = http;
     this.urls = urls;
     this.apiKey = apiKey;
@@ -72,6 +74,7 @@ final class Gateways implements AutoCloseable {
     rotation =
         new Rotation(
             urls.size(),
+            clock,
             (gateway, path) ->
                 exchange(gateway, path, HttpRequest.newBuilder(), Rotation.CHECK_TIMEOUT));
   }

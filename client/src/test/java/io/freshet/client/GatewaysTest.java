@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,8 @@ class GatewaysTest {
     }
   }
 
+  private volatile LongSupplier clock = System::nanoTime;
+
   private final StandIn first = new StandIn();
   private final StandIn second = new StandIn();
   private final FreshetClient client =
@@ -105,6 +108,7 @@ class GatewaysTest {
                   .toArray(String[]::new))
           .timeout(Duration.ofDays(1))
           .retryFor(Duration.ZERO)
+          .clock(() -> clock.getAsLong())
           .build();
 
   GatewaysTest() throws IOException {}
@@ -114,6 +118,12 @@ class GatewaysTest {
     client.close();
     first.stop();
     second.stop();
+  }
+
+  /** No request is late then, however busy the machine is. */
+  private void stopTheClock() {
+    long now = System.nanoTime();
+    clock = () -> now;
   }
 
   /** Returns how many failed. */
@@ -140,10 +150,12 @@ class GatewaysTest {
   @Test
   void aGatewayThatIsNotReadyIsLeftOutUntilItIs() {
     first.mood = Mood.STARTING;
+    stopTheClock();
     assertThat(search(40, 1)).isZero();
     assertThat(first.requests).hasValue(1);
 
     first.mood = Mood.WELL;
+    clock = System::nanoTime;
     while (first.requests.get() < 5) {
       client.search(Map.of());
     }
@@ -167,6 +179,7 @@ class GatewaysTest {
   @Test
   void aGatewayThatRefusesAtOnceDrawsNoTrafficAndItsRefusalsStand() {
     first.mood = Mood.REFUSING;
+    stopTheClock();
     long failed = search(400, 8);
     assertThat(failed).isEqualTo(first.requests.get()).isBetween(1L, 200L);
   }

@@ -4,8 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
-/** What a client knows of one gateway. Times are readings of {@link System#nanoTime}. */
+/** What a client knows of one gateway. Times are readings of its clock, in nanoseconds. */
 final class Gateway {
   /** The best come first. */
   enum Standing {
@@ -21,17 +22,18 @@ final class Gateway {
   private static final double REFUSAL_WEIGHT = MILLISECONDS.toNanos(250);
 
   final int number;
+  private final LongSupplier clock;
   private final Function<String, CompletableFuture<? extends Answer>> healthCheck;
 
   private int open;
   private double refusals;
-  private long refusedAt = System.nanoTime();
-  private long heardAt = System.nanoTime();
+  private long refusedAt;
+  private long heardAt;
   private boolean doubted;
   private boolean unreachable;
 
   private boolean askingReady;
-  private long askedReadyAt = System.nanoTime() - CHECK_GAP;
+  private long askedReadyAt;
 
   private boolean askingLive;
   private boolean owesSignOfLife;
@@ -40,9 +42,16 @@ final class Gateway {
   /** How long its liveness takes to answer, smoothed. A distant gateway is not a silent one. */
   private long roundTrip;
 
-  Gateway(int number, Function<String, CompletableFuture<? extends Answer>> healthCheck) {
+  Gateway(
+      int number,
+      LongSupplier clock,
+      Function<String, CompletableFuture<? extends Answer>> healthCheck) {
     this.number = number;
+    this.clock = clock;
     this.healthCheck = healthCheck;
+    heardAt = clock.getAsLong();
+    refusedAt = heardAt;
+    askedReadyAt = heardAt - CHECK_GAP;
   }
 
   synchronized void began() {
@@ -124,7 +133,7 @@ final class Gateway {
     unreachable = !verdict.wasHeard();
     doubted |= unreachable || verdict == Verdict.UNAVAILABLE;
     if (!unreachable) {
-      heardAt = System.nanoTime();
+      heardAt = clock.getAsLong();
       owesSignOfLife = false;
     }
   }

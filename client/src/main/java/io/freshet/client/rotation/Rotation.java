@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,15 +52,24 @@ public final class Rotation {
    */
   public record Result<T>(T answer, int attempts) {}
 
+  private final LongSupplier clock;
   private final List<Gateway> gateways;
   private final Spares readSpares = new Spares();
   private final Spares writeSpares = new Spares();
   private volatile int turn;
 
   public Rotation(int count, HealthCheck health) {
+    this(count, System::nanoTime, health);
+  }
+
+  /**
+   * @param clock in nanoseconds; it decides which requests are late and which gateways silent
+   */
+  public Rotation(int count, LongSupplier clock, HealthCheck health) {
+    this.clock = clock;
     gateways =
         IntStream.range(0, count)
-            .mapToObj(number -> new Gateway(number, path -> health.get(number, path)))
+            .mapToObj(number -> new Gateway(number, clock, path -> health.get(number, path)))
             .toList();
   }
 
@@ -87,7 +97,7 @@ public final class Rotation {
     if (gateways.size() == 1) {
       return eligible.test(gateways.getFirst()) ? gateways.getFirst() : null;
     }
-    long now = System.nanoTime();
+    long now = clock.getAsLong();
     int first = turn;
     Gateway best = null;
     Standing bestStanding = worst;
@@ -154,7 +164,7 @@ public final class Rotation {
     }
 
     private void start(Gateway gateway) {
-      Attempt<T> attempt = new Attempt<>(gateway, System.nanoTime(), sender.apply(gateway.number));
+      Attempt<T> attempt = new Attempt<>(gateway, clock.getAsLong(), sender.apply(gateway.number));
       gateway.began();
       trustedAt = attempt.sent();
       tried.add(gateway);
@@ -166,7 +176,7 @@ public final class Rotation {
     private @Nullable T settle(Attempt<T> attempt) {
       T answer = attempt.answer().join();
       Verdict verdict = answer.verdict();
-      long took = System.nanoTime() - attempt.sent();
+      long took = clock.getAsLong() - attempt.sent();
       boolean oldest = open.indexOf(attempt) == 0;
       open.remove(attempt);
       attempt.gateway().ended(verdict);
@@ -199,7 +209,7 @@ public final class Rotation {
       if (gateways.size() == 1) {
         return null;
       }
-      long now = System.nanoTime();
+      long now = clock.getAsLong();
       long age = now - open.getLast().sent();
       boolean allSilent = true;
       for (Attempt<T> attempt : open) {
