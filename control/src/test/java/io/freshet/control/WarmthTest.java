@@ -10,7 +10,7 @@ class WarmthTest {
   private final TestCluster cluster = TestCluster.of(1, 3);
 
   @Test
-  void restartedNodeLeadsNothingUntilItIsReady() {
+  void restartedNodeLeadsNothingUntilItHasBeenReadyForAMinute() {
     NodeId node = cluster.map().placement(0).staging().getFirst();
     cluster.world.node(node.address()).crash();
     cluster.world.runFor(Duration.ofSeconds(3));
@@ -24,6 +24,10 @@ class WarmthTest {
         .containsExactly("node " + node + " is still warming up");
 
     cluster.control(node.address()).publish(Warmth.READY);
+    cluster.world.runFor(Duration.ofSeconds(55));
+    assertThat(cluster.leaderOf(0).leader()).isNotEqualTo(node);
+
+    cluster.world.runFor(Duration.ofSeconds(5));
     cluster.settle();
     cluster.assertReplicasMatchPlacement();
   }

@@ -184,6 +184,11 @@ public record Layout(
     return member != null && member.getAlive() && !member.getCold() && !member.getWarming();
   }
 
+  public boolean isWarming(String node) {
+    Member member = members.get(node);
+    return member != null && member.getAlive() && member.getWarming();
+  }
+
   /** Whether a node has been drained, be it a member or forgotten since. */
   public boolean isDrained(String node) {
     Member member = members.get(node);

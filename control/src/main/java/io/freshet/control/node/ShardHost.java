@@ -28,6 +28,9 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   private static final int CHECKS_BEFORE_TRANSFER = 2;
   private static final int CHECKS_BETWEEN_TRANSFERS = 8;
 
+  /** A node that has just warmed up still compiles, and has its searches back already. */
+  private static final int CHECKS_AFTER_WARMING = 60;
+
   private final Environment env;
   private final Consensus consensus;
   private final LocalLayout local;
@@ -178,7 +181,11 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     Layout layout = local.latest();
     NodeId preferred = new NodeId(layout.shards().get(shard).getStaging().getWanted(0));
     lostLeaderships.observe(shard, preferred, replica.leader());
-    if (!replica.isLeader()
+    if (replica.isLeader()
+        && layout.isReady(env.self().address())
+        && layout.isWarming(preferred.address())) {
+      checksLeadingForAnother.put(shard, -CHECKS_AFTER_WARMING);
+    } else if (!replica.isLeader()
         || lostLeaderships.mustWait(shard)
         || preferred.equals(env.self())
         || !layout.isAlive(preferred.address())
