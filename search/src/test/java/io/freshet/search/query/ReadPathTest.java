@@ -288,6 +288,19 @@ class ReadPathTest {
   }
 
   @Test
+  void aNodeThatHasJustStartedGetsEnoughCallsToWarm() {
+    cluster = new TestCluster(7, folder, 8, 8, 2);
+    cluster.commit(allTitled("old"));
+    Node cold = cluster.nodes.get(2);
+    cold.queryTime = Duration.ofMillis(15);
+    cluster.declareWarming(cold.process.id());
+    searchEvery(Duration.ofMillis(20), 10);
+    cluster.declareReady(cold.process.id());
+    searchEvery(Duration.ofMillis(20), 500);
+    assertThat(steps(cold, "serve").count()).isBetween(40L, 250L);
+  }
+
+  @Test
   void aStragglerIsHedged() {
     start(2);
     searchEvery(Duration.ofMillis(5), 20);

@@ -392,6 +392,10 @@ final class TestCluster implements AutoCloseable, ClusterView {
     declare(new NodeInfo(id, Set.of(Role.GATEWAY), "", "", true, false, 0, false, Warmth.WARMING));
   }
 
+  void declareReady(NodeId id) {
+    declare(new NodeInfo(id, Set.of(Role.GATEWAY), "", "", true, false));
+  }
+
   private void declare(NodeInfo node) {
     TreeMap<NodeId, NodeInfo> members = new TreeMap<>(map.nodes());
     members.put(node.id(), node);

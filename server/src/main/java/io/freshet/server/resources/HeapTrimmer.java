@@ -18,8 +18,11 @@ public final class HeapTrimmer implements AutoCloseable {
 
   private static final Duration PERIOD = Duration.ofSeconds(30);
 
+  /** A cycle takes a core for seconds, so frequent ones would set the tail of searches' times. */
+  private static final Duration REST_AFTER_A_CYCLE = Duration.ofMinutes(10);
+
   /** G1 never stops marking once the young generation and what is live leave it no twentieth. */
-  private static final int MOST_FREE_PERCENT = 42;
+  private static final int MOST_FREE_PERCENT = 55;
 
   private static final int LEAST_FREE_PERCENT = 15;
 
@@ -54,6 +57,7 @@ public final class HeapTrimmer implements AutoCloseable {
           jvm.setVMOption("MinHeapFreeRatio", Integer.toString(LEAST_FREE_PERCENT));
           jvm.setVMOption("MaxHeapFreeRatio", Integer.toString(MOST_FREE_PERCENT));
           System.gc();
+          Thread.sleep(REST_AFTER_A_CYCLE);
         }
       }
     } catch (InterruptedException closed) {

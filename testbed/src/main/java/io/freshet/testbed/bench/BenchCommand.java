@@ -303,7 +303,8 @@ public final class BenchCommand implements Subcommand {
     if (remote.startAt != null) {
       Tasks.sleep(Duration.between(Instant.now(), remote.startAt).minus(TIME_TO_CONNECT));
     }
-    stage.driver().target().http().openConnections();
+    double queries = load.queries == Phase.FLAT_OUT ? 0 : load.queries / load.parts;
+    stage.driver().target().http().openConnections(queries);
     if (remote.startAt != null) {
       Duration wait = Duration.between(Instant.now(), remote.startAt);
       if (wait.isNegative()) {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -44,6 +45,8 @@ public final class Http implements AutoCloseable {
   private static final byte[] ERROR_START = "{\"error\"".getBytes(UTF_8);
   private static final int CONNECTIONS_TO_EACH_NODE = 512;
   private static final int CONNECTIONS_AT_FIRST = 3;
+  private static final double QUERIES_A_CLIENT = 3000;
+  private static final double SECONDS_A_QUERY = 0.1;
 
   /**
    * @param status 0 if no answer came; the body then says why
@@ -164,13 +167,23 @@ public final class Http implements AutoCloseable {
    * been running would have. It asks only for liveness, and waits little for a node that is away.
    */
   public void openConnections() {
-    List<CompletableFuture<Reply>> replies = new ArrayList<>();
-    for (Http client : List.of(this, forViewers())) {
-      for (int i = 0; i < CONNECTIONS_AT_FIRST * nodes(); i++) {
-        replies.add(client.checkHealth(i % nodes(), "/health/live"));
-      }
-    }
+    openConnections(0);
+  }
+
+  /** The same, with threads and connections for viewers who make so many queries a second. */
+  public void openConnections(double queries) {
+    spreadViewers(queries > QUERIES_A_CLIENT ? 2 : 1);
+    int forEach =
+        (int) Math.min(Viewers.OPEN_QUERIES, queries * SECONDS_A_QUERY) / viewers.size() / nodes();
+    List<CompletableFuture<Reply>> replies = new ArrayList<>(connect(CONNECTIONS_AT_FIRST));
+    viewers.forEach(client -> replies.addAll(client.connect(CONNECTIONS_AT_FIRST + forEach)));
     replies.forEach(CompletableFuture::join);
+  }
+
+  private List<CompletableFuture<Reply>> connect(int toEachNode) {
+    return IntStream.range(0, toEachNode * nodes())
+        .mapToObj(i -> checkHealth(i % nodes(), "/health/live"))
+        .toList();
   }
 
   private CompletableFuture<Reply> checkHealth(int node, String path) {

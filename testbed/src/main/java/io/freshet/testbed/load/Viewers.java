@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 /** The reads of one phase. */
 record Viewers(
     Plan plan, Phase phase, Window window, Target target, ReadChecker reads, Findings findings) {
-  private static final int OPEN_QUERIES = 1000;
+  static final int OPEN_QUERIES = 1000;
 
   /** One client's thread would otherwise be the limit of large nodes. */
   private static final int VIEWERS_A_CLIENT = 16;

@@ -194,6 +194,10 @@ public final class ReplicaChooser {
     }
     if (!map.isReady(id)) {
       price *= node.isLocal() ? 1 / NOT_READY : NOT_READY;
+      // In a small cluster its own clients' searches warm it.
+      if (isWide(map)) {
+        node.noteStarting(now);
+      }
     }
     if (node.isDetoured()) {
       price *= DETOUR;

@@ -31,6 +31,11 @@ final class SearchNode {
   /** What is known of an unused node fades, so that a node that was slow is tried again. */
   private static final double HALF_LIFE_NANOS = 1e9;
 
+  /** A node that has just started is slow until it is used, so its times fade sooner. */
+  private static final double HALF_LIFE_WHILE_COLD_NANOS = 4e7;
+
+  private static final Duration COLD_FOR = Duration.ofMinutes(1);
+
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(80);
   private static final Duration REVIVAL_TIMEOUT = Duration.ofSeconds(1);
   private static final long FIRST_SHUN_NANOS = Duration.ofMillis(2).toNanos();
@@ -59,6 +64,7 @@ final class SearchNode {
   private boolean down;
   private boolean probing;
   private long probedNanos;
+  private long coldUntilNanos;
 
   SearchNode(NodeId id, Environment environment) {
     this.id = id;
@@ -68,6 +74,7 @@ final class SearchNode {
     this.heardNanos = loop.nanoTime();
     this.timedNanos = heardNanos;
     this.probedNanos = heardNanos;
+    this.coldUntilNanos = heardNanos;
   }
 
   NodeId id() {
@@ -91,6 +98,10 @@ final class SearchNode {
   /** As {@link #isDown()}, for an attempt that may not take every way. */
   boolean isDownFor(Attempt attempt) {
     return down || (!attempt.mayDetour() && isDetoured());
+  }
+
+  void noteStarting(long now) {
+    coldUntilNanos = now + COLD_FOR.toNanos();
   }
 
   Duration usualCallTime() {
@@ -225,6 +236,8 @@ final class SearchNode {
   }
 
   private double fade(long now) {
-    return StrictMath.pow(0.5, (now - timedNanos) / HALF_LIFE_NANOS);
+    boolean needsUse = openCalls == 0 && coldUntilNanos - now > 0;
+    return StrictMath.pow(
+        0.5, (now - timedNanos) / (needsUse ? HALF_LIFE_WHILE_COLD_NANOS : HALF_LIFE_NANOS));
   }
 }
