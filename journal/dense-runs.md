@@ -184,3 +184,30 @@ Raising threads' priorities, for 40 s each in one run, gained nothing. With the 
 ## Do those mends make it hold?
 
 Several need data that the new build has loaded, so the fleet and one column are loaded anew.
+
+**My first rule for filters was wrong.** In `d6408356` a filter was kept only once searches had put it to one item in 128. But sorted searches and facets only ask whether their filter is kept, and test no doc if it is not.
+So theirs never were, and sorting took a quarter of the ranking. The tests' shards were too small to show it. Since `a45ce55a` uses count again, except beside an id.
+
+The mends were not timed apart. Every check of the answers passed. The fleet had 20,000 changes, 11,200 bulk rows and 3,000 searches a second, and its rows give the worse of the load machines that were read.
+
+| The fleet | Searches answered a second | Search median; p99 | Freshness median; p99 |
+|---|---|---|---|
+| Before, on other machines, warm | 2,874 | 157 ms; 963 ms | 469 ms; 1.5 s |
+| `d6408356`, the 200 s after its load of 66,700 items a second | 2,739 | 97 ms; 1.1 s | 270 ms; 1.2 s |
+| `a45ce55a`, the 300 s after a kill of all | 2,895 | 60 ms; 613 ms | 185 ms; 959 ms |
+| Then 400 s, with one node killed and another emptied | 2,901 | 68 ms; 879 ms | 205 ms; 873 ms |
+
+In the third row nearly all slow searches fell in the first 35 s, while the compiler took up to half a core. After that a hub waited 26 ms for the slowest shard, hedged 11 calls a second, and refused nothing.
+
+- The killed node had its index open after 27 s, and was ready after 41 s. It then got only 3% of its former calls, since hubs tried a slow node every few seconds, and it stays slow until it is used. Its times now fade 25 times as fast for a minute.
+- The emptied node's search copy had caught up after 174 s, and its staging copy stopped growing after 230 s. Meanwhile its two peers could not bear the shard, and about a tenth of the searches were refused.
+
+| A column, offered 5,000 searches a second | Answered | Search median; p99 | Freshness p99 |
+|---|---|---|---|
+| Three shards, `d6408356`, the 180 s after its load of 10,252 items a second; the next 180 s | 1,066; 3,670 | Seconds | 6.0 s; 603 ms |
+| Three shards, `7eb1c2f1`, the same after 11,192 a second | 3,012; 4,177 | Seconds | 6.0 s; 526 ms |
+| One shard, `7eb1c2f1`, the same after 12,813 a second | 4,545; 4,999 | 30 ms and 2.0 s; 25 ms and 1.1 s | 1.5 s; 294 ms |
+| Three shards, `a45ce55a`, warm, two runs | 4,915; 4,920 | 133 ms and 2.5 s; 156 ms and 1.4 s | 413 ms; 470 ms |
+
+The first three rows had my fault with filters. The single shard's slow seconds came every 30 s, which is when the node asked for a marking cycle to give heap back. It now asks every ten minutes, and keeps more.
+Each run also began with a second or two of delay, even on a warm cluster, while the load opened over a thousand connections. It now opens them first.

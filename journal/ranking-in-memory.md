@@ -46,7 +46,7 @@ One node with 1.5 million items and a heap of 3 GB, with native memory tracking,
 
 So the 4.0 GB of a full machine are 2.0 of heap, 1.1 of columns and 0.9 of the rest, and a restarted node was smaller only because its heap had not grown yet.
 
-G1 shrinks only at the end of a marking cycle or a full collection, and starts a cycle only when the heap is full of garbage. A node whose files outgrow the page cache now asks for a concurrent cycle every 30 s, and lets 42% of the heap be free.
+G1 shrinks only at the end of a marking cycle or a full collection, and starts a cycle only when the heap is full of garbage. A node whose files outgrow the page cache now asks for a concurrent cycle every 30 s, and lets 42% of the heap be free. ([Later](dense-runs.md#do-those-mends-make-it-hold) that became ten minutes and 55%.)
 With those ratios and one full collection, the node above went from 3,072 to 1,052 MB. It stayed there under 1,600 searches a second, with a pause of about 12 ms each second. By the same ratio a full machine gains 0.6 GB.
 A smaller limit would gain nearly as much, but every share of the heap and the room for items follow it, and a load needs it.
 
