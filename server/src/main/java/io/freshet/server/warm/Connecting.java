@@ -46,7 +46,7 @@ final class Connecting {
     return false;
   }
 
-  private static CompletableFuture<?> probe(Backend backend) {
+  static CompletableFuture<?> probe(Backend backend) {
     ClusterMap map = backend.view().map();
     boolean large =
         map != null

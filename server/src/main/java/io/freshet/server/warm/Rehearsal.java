@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LOOK_PERIOD = Duration.ofMillis(100);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(50);
 
@@ -60,7 +61,7 @@ final class Rehearsal {
   Tally run(Path folder, @Nullable NodeCredentials credentials, BooleanSupplier mustEnd)
       throws IOException, InterruptedException {
     try (Understudy understudy = Understudy.start(folder, sample.configuration(), credentials);
-        StageDoor door = new StageDoor(understudy.gateway(), credentials);
+        StageDoor door = new StageDoor(understudy.gateway(), credentials, REQUEST_TIMEOUT);
         ExecutorService actors = newActors()) {
       try {
         startWrites(actors, door, understudy.services());

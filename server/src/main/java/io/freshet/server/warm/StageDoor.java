@@ -30,6 +30,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.MessageDigest;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -41,8 +42,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Understudy}'s HTTP port, and the one client that knows its key. */
 final class StageDoor implements Closeable {
-  private static final int TIMEOUT_MILLIS = 5000;
-
   private static final WarmUp NOT_WAITING =
       new WarmUp() {
         @Override
@@ -57,9 +56,12 @@ final class StageDoor implements Closeable {
   private final String key = "Bearer " + UUID.randomUUID();
   private final HttpListener listener;
   private final String url;
+  private final Duration timeout;
   private final @Nullable SSLSocketFactory tls;
 
-  StageDoor(Backend gateway, @Nullable NodeCredentials credentials) throws IOException {
+  StageDoor(Backend gateway, @Nullable NodeCredentials credentials, Duration timeout)
+      throws IOException {
+    this.timeout = timeout;
     tls = credentials == null ? null : trusting(credentials);
     InetSocketAddress address = Understudy.freePort();
     url =
@@ -121,7 +123,7 @@ final class StageDoor implements Closeable {
       // The certificate names the machine, and the port is one that this process holds.
       secure.setHostnameVerifier((host, _) -> host.equals("127.0.0.1"));
     }
-    request.setReadTimeout(TIMEOUT_MILLIS);
+    request.setReadTimeout((int) timeout.toMillis());
     request.setRequestProperty("Authorization", key);
     return request;
   }

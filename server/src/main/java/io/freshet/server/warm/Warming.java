@@ -160,7 +160,7 @@ public final class Warming implements WarmUp, AutoCloseable {
         awaitCopies(copies -> copies.opening() == 0);
         rehearse(plan);
         // A ready node gets its leaderships back, and a rolling restart goes on to the next.
-        awaitCopies(copies -> !whole || copies.behind().isEmpty());
+        awaitCopies(copies -> copies.behind().isEmpty());
       }
     } finally {
       enter.accept(Warmth.READY);

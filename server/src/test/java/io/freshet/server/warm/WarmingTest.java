@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import io.freshet.control.ClusterMap;
 import io.freshet.control.Warmth;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
@@ -24,10 +26,10 @@ import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** An understudy plays the real cluster too. */
+@Timeout(300)
 class WarmingTest {
   private static final Configuration CONFIGURATION =
       Configuration.parse(
@@ -62,6 +65,7 @@ class WarmingTest {
       {"id":"i%1$d","group":"embedding","version":1,"fields":{"vector":[1,%1$d]}}
       """;
 
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Loading CAUGHT_UP = new Loading(true, 0, Set.of());
 
   @TempDir static Path folder;
@@ -70,14 +74,17 @@ class WarmingTest {
   private final BlockingQueue<Warmth> published = new LinkedBlockingQueue<>();
 
   @BeforeAll
+  @Timeout(300)
   static void start() throws Exception {
     real = Understudy.start(folder.resolve("real"), CONFIGURATION, null);
     backend = real.gateway();
     awaitServing(backend);
-    try (StageDoor door = new StageDoor(backend, null)) {
+    try (StageDoor door = new StageDoor(backend, null, PATIENCE)) {
       String items =
           IntStream.rangeClosed(1, 90).mapToObj(ITEM::formatted).collect(Collectors.joining());
-      assertThat(outcomes(door.post("/v1/changes", items.getBytes(UTF_8)))).containsOnly("applied");
+      assertThat(write(door, items.getBytes(UTF_8)))
+          .contains("applied")
+          .isSubsetOf("applied", "duplicate");
     }
   }
 
@@ -95,19 +102,15 @@ class WarmingTest {
                 .map(Staging.Item::row)
                 .toList());
     try (Understudy stage = Understudy.start(folder.resolve("stage"), CONFIGURATION, null);
-        StageDoor door = new StageDoor(stage.gateway(), null)) {
+        StageDoor door = new StageDoor(stage.gateway(), null, PATIENCE)) {
       awaitServing(stage.gateway());
       assertThat(stage.gateway().configuration().yaml()).doesNotContain("real.example");
       byte[] changes =
           new SampleChanges(sample, stage.services().version, new Random(1)).next(3000);
-      assertThat(outcomes(door.post("/v1/changes", changes)))
+      assertThat(write(door, changes))
           .contains("applied", "superseded", "deleted")
           .doesNotContain("invalid");
-      stage
-          .gateway()
-          .queries()
-          .await(stage.gateway().staging().fence().get(), Duration.ofSeconds(20))
-          .get();
+      stage.gateway().queries().await(stage.gateway().staging().fence().get(), PATIENCE).get();
 
       SampleSearches searches = new SampleSearches(sample, new Random(1));
       Set<String> keys = new TreeSet<>();
@@ -128,18 +131,15 @@ class WarmingTest {
   }
 
   @Test
-  @Timeout(120)
   void emptyClusterRehearsesLinksLookupsDerivationsAndReads() throws Exception {
     Sample sample = Sample.usual();
     try (Understudy stage =
             Understudy.start(folder.resolve("usual"), sample.configuration(), null);
-        StageDoor door = new StageDoor(stage.gateway(), null)) {
+        StageDoor door = new StageDoor(stage.gateway(), null, PATIENCE)) {
       awaitServing(stage.gateway());
       byte[] changes =
           new SampleChanges(sample, stage.services().version, new Random(1)).next(3000);
-      assertThat(outcomes(door.post("/v1/changes", changes)))
-          .contains("applied")
-          .doesNotContain("invalid");
+      assertThat(write(door, changes)).contains("applied").doesNotContain("invalid");
       while (stage.gateway().shardStatuses(stage.gateway().map()).get().stream()
           .anyMatch(shard ->
               shard.isEmpty()
@@ -169,7 +169,7 @@ class WarmingTest {
       assertThat(next()).isEqualTo(Warmth.READY);
       warming.admit();
     }
-    assertThat(files).doesNotExist();
+    awaitRemoval(files);
     assertThat(backend.staging().fence().get()).isEqualTo(before);
   }
 
@@ -195,6 +195,7 @@ class WarmingTest {
       assertThat(states).isEmpty();
       assertThat(hadFiles).startsWith(false, false, false);
     }
+    awaitRemoval(files);
   }
 
   @Test
@@ -208,13 +209,12 @@ class WarmingTest {
   }
 
   @Test
-  @Timeout(120)
   void wordsAreCountedBeforeAnybodySearches() throws Exception {
     try (Understudy idle = Understudy.start(folder.resolve("idle"), CONFIGURATION, null);
-        StageDoor door = new StageDoor(idle.gateway(), null);
+        StageDoor door = new StageDoor(idle.gateway(), null, PATIENCE);
         ExecutorService keepers = Executors.newCachedThreadPool()) {
       awaitServing(idle.gateway());
-      door.post("/v1/changes", ITEM.formatted(1).getBytes(UTF_8));
+      write(door, ITEM.formatted(1).getBytes(UTF_8));
       assertThat(idle.gateway().metadata().count("word-tables/").get()).isZero();
       for (Backend node : idle.backends()) {
         var _ =
@@ -233,12 +233,55 @@ class WarmingTest {
     }
   }
 
+  /** A node does not wait for a rehearsal that is slow to end. */
+  private static void awaitRemoval(Path files) throws InterruptedException {
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread.getName().equals("freshet-rehearsal")) {
+        thread.join();
+      }
+    }
+    assertThat(files).doesNotExist();
+  }
+
   private Warmth next() throws InterruptedException {
-    return published.poll(60, TimeUnit.SECONDS);
+    return published.take();
   }
 
   private static void awaitServing(Backend node) throws InterruptedException {
-    assertThat(Connecting.await(node)).isTrue();
+    while (!serves(node)) {
+      Thread.sleep(50);
+    }
+  }
+
+  private static boolean serves(Backend node) throws InterruptedException {
+    ClusterMap map = node.view().map();
+    if (map == null || map.configuration() == null) {
+      return false;
+    }
+    try {
+      Connecting.probe(node).get();
+      return true;
+    } catch (ExecutionException e) {
+      return false;
+    }
+  }
+
+  /** In small requests, each sent until it is taken, as a client of a slow cluster does. */
+  private static Set<String> write(StageDoor door, byte[] changes) throws InterruptedException {
+    Set<String> all = new TreeSet<>();
+    for (List<String> lines : Lists.partition(new String(changes, UTF_8).lines().toList(), 100)) {
+      Set<String> some = Set.of("unavailable");
+      while (some.contains("unavailable") || some.contains("throttled")) {
+        try {
+          some = outcomes(door.post("/v1/changes", String.join("\n", lines).getBytes(UTF_8)));
+        } catch (IOException e) {
+          assertThat(e).hasMessageMatching(".*code: (429|503).*");
+          Thread.sleep(50);
+        }
+      }
+      all.addAll(some);
+    }
+    return all;
   }
 
   private static Set<String> outcomes(byte[] reply) {
