@@ -17,7 +17,7 @@ heap, in 16 bytes an item, and a number is written without asking whether it dif
 | Ids on the heap | Up to 512 bytes an item, and a second miss | Not built |
 | A keyed fingerprint of 52 bits beside the 32-bit hash | About a tenth of applying a bulk row | Chosen |
 
-The notes are not saved, so the files' format did not change. After a restart each is filled when its head is first needed.
+The notes are not saved, so the files' format did not change. After a restart each was filled when its head was first needed. They are [saved now](catching-up.md).
 
 On one machine, beside 2,000 live changes a second, a bulk row's share of applying fell from 4.7 to 2.8 µs over the three copies,
 and that of writing files from 1.1 to under 0.5. The aim was half, so **applying alone misses it**. What is left is flat: writing
