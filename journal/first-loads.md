@@ -73,6 +73,8 @@ A part keeps only `--connections` / 2 requests of 500 items open. With the defau
 
 ## Building once: a design, not built
 
+[Another design](building-once.md) was built later.
+
 From the shares above, and 4% for shipping, which is a guess:
 
 | What is built once | Estimate for each machine |

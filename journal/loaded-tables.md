@@ -39,7 +39,7 @@ Three nodes took 118 µs an item before, with 700,000 items. With these steps th
 
 ## Crashes
 
-The store is synced before a table is taken in, so a crash still leaves the batches up to some point. The simulator's store has no tables, so `LoadedTablesTest` holds this against RocksDB itself.
+The store is synced before a table is taken in, so a crash still leaves the batches up to some point. `LoadedTablesTest` holds this against RocksDB itself. The simulator's store takes the same steps, and `CrashInALoadTest` cuts the power at each.
 
 ## The stages wait for each other
 

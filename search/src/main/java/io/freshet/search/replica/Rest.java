@@ -175,11 +175,7 @@ final class Rest {
   private CompletableFuture<?> copy(NodeId from, boolean isLast) {
     cutOfLastRound = cut;
     long index = configuration.index();
-    IndexFiles.Target known = files;
-    return Futures.<IndexFiles.Target>supply(
-            loop,
-            worker,
-            () -> known != null ? known : requireNonNull(indexes.receiveFiles(shard, index)))
+    return target(index)
         .thenCompose(target -> {
           files = target;
           return new FileFetch(env, from, worker, target, wanted)
@@ -204,6 +200,18 @@ final class Rest {
             lastRounds = isEnough ? MOST_LAST_ROUNDS : lastRounds + 1;
           }
         });
+  }
+
+  private CompletableFuture<IndexFiles.Target> target(long index) {
+    IndexFiles.Target known = files;
+    if (known != null) {
+      return CompletableFuture.completedFuture(known);
+    }
+    return Futures.supply(loop, worker, () -> newTarget(index));
+  }
+
+  private IndexFiles.Target newTarget(long index) {
+    return requireNonNull(indexes.receiveFiles(shard, index));
   }
 
   private CompletableFuture<?> open() {

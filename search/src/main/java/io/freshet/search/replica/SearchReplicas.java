@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
@@ -52,6 +53,7 @@ public final class SearchReplicas implements Views {
   private static final long LEAST_DISK_FOR_SECOND_INDEX = 256 << 20;
 
   private static final Duration TRAILING_CHECK = Duration.ofMillis(500);
+  private static final Duration BUSY_MEMORY = Duration.ofSeconds(2);
 
   private static final Logger LOG = LoggerFactory.getLogger(SearchReplicas.class);
 
@@ -83,6 +85,7 @@ public final class SearchReplicas implements Views {
   private final Set<Integer> ready = new HashSet<>();
   private final Map<Key, Trailing> trailing = new HashMap<>();
   private volatile Loading loading = Loading.AT_START;
+  private volatile long busyUntilNanos;
   private long servingIndex;
   private boolean closed;
 
@@ -93,6 +96,7 @@ public final class SearchReplicas implements Views {
     this.indexes = indexes;
     indexes.stored().forEach((shard, index) -> found.add(new Key(shard, index)));
     this.readiness = readiness;
+    this.busyUntilNanos = env.loop().nanoTime();
     env.rpc().serve(ReplicaMethods.PUBLISH, (_, publication) -> receive(publication));
     env.rpc().serve(ReplicaMethods.PUBLISH_PIECE, (_, publication) -> receive(publication));
     FileSender sender = new FileSender(env, this::offerFiles);
@@ -282,6 +286,7 @@ public final class SearchReplicas implements Views {
     if (key.index() > present.index() && !hasRoomForSecondIndex()) {
       return completedFuture(ReplicaState.newBuilder().setOutOfHeap(true).build());
     }
+    noteBuilder(publication.getBuilder(), map);
     Rest rest = requireNonNull(rests.get(key));
     NodeId builder = rest.hear(publication, configuration);
     if (builder != null) {
@@ -325,6 +330,21 @@ public final class SearchReplicas implements Views {
         headStart.begin(replica, state, null, peersOf(shard, map), wanted);
       }
     });
+  }
+
+  private void noteBuilder(String builder, ClusterMap map) {
+    NodeInfo self = builder.isEmpty() ? null : map.nodes().get(env.self());
+    if (self != null && (self.slow() || builder.equals(env.self().address()))) {
+      busyUntilNanos = env.loop().nanoTime() + BUSY_MEMORY.toNanos();
+    }
+  }
+
+  /**
+   * Whether a first load probably waits for this node, as its builder or a slow one. Any thread may
+   * call.
+   */
+  public boolean isBusyWithALoad() {
+    return busyUntilNanos - env.loop().nanoTime() > 0;
   }
 
   private BooleanSupplier wanted(Key key, SearchReplica replica) {

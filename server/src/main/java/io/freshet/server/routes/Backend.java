@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** The parts of a node that routes call. */
@@ -49,7 +50,8 @@ public record Backend(
     QueryCoordinator queries,
     Sources sources,
     WatermarkExchange watermarks,
-    Erasure erasure) {
+    Erasure erasure,
+    BooleanSupplier isBusyWithALoad) {
 
   public static final String CLOSED =
       "the cluster is closed for a restore, and answers no query until `freshet restore` has ended";

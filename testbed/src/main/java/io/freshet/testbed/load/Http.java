@@ -52,7 +52,11 @@ public final class Http implements AutoCloseable {
    * @param status 0 if no answer came; the body then says why
    * @param attempts how many nodes were asked
    */
-  public record Reply(int status, byte[] body, int attempts) implements Answer {
+  public record Reply(int status, byte[] body, int attempts, boolean isBusy) implements Answer {
+    public Reply(int status, byte[] body, int attempts) {
+      this(status, body, attempts, false);
+    }
+
     public Reply(int status, byte[] body) {
       this(status, body, 1);
     }
@@ -270,7 +274,14 @@ public final class Http implements AutoCloseable {
               });
           return request.send(Buffer.buffer(body));
         })
-        .compose(head -> head.body().map(bytes -> new Reply(head.statusCode(), bytes.getBytes())))
+        .compose(head ->
+            head.body()
+                .map(bytes ->
+                    new Reply(
+                        head.statusCode(),
+                        bytes.getBytes(),
+                        1,
+                        head.headers().contains("Freshet-Busy"))))
         .otherwise(failure -> new Reply(0, failure.toString().getBytes(UTF_8)))
         .onSuccess(reply::complete);
   }
