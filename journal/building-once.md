@@ -26,7 +26,7 @@ No rule about writes, views or the cut has changed, and rows take the same way t
 - **The receiver remembers each file's inode and time,** since its own index may have been opened, or built anew, between two rests.
 - **A resting replica counts the memory that its index will take.** Otherwise a node that builds one shard of three would admit three times what it can open.
 - **The leader decides, and not the assembler,** which changes whenever the cut stands for 2.5 s. My first version counted the load from the leader's election, and one shard of three never rested, since its leader had changed.
-- **Speeds count half.** On real machines of speeds 3,331, 2,544 and 2,522, the first got two of three shards, and one machine was mostly idle.
+- **Speeds count half.** On real machines of speeds 3,331, 2,544 and 2,522, the first got two of three shards, and one machine was mostly idle. Leading a shard costs about three times what I had guessed, so at first a leader was made the builder too.
 - **A builder asks clients to spare it,** with a header. Reading JSON was 16% of a real builder's CPU, while the other two machines had time to spare. A slow machine asks too.
 
 ## The price

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * its speed. Every leader comes to the same choices from the same map.
  */
 final class BuilderChoice {
-  // Shares of what a shard's load costs a machine that does everything.
+  // What each part of a shard's load costs a machine, in proportion.
   private static final int STAGING = 45;
-  private static final int LEADING = 6;
+  private static final int LEADING = 20;
   private static final int BUILDING = 49;
 
   private BuilderChoice() {}
