@@ -33,6 +33,7 @@ A cell that the sweep has marked refuses all earlier events, as it did before. S
 | It shows a row of a later snapshot | No. Connect may have crashed, and lost the rest of this one. |
 | Connect has committed an offset at or past the snapshot's end | Yes. It commits only what the brokers have. With the default flush of a minute, two real runs waited for 32 and 36 looks, a second apart. |
 | Connect has committed a MySQL offset of the snapshot's own second | Only if it has no server's id, since a signal's row often shares that second. Asking for a later second, or for a mark, left a real MariaDB's quiet topic waiting: its last offset has neither. |
+| MySQL's change or offset is of an initial snapshot's own second, and past its position | Yes. The random workload on MariaDB once never ended its first read. The cause is inferred: its writer stops just after the snapshot, and a test with such events waited for good too. |
 | A missing row's own partition is proven | No. The topic may have got more partitions, or the row another key. |
 
 **The events alone cannot decide the rest.** Let row x be staged from partition 1, and let partition 0 then get a snapshot's first and last row.

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** Asks Kafka Connect about the Debezium connectors that fill a source's topics. */
@@ -66,8 +66,8 @@ final class ConnectCheck {
   }
 
   boolean hasCommitted(Secrets secrets, Snapshot snapshot) throws IOException {
-    long taken = snapshot.last().place().sourceMillis();
-    return hasCommitted(secrets, snapshot.topic(), _ -> taken) && taken != 0;
+    Snapshot.Taken taken = snapshot.taken();
+    return hasCommitted(secrets, snapshot.topic(), _ -> taken) && taken.millis() != 0;
   }
 
   /**
@@ -75,9 +75,9 @@ final class ConnectCheck {
    * only once the brokers have every event before it.
    *
    * @param takenAt the database's time of the snapshot, by the name that its events give their
-   *     connector; 0 if any snapshot will do
+   *     connector; unknown if any snapshot will do
    */
-  boolean hasCommitted(Secrets secrets, String topic, ToLongFunction<String> takenAt)
+  boolean hasCommitted(Secrets secrets, String topic, Function<String, Snapshot.Taken> takenAt)
       throws IOException {
     HttpService connect = new HttpService(address, secrets);
     List<Connector> writers = writersOf(topic, connectors(connect));
@@ -87,7 +87,7 @@ final class ConnectCheck {
     }
     for (Connector writer : writers) {
       String path = "/connectors/" + HttpService.segment(writer.name()) + "/offsets";
-      long taken = takenAt.applyAsLong(writer.settings().getOrDefault("topic.prefix", ""));
+      Snapshot.Taken taken = takenAt.apply(writer.settings().getOrDefault("topic.prefix", ""));
       if ((writer.isRunning() || !anyRuns)
           && connect.getBelow(path).findValues("offset").stream()
               .noneMatch(offset -> isPast(offset, taken))) {
@@ -101,15 +101,18 @@ final class ConnectCheck {
    * PostgreSQL's connector dates an offset in microseconds, and MySQL's in seconds. Only the log's
    * events have a server's id, and one of the snapshot's own second may be from before it.
    */
-  private static boolean isPast(JsonNode offset, long taken) {
+  private static boolean isPast(JsonNode offset, Snapshot.Taken taken) {
     boolean endsASnapshot =
         offset.path("snapshot_completed").asBoolean(false)
             || offset.path("last_snapshot_record").asBoolean(false);
     boolean isOfTheLog = !endsASnapshot && offset.path("server_id").asLong(0) != 0;
+    long second = offset.path("ts_sec").asLong(-1);
+    // It names its transaction's start, and counts the events since.
+    long position = LogPosition.of(offset).position() + LogPosition.count(offset, "event");
     return (endsASnapshot || offset.path("snapshot").asString("false").equals("false"))
-        && (taken == 0
-            || offset.path("ts_usec").asLong(-1) >= taken * 1000
-            || offset.path("ts_sec").asLong(-1) >= taken / 1000 + (isOfTheLog ? 1 : 0));
+        && (taken.millis() == 0
+            || offset.path("ts_usec").asLong(-1) >= taken.millis() * 1000
+            || (isOfTheLog ? taken.isBeforeInBinaryLog(second, position) : second >= taken.millis() / 1000));
   }
 
   private static List<Connector> writersOf(String topic, List<Connector> all) {

@@ -112,11 +112,11 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
 
   /** An offset from before a snapshot that other topics show says nothing of that snapshot. */
   private boolean isDelivered(ConnectCheck connect, TopicTails tails) {
-    Map<String, Long> taken = tails.snapshotTimes();
+    Map<String, Snapshot.Taken> taken = tails.snapshotTimes();
     try {
       for (String topic : source.topics) {
         if (!connect.hasCommitted(
-            activity.secrets(), topic, name -> taken.getOrDefault(name, 0L))) {
+            activity.secrets(), topic, name -> taken.getOrDefault(name, Snapshot.Taken.UNKNOWN))) {
           activity.problem(
               "waiting for Kafka Connect to commit the end of its snapshot. If all the connector's"
                   + " tables are empty, give it a heartbeat.interval.ms");

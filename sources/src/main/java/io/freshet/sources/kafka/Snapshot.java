@@ -12,13 +12,33 @@ import io.freshet.model.Gap;
 record Snapshot(String topic, Marker first, Marker last, long oldest) {
 
   /**
+   * When a snapshot's row was read, by the database.
+   *
+   * @param position where MySQL's log goes on after a connector's initial snapshot; else 0
+   */
+  record Taken(long millis, long position) {
+    static final Taken UNKNOWN = new Taken(0, 0);
+
+    static Taken later(Taken one, Taken other) {
+      return one.millis >= other.millis ? one : other;
+    }
+
+    /** Within the snapshot's own second, only its position dates a change in MySQL's log. */
+    boolean isBeforeInBinaryLog(long second, long changedAt) {
+      return second > millis / 1000
+          || (second == millis / 1000 && position != 0 && changedAt > position);
+    }
+  }
+
+  /**
    * The event of a first or a last row.
    *
    * @param sentAt its record's timestamp
    * @param readAt when the connector read it
    * @param onDemand whether a signal has asked for the snapshot, and so may have filtered it
+   * @param position the snapshot's in the log
    */
-  record Marker(Change.Place place, long sentAt, long readAt, boolean onDemand) {
+  record Marker(Change.Place place, long sentAt, long readAt, boolean onDemand, long position) {
     boolean isBefore(Marker other) {
       if (place.stream() == other.place.stream()) {
         return place.offset() < other.place.offset();
@@ -48,9 +68,15 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
     return first.onDemand() || last.onDemand();
   }
 
-  /** By the database's clock. */
-  boolean wasTakenBefore(long millis) {
-    return last.place().sourceMillis() != 0 && last.place().latestMillis() < millis;
+  Taken taken() {
+    return new Taken(last.place().sourceMillis(), isOnDemand() ? 0 : last.position());
+  }
+
+  boolean wasTakenBefore(Change.Place change, boolean isInBinaryLog) {
+    return last.place().sourceMillis() != 0
+        && (last.place().latestMillis() < change.sourceMillis()
+            || (isInBinaryLog
+                && taken().isBeforeInBinaryLog(change.sourceMillis() / 1000, change.sourcePosition())));
   }
 
   boolean mayHaveLostRowsIn(Gap gap) {

@@ -96,7 +96,7 @@ final class SnapshotArrival {
     } else if (log != null
         && !log.isOfSnapshot()
         && (source.tables.isEmpty() || read.inStream().table() == snapshot.table())
-        && snapshot.wasTakenBefore(read.inStream().sourceMillis())) {
+        && snapshot.wasTakenBefore(read.inStream(), log.images() != null)) {
       unproven.remove(partition);
     }
   }

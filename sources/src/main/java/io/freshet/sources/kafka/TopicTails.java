@@ -27,9 +27,8 @@ final class TopicTails implements AutoCloseable {
   /**
    * @param connector Debezium's name for the one that sent the event
    * @param mark its place in a snapshot, in Debezium's words
-   * @param millis by the database's clock
    */
-  private record Tail(TopicPartition partition, String connector, String mark, long millis) {
+  private record Tail(TopicPartition partition, String connector, String mark, Snapshot.Taken taken) {
     /** A snapshot's very first row may be its table's last. */
     boolean promisesMoreOfItsTable() {
       return mark.equals("true") || mark.equals("first_in_data_collection");
@@ -106,12 +105,12 @@ final class TopicTails implements AutoCloseable {
   }
 
   /** When each connector took the newest snapshot whose rows end a partition of any source. */
-  Map<String, Long> snapshotTimes() {
+  Map<String, Snapshot.Taken> snapshotTimes() {
     return configuration.sources().keySet().stream()
         .filter(this::isDebezium)
         .flatMap(source -> tailsOf(source).stream())
         .filter(Tail::isOfSnapshot)
-        .collect(Collectors.toMap(Tail::connector, Tail::millis, Math::max));
+        .collect(Collectors.toMap(Tail::connector, Tail::taken, Snapshot.Taken::later));
   }
 
   private List<Tail> tailsOf(String source) {
@@ -133,12 +132,13 @@ final class TopicTails implements AutoCloseable {
     try {
       JsonNode origin =
           Columns.payload(Json.readExactTree(requireNonNull(event.value()))).path("source");
+      LogPosition inLog = LogPosition.of(origin);
       tails.add(
           new Tail(
               new TopicPartition(event.topic(), event.partition()),
               Columns.text(origin.path("name")),
               Columns.text(origin.path("snapshot")),
-              origin.path("ts_ms").asLong(0)));
+              new Snapshot.Taken(LogPosition.count(origin, "ts_ms"), inLog.showsStream() ? 0 : inLog.position())));
     } catch (InvalidInputException | JacksonException e) {
       // It says nothing, and its own source keeps it as a dead letter.
     }

@@ -113,6 +113,34 @@ class KafkaFirstReadTest extends KafkaFixture {
     }
   }
 
+  /** MariaDB dates all in whole seconds, and an idle database sends nothing later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void changeOfTheSnapshotsOwnSecondShowsItsEndByItsPosition(boolean isInTheTopic) {
+    broker.createTopic(verdicts, 2);
+    String event =
+        "{'op':'%s','after':{'id':'%s'},'source':{'name':'db','file':'log.1','ts_ms':5000,%s}}";
+    String last = event.formatted("r", "y", "'pos':500,'snapshot':'last'");
+    var _ = producer.send(new ProducerRecord<>(verdicts, 0, "y", last.replace('\'', '"')));
+    items("last_in_data_collection");
+    try (StandInConnect connect = new StandInConnect(verdicts)) {
+      String offset = "{'ts_sec':5,'server_id':1,'file':'log.1','pos':%d,'event':%d}";
+      connect.commit(offset.formatted(400, 2));
+      Set<String> served = startBoth(connect.setting());
+      connect.expectMoreQuestions();
+      connect.commit(offset.formatted(500, 0));
+      connect.expectMoreQuestions();
+      assertThat(served).isEmpty();
+      if (isInTheTopic) {
+        String change = event.formatted("c", "z", "'pos':600,'server_id':1");
+        var _ = producer.send(new ProducerRecord<>(verdicts, 1, "z", change.replace('\'', '"')));
+      } else {
+        connect.commit(offset.formatted(500, 2));
+      }
+      Rig.eventually(() -> assertThat(served).hasSize(2));
+    }
+  }
+
   @Test
   void topicThatShowsItsLastRowNeedsNoWordOfConnect() {
     broker.createTopic(verdicts, 1);
