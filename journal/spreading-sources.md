@@ -42,6 +42,21 @@ That machine gave the old code half of the 35,000 that a quiet one gave, so trus
 Later, at a load of about 42 and on 12 cores, one run each gave 95,700 of Debezium's events a second from one partition, 232,800 from twelve, and 279,900 rows of a snapshot.
 The old code was not run again then. No run had real staging behind these rates, or several machines.
 
+## With real nodes
+
+The timer above acknowledged each batch after 10 ms and kept nothing. It now starts real nodes, waits until every row is searchable, counts them, and compares 20,000 with the source.
+The first such runs were on a quiet machine of 32 cores, with cold nodes of two cores, a profiler attached, and every search copy indexing for itself.
+
+| Rows a second; without the first third; the nodes' CPU for a row | 3 nodes | 12 nodes |
+|---|---|---|
+| A snapshot of 2 and 5 million rows | 31,500; 43,400; 180 µs | 83,600; 111,100; 224 µs |
+| Debezium with schemas in 24 partitions, 1.5 and 3.5 million | 25,200; 35,300; 219 µs | 63,300; 76,700; 280 µs |
+| Small events in 800 partitions, 3 million | 108,600; 148,900; 50 µs | The run's time ended first |
+
+The wrong guess was that the connector is the limit. Those rates keep 74 to 95% of the nodes' cores busy, and most of that is staging, indexing and compiling.
+In a profile of one node, which keeps one copy, reading a snapshot took 16% of the CPU, or 11 µs a row. Debezium's events took 24%, or 28 µs. The compiler took 29%.
+With three copies a connector that cost nothing would gain 6 to 15%, so it was left as it is.
+
 ## Freshness through the connectors
 
 `bench-sources --rate 4444 --queries 300 --items 20000`, on three nodes of three cores, for 40 to 45 seconds. Both runs ended with the index equal to the sources.

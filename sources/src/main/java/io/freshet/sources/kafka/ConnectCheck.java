@@ -112,7 +112,9 @@ final class ConnectCheck {
     return (endsASnapshot || offset.path("snapshot").asString("false").equals("false"))
         && (taken.millis() == 0
             || offset.path("ts_usec").asLong(-1) >= taken.millis() * 1000
-            || (isOfTheLog ? taken.isBeforeInBinaryLog(second, position) : second >= taken.millis() / 1000));
+            || (isOfTheLog
+                ? taken.isBeforeInBinaryLog(second, position)
+                : second >= taken.millis() / 1000));
   }
 
   private static List<Connector> writersOf(String topic, List<Connector> all) {

@@ -76,7 +76,8 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
     return last.place().sourceMillis() != 0
         && (last.place().latestMillis() < change.sourceMillis()
             || (isInBinaryLog
-                && taken().isBeforeInBinaryLog(change.sourceMillis() / 1000, change.sourcePosition())));
+                && taken()
+                    .isBeforeInBinaryLog(change.sourceMillis() / 1000, change.sourcePosition())));
   }
 
   boolean mayHaveLostRowsIn(Gap gap) {

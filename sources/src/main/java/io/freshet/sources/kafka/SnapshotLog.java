@@ -152,7 +152,11 @@ final class SnapshotLog {
 
   private static Snapshot.Marker markerOf(ReadEvent row, long sentAt) {
     return new Snapshot.Marker(
-        row.inStream(), sentAt, System.currentTimeMillis(), row.is(Trait.ON_DEMAND), row.log() == null ? 0 : row.log().position());
+        row.inStream(),
+        sentAt,
+        System.currentTimeMillis(),
+        row.is(Trait.ON_DEMAND),
+        row.log() == null ? 0 : row.log().position());
   }
 
   /** Whether each topic has shown a snapshot, and the last row of each table's first. */

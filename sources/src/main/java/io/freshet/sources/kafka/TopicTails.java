@@ -28,7 +28,8 @@ final class TopicTails implements AutoCloseable {
    * @param connector Debezium's name for the one that sent the event
    * @param mark its place in a snapshot, in Debezium's words
    */
-  private record Tail(TopicPartition partition, String connector, String mark, Snapshot.Taken taken) {
+  private record Tail(
+      TopicPartition partition, String connector, String mark, Snapshot.Taken taken) {
     /** A snapshot's very first row may be its table's last. */
     boolean promisesMoreOfItsTable() {
       return mark.equals("true") || mark.equals("first_in_data_collection");
@@ -138,7 +139,8 @@ final class TopicTails implements AutoCloseable {
               new TopicPartition(event.topic(), event.partition()),
               Columns.text(origin.path("name")),
               Columns.text(origin.path("snapshot")),
-              new Snapshot.Taken(LogPosition.count(origin, "ts_ms"), inLog.showsStream() ? 0 : inLog.position())));
+              new Snapshot.Taken(
+                  LogPosition.count(origin, "ts_ms"), inLog.showsStream() ? 0 : inLog.position())));
     } catch (InvalidInputException | JacksonException e) {
       // It says nothing, and its own source keeps it as a dead letter.
     }
