@@ -50,7 +50,19 @@ Three nodes with TLS on two cores each, 2 million items in three shards, one run
 
 A resting replica received 1.7 to 1.9 KB an item, of which about 1.2 stay. The end took 22 s here: 10 s of waiting, and up to 11 s of opening.
 
+On real machines of two cores and 8 GiB, with 7.1 million items. Each figure is one run, on machines whose speeds differ by a third. **The aim of 20,000 is still missed.**
+
+| Items a second | Three shards | One shard |
+|---|---|---|
+| Every copy indexes ([earlier runs](dense-runs.md)) | 9,900 to 10,300 | 10,000 |
+| `7eb1c2f1`: built once | 11,192, with one machine building two shards | 12,813 |
+| `45209770`: builders spread evenly, and no counts of words | 14,486 | 11,718, with the leader as the builder |
+
+The header and the leader's larger weight came later. Here the header left a builder a tenth of the HTTP work, in place of a third.
+With three shards, all three machines are full, and most of that is reading, logging and applying rows. With one shard the builder is full, and the others are not.
+
 ## Tests
 
 `BuildOnceTest` runs a simulated load while the builder crashes, freezes or is wiped, the leader crashes, all crash, or a live write comes. Its indexes send all their entries in each round.
 `IndexRecoveryTest` holds the real files' rounds, with a round that breaks off, a receiver that opens in between, and a sender that restarts.
+Once, a real builder was killed in a load of 600,000 items. The other copies had caught up after 13 and 16 s, on a starved machine, and an audit afterwards found every replica equal to staging.

@@ -28,6 +28,7 @@ I also thought of letting a table of statistics last for a quarter of a load. It
 
 ## Left
 
-- The compiler still works for half a minute of CPU after a load. Made-up searches pass neither HTTP nor other nodes, and a node whose only replica [rests](building-once.md) makes none.
+- The compiler still works for half a minute of CPU after a load. Made-up searches pass neither HTTP nor other nodes, and a node whose only replica [rests](building-once.md) makes none meanwhile.
+  A real column of one shard refused 80,000 searches in its first 30 s, and met its targets from the 45th second on. So such a node now practises in bursts once it has opened, until real searches come. That was not timed.
 - The writer still finds each new filter's items, and moves each merged doc, in one piece.
 - Each copy makes the merges that follow a load for itself.

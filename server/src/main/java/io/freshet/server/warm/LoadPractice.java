@@ -26,6 +26,16 @@ final class LoadPractice {
   private static final int SEARCHES_A_SAMPLE = 500;
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(15);
 
+  private static final Duration BETWEEN_GLANCES = Duration.ofMillis(500);
+  private static final int BURSTS = 15;
+  private static final Duration BURST = Duration.ofSeconds(3);
+
+  /** Just too few to count as many searches. */
+  private static final Duration BETWEEN_HURRIED_SEARCHES = Duration.ofMillis(3);
+
+  /** Long enough for the node to tell whether it has other searches. */
+  private static final Duration BETWEEN_BURSTS = Duration.ofMillis(1100);
+
   private static final double IDLE_CORES = 0.4;
 
   private final Backend backend;
@@ -54,9 +64,41 @@ final class LoadPractice {
         search(Sample.of(backend, shard.get()));
         searches += SEARCHES_A_SAMPLE;
       } else {
-        Thread.sleep(BETWEEN_LOOKS);
+        awaitNextLook(load);
       }
       isIdle = Warming.cpuNanos() - cpuBefore < IDLE_CORES * (System.nanoTime() - began);
+    }
+  }
+
+  private void awaitNextLook(LoadWatch load) throws InterruptedException {
+    for (long left = BETWEEN_LOOKS.dividedBy(BETWEEN_GLANCES); left > 0; left--) {
+      if (load.hasReopened(!loading.get().behind().isEmpty())) {
+        hurry();
+      }
+      Thread.sleep(BETWEEN_GLANCES);
+    }
+  }
+
+  /**
+   * A replica that rested during a load has never ranked, and real searches may come at any time.
+   */
+  private void hurry() throws InterruptedException {
+    Optional<Integer> shard = ownShard();
+    if (shard.isEmpty()) {
+      return;
+    }
+    SampleSearches searches =
+        new SampleSearches(Sample.of(backend, shard.get()), new SplittableRandom());
+    for (int burst = 0;
+        burst < BURSTS && mayPractise() && loading.get().behind().isEmpty();
+        burst++) {
+      for (long end = System.nanoTime() + BURST.toNanos(); System.nanoTime() - end < 0; ) {
+        backend
+            .attempt(backend.queries().searchOwnShards(searches.nextCheap(/* maySort= */ true)))
+            .join();
+        Thread.sleep(BETWEEN_HURRIED_SEARCHES);
+      }
+      Thread.sleep(BETWEEN_BURSTS);
     }
   }
 
@@ -64,7 +106,11 @@ final class LoadPractice {
     SampleSearches searches = new SampleSearches(sample, new SplittableRandom());
     for (int i = 0; i < SEARCHES_A_SAMPLE && mayPractise(); i++) {
       backend
-          .attempt(backend.queries().searchOwnShards(searches.nextCheap(), loading.get().behind()))
+          .attempt(
+              backend
+                  .queries()
+                  .searchOwnShards(
+                      searches.nextCheap(/* maySort= */ false), loading.get().behind()))
           .join();
       Thread.sleep(BETWEEN_SEARCHES);
     }

@@ -96,10 +96,12 @@ final class SampleSearches {
    * The same without what costs a step for each match or each item of a large index. All ranges of
    * a field are alike, since the index keeps the items of every range that comes again.
    */
-  JsonNode nextCheap() {
+  JsonNode nextCheap(boolean maySort) {
     ObjectNode search =
-        ((ObjectNode) next())
-            .without(List.of("count", "facets", "sort", "match", "prefix", "typos"));
+        ((ObjectNode) next()).without(List.of("count", "facets", "match", "prefix", "typos"));
+    if (!maySort) {
+      search.remove("sort");
+    }
     for (JsonNode condition : search.path("filter")) {
       if (condition instanceof ObjectNode range) {
         range.put("lte", Integer.MAX_VALUE);
