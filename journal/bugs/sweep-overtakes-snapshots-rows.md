@@ -24,7 +24,7 @@ After ten seconds of it the source asks its operator, and a later change in each
 
 ## The test
 
-In `KafkaReloadTest`, `rowOfAStalledPartitionIsNeverWithdrawn` and `sweepThatCanAskConnectWaitsForItsOffsetOrALaterChange` failed without the fix.
+In `KafkaReloadTest`, `rowOfAStalledPartitionIsNeverWithdrawn` outwaits the silence, and `sweepThatCanAskConnectWaitsForItsOffsetOrALaterChange` failed without the fix.
 `RealDebeziumTest` reads the offsets of real connectors. No test covers the outage.
 
 ## The cost
