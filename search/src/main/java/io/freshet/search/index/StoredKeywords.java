@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import java.util.Optional;
 import com.google.common.collect.AbstractIterator;
 import io.freshet.model.Fields;
 import io.freshet.model.config.FieldRef;
@@ -70,6 +71,13 @@ public final class StoredKeywords {
       }
     }
     return bytes;
+  }
+
+  /** The largest stored segment of its rare values. */
+  public Optional<SegmentView> largestSegment() {
+    return keywords.rare().stream()
+        .filter(segment -> segment.dictionary().identity() != null)
+        .max(Comparator.comparingInt(SegmentView::maxDoc));
   }
 
   /** As {@link KeywordReader#lead}. */

@@ -1,5 +1,7 @@
 package io.freshet.search.query;
 
+import tools.jackson.databind.node.ObjectNode;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -146,6 +148,54 @@ class LargeSegmentsTest {
     checkWhileItemsChange(requests.stream());
   }
 
+  /** Under a filter that leaves few windows, only their completions are listed. */
+  @Test
+  void aPrefixGivesTheBestHitsOfEachCategory() {
+    checkWhileItemsChange(
+        IntStream.range(0, 2 * CATEGORIES)
+            .mapToObj(number ->
+                TestCluster.json(
+                    "{'q':'wb','prefix':true,'limit':6,'count':true,'fields':[],'filter':{'catalog.category':'c%d'}%s}"
+                        .formatted(number / 2, number % 2 == 0 ? "" : ",'search_in':{'catalog.body':1}"))));
+  }
+
+  /** Later pages go by the scores that earlier ones have worked out. */
+  @Test
+  void pagesListEveryMatchOnceAndInOrder() {
+    for (String keys : List.of("'q':'wca'", "'q':'wea wfa','match':'best','boost':{'counts.quality':{'weight':1,'max':1}}")) {
+      ObjectNode request = (ObjectNode) TestCluster.json("{'limit':1000,'fields':[]," + keys + "}");
+      List<JsonNode> hits = new ArrayList<>();
+      JsonNode reply = cluster.search(cluster.gateway(), request);
+      BruteForce meaning = new BruteForce(request).by(cluster.tableOf(reply));
+      reply.get("hits").forEach(hits::add);
+      while (reply.has("next")) {
+        reply = cluster.search(cluster.gateway(), request.deepCopy().set("after", reply.get("next")));
+        reply.get("hits").forEach(hits::add);
+      }
+      List<ItemId> ids = hits.stream().map(hit -> ItemId.of(hit.get("id").asString())).toList();
+      assertThat(Set.copyOf(ids).size())
+          .isEqualTo(ids.size())
+          .isEqualTo((int) cluster.records.values().stream().filter(meaning::matches).count());
+      List<Double> scores = hits.stream().map(hit -> hit.get("score").asDouble()).toList();
+      assertThat(Comparators.isInOrder(scores, Comparator.reverseOrder())).isTrue();
+      for (int place = 0; place < ids.size(); place += 20) {
+        assertThat(scores.get(place))
+            .isCloseTo(meaning.score(cluster.records.get(ids.get(place))), withinPercentage(1e-4));
+      }
+    }
+  }
+
+  @Test
+  void aSortByAKeywordFindsItsFirstHitsAtEitherEnd() {
+    for (String keys : List.of("'q':'waa'", "'q':'wca'", "'filter':{'not':{'tags.tags':{'gte':'u9'}}}")) {
+      checkWhileItemsChange(
+          Stream.of("asc", "desc")
+              .map(order ->
+                  TestCluster.json(
+                      "{'sort':['tags.tags:%s'],'limit':6,'count':true,'fields':[],%s}".formatted(order, keys))));
+    }
+  }
+
   private static JsonNode steeplyBoosted(int number) {
     return TestCluster.json(
         """
@@ -178,7 +228,7 @@ class LargeSegmentsTest {
             request,
             reply,
             matches,
-            scores.computeIfAbsent(cluster.tableOf(reply), _ -> new IdentityHashMap<>()));
+            request.has("sort") ? Map.of() : scores.computeIfAbsent(cluster.tableOf(reply), _ -> new IdentityHashMap<>()));
 
         // The hits fall or go, and others rise.
         List<ItemRecord> changes =
@@ -211,6 +261,7 @@ class LargeSegmentsTest {
       cluster.commit(
           Stream.generate(() -> retagged("i" + RANDOM.nextInt(ITEMS))).limit(changes).toList());
       checkFacet("{}");
+      cluster.tidy();
     }
   }
 

@@ -66,6 +66,7 @@ final class QueryKinds {
         "sorted-by-keyword", () -> with("{'sort':['catalog.creator_id']}").put("q", words(1)));
     kinds.put("phrase", () -> boosted('"' + words(2) + '"'));
     kinds.put("prefix-of-one", () -> boosted(words(1).substring(0, 1)).put("prefix", true));
+    kinds.put("prefix-unfiltered", () -> with("{'prefix':true}").put("q", words(1).substring(0, 1)));
     kinds.put(
         "word-and-prefix",
         () -> boosted(words(1) + " " + longWord().substring(0, 3)).put("prefix", true));

@@ -22,51 +22,46 @@ public final class BestOfTerms extends WeightedDocs {
   /** Of its own docs only, in order, and one spare. All letters' completions must fit the cache. */
   private final byte[] codes;
 
-  // For each 64 docs: how many of its own come before them, and their highest code.
+  // For each 64 docs from its first on: how many of its own come before them, and their highest code.
+  private final int firstBlock;
   private final int[] ranks;
   private final byte[] highest;
 
+  private final long size;
   private final int ceiling;
   private final List<Tier> tiers;
 
   /**
-   * @param byDoc 0 for a doc that it lacks; it is spoilt
+   * @param entries one for each doc, in order
+   * @param covered they are all that so many of the segment's docs have
    */
-  private BestOfTerms(byte[] byDoc, int ceiling) {
+  private BestOfTerms(int[] entries, int maxDoc, int covered, int ceiling) {
     this.ceiling = ceiling;
-    highest = new byte[byDoc.length / Long.SIZE];
+    size = (long) entries.length * maxDoc / covered;
+    firstBlock = blockOf(entries[0]);
+    highest = new byte[blockOf(entries[entries.length - 1]) + 1 - firstBlock];
     ranks = new int[highest.length];
+    codes = new byte[entries.length + 1];
     DocBits.Builder bits = new DocBits.Builder();
-    int count = 0;
-    for (int base = 0; base < byDoc.length; base += Long.SIZE) {
-      ranks[base / Long.SIZE] = count;
+    for (int next = 0; next < entries.length; ) {
+      int block = blockOf(entries[next]);
+      ranks[block - firstBlock] = next;
       long word = 0;
       int most = 0;
-      for (int i = 0; i < Long.SIZE; i++) {
-        int code = byDoc[base + i] & CODE_MASK;
-        int isThere = -code >>> (Integer.SIZE - 1);
-        byDoc[count] = (byte) code;
-        count += isThere;
-        word |= (long) isThere << i;
-        most = Math.max(most, code);
+      for (; next < entries.length && blockOf(entries[next]) == block; next++) {
+        codes[next] = (byte) entries[next];
+        word |= 1L << (entries[next] >>> CODE_BITS);
+        most = Math.max(most, entries[next] & CODE_MASK);
       }
-      bits.setWord(base, word);
-      highest[base / Long.SIZE] = (byte) most;
+      bits.setWord(block * Long.SIZE, word);
+      highest[block - firstBlock] = (byte) most;
     }
-    codes = Arrays.copyOf(byDoc, count + 1);
     docs = bits.freeze();
-    tiers = count < Tier.LEAST_POSTINGS ? List.of() : Tier.of(entries(), byDoc.length, ceiling);
+    tiers = entries.length < Tier.LEAST_POSTINGS ? List.of() : Tier.of(entries, covered, ceiling);
   }
 
-  private int[] entries() {
-    int[] entries = new int[(int) docs.size()];
-    for (int base = 0, next = 0; next < entries.length; base += Long.SIZE) {
-      for (long word = docs.word(base); word != 0; word &= word - 1, next++) {
-        entries[next] =
-            (base + Long.numberOfTrailingZeros(word)) << CODE_BITS | (codes[next] & CODE_MASK);
-      }
-    }
-    return entries;
+  private static int blockOf(int entry) {
+    return (entry >>> CODE_BITS) / Long.SIZE;
   }
 
   @Override
@@ -77,37 +72,60 @@ public final class BestOfTerms extends WeightedDocs {
   /** Takes terms one at a time, so that they need not fit the heap together. */
   public static final class Builder {
     private final int maxDoc;
+    private final int covered;
     private final List<Postings> few = new ArrayList<>();
     private long postings;
     private int ceiling;
 
-    /** By doc, once the terms have too many postings for a list. */
+    // By doc, once the terms have too many postings for a list.
     private byte[] codes = {};
+    private long[] bits = {};
 
-    public Builder(int maxDoc) {
+    /**
+     * @param covered the terms are cut down to so many of the segment's docs
+     */
+    public Builder(int maxDoc, int covered) {
       this.maxDoc = maxDoc;
+      this.covered = covered;
     }
 
     public void add(Postings term) {
       ceiling = Math.max(ceiling, term.ceiling());
       postings += term.size();
       few.add(term);
-      if (postings > term.size() && postings > maxDoc / DOCS_PER_LISTED_POSTING) {
-        codes = codes.length == 0 ? codesFor(maxDoc) : codes;
-        few.forEach(waiting -> waiting.forEachEntry(this::raise));
+      if (postings > term.size() && postings > covered / DOCS_PER_LISTED_POSTING) {
+        if (codes.length == 0) {
+          codes = new byte[maxDoc];
+          bits = new long[Math.ceilDiv(maxDoc, Long.SIZE)];
+        }
+        few.forEach(waiting -> waiting.inBatches(this::raise));
         few.clear();
       }
     }
 
-    private void raise(int entry) {
-      int doc = entry >>> CODE_BITS;
-      codes[doc] = (byte) Math.max(codes[doc] & CODE_MASK, entry & CODE_MASK);
+    private void raise(int[] entries, int count) {
+      for (int i = 0; i < count; i++) {
+        int doc = entries[i] >>> CODE_BITS;
+        codes[doc] = (byte) Math.max(codes[doc] & CODE_MASK, entries[i] & CODE_MASK);
+        bits[doc >>> 6] |= 1L << doc;
+      }
+    }
+
+    private int[] entries() {
+      int[] entries = new int[Arrays.stream(bits).mapToInt(Long::bitCount).sum()];
+      for (int block = 0, next = 0; block < bits.length; block++) {
+        for (long word = bits[block]; word != 0; word &= word - 1) {
+          int doc = block * Long.SIZE + Long.numberOfTrailingZeros(word);
+          entries[next++] = doc << CODE_BITS | (codes[doc] & CODE_MASK);
+        }
+      }
+      return entries;
     }
 
     /** Null if no term was added. */
     public @Nullable WeightedDocs build() {
       return switch (few.size()) {
-        case 0 -> postings == 0 ? null : new BestOfTerms(codes, ceiling);
+        case 0 -> postings == 0 ? null : new BestOfTerms(entries(), maxDoc, covered, ceiling);
         case 1 -> few.getFirst();
         default -> listOf(few, ceiling);
       };
@@ -122,15 +140,7 @@ public final class BestOfTerms extends WeightedDocs {
     if (entries.length <= maxDoc / DOCS_PER_LISTED_POSTING) {
       return new HeapPostings(entries, entries.length, ceiling);
     }
-    byte[] codes = codesFor(maxDoc);
-    for (int entry : entries) {
-      codes[entry >>> CODE_BITS] = (byte) entry;
-    }
-    return new BestOfTerms(codes, ceiling);
-  }
-
-  private static byte[] codesFor(int maxDoc) {
-    return new byte[Math.ceilDiv(maxDoc, Long.SIZE) * Long.SIZE];
+    return new BestOfTerms(entries, maxDoc, maxDoc, ceiling);
   }
 
   private static WeightedDocs listOf(List<Postings> terms, int ceiling) {
@@ -156,9 +166,10 @@ public final class BestOfTerms extends WeightedDocs {
         : Integer.BYTES * merged.walkCost();
   }
 
+  /** As if it covered the whole segment, so that its density is right where it is asked. */
   @Override
   public long size() {
-    return docs.size();
+    return size;
   }
 
   @Override
@@ -186,15 +197,16 @@ public final class BestOfTerms extends WeightedDocs {
     for (int i = 0; i < count; i++) {
       int doc = batch[i];
       long word = docs.word(doc);
-      int rank = ranks[doc / Long.SIZE] + Long.bitCount(word & ((1L << doc) - 1));
+      int block = Math.clamp(doc / Long.SIZE - firstBlock, 0, ranks.length - 1);
+      int rank = ranks[block] + Long.bitCount(word & ((1L << doc) - 1));
       into[i] = codes[rank] & CODE_MASK & -((int) (word >>> doc) & 1);
     }
   }
 
   @Override
   public void addBlockBounds(int base, float scale, float[] bounds) {
-    int first = base / Long.SIZE;
-    for (int i = 0; i < Math.min(WINDOW_LONGS, highest.length - first); i++) {
+    int first = base / Long.SIZE - firstBlock;
+    for (int i = Math.max(0, -first); i < Math.min(WINDOW_LONGS, highest.length - first); i++) {
       bounds[i] += scale * (highest[first + i] & CODE_MASK);
     }
   }

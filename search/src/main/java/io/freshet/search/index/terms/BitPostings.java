@@ -83,6 +83,11 @@ final class BitPostings extends Postings {
   }
 
   @Override
+  public int seek(int doc) {
+    return doc >= maxDoc ? count : rank(doc, word(doc));
+  }
+
+  @Override
   public boolean contains(int doc) {
     return (word(doc) >>> doc & 1) != 0;
   }

@@ -14,7 +14,6 @@ public final class FieldNarrower {
   private final Layout layout;
   private final IntPredicate counts;
   private final IntsRefBuilder positions = new IntsRefBuilder();
-  private int index;
 
   /**
    * @param counts takes a field's {@link Layout#key}
@@ -25,17 +24,21 @@ public final class FieldNarrower {
     this.counts = counts;
   }
 
-  /** The docs that have the term in these fields, with the codes that these alone give it. */
-  public Postings narrow(Postings term) {
+  /** As {@link FieldSpans#list}. */
+  public Postings list(Postings term, int[] stretches) {
     IntsRefBuilder kept = new IntsRefBuilder();
-    index = 0;
-    term.forEachDoc(doc -> {
-      term.positionsAt(index++, positions);
-      int code = yardstick.code(layout.at(doc), positions.ints(), positions.length(), counts);
-      if (code > 0) {
-        kept.append(doc << CODE_BITS | code);
-      }
-    });
+    term.inBatches(
+        stretches,
+        (entries, length, first) -> {
+          for (int i = 0; i < length; i++) {
+            int doc = entries[i] >>> CODE_BITS;
+            term.positionsAt(first + i, positions);
+            int code = yardstick.code(layout.at(doc), positions.ints(), positions.length(), counts);
+            if (code > 0) {
+              kept.append(doc << CODE_BITS | code);
+            }
+          }
+        });
     return Postings.listOf(kept);
   }
 }

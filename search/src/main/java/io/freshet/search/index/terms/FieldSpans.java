@@ -49,40 +49,47 @@ public final class FieldSpans {
 
   /** The docs that have the term in these fields, with the codes that these alone give it. */
   public WeightedDocs narrow(Postings term, Runnable checkTime) {
-    IntsRefBuilder kept = entries(term, checkTime);
+    IntsRefBuilder kept = entries(term, new int[] {0, maxDoc}, checkTime);
     return BestOfTerms.ofEntries(Arrays.copyOf(kept.ints(), kept.length()), maxDoc);
   }
 
-  /** The same as a plain list, which is quicker to make and slower to search. */
-  public Postings list(Postings term) {
-    return Postings.listOf(entries(term, () -> {}));
+  /**
+   * The same as a plain list, which is quicker to make and slower to search.
+   *
+   * @param stretches as for {@link Postings#within}
+   */
+  public Postings list(Postings term, int[] stretches) {
+    return Postings.listOf(entries(term, stretches, () -> {}));
   }
 
-  private IntsRefBuilder entries(Postings term, Runnable checkTime) {
-    StoredLists lists = term.gaps instanceof StoredLists stored ? stored : null;
-    IntsRefBuilder gaps = new IntsRefBuilder();
+  private IntsRefBuilder entries(Postings term, int[] stretches, Runnable checkTime) {
     IntsRefBuilder kept = new IntsRefBuilder();
-    int[] entries = new int[Math.min(term.count, STEPS_BETWEEN_CHECKS)];
-    long offset = lists == null ? 0 : lists.offsetOf(0);
-    for (int first = 0, doc = -1; first < term.count; ) {
-      checkTime.run();
-      int read = term.read(first, doc, entries);
-      touch(entries, read);
-      for (int i = 0; i < read; i++) {
-        doc = entries[i] >>> CODE_BITS;
-        if (lists == null) {
-          term.gaps.read(first + i, gaps);
-        } else {
-          offset = lists.readAt(offset, gaps);
-        }
-        double weight = weight(doc, gaps);
-        if (weight > 0) {
-          kept.append(doc << CODE_BITS | yardstick.code(weight));
-        }
-      }
-      first += read;
-    }
+    term.inBatches(
+        stretches,
+        (entries, length, first) -> {
+          checkTime.run();
+          touch(entries, length);
+          keep(term.gaps, entries, length, first, kept);
+        });
     return kept;
+  }
+
+  private void keep(NumberLists all, int[] entries, int length, int first, IntsRefBuilder kept) {
+    StoredLists lists = all instanceof StoredLists stored ? stored : null;
+    IntsRefBuilder gaps = new IntsRefBuilder();
+    long offset = lists == null ? 0 : lists.offsetOf(first);
+    for (int i = 0; i < length; i++) {
+      int doc = entries[i] >>> CODE_BITS;
+      if (lists == null) {
+        all.read(first + i, gaps);
+      } else {
+        offset = lists.readAt(offset, gaps);
+      }
+      double weight = weight(doc, gaps);
+      if (weight > 0) {
+        kept.append(doc << CODE_BITS | yardstick.code(weight));
+      }
+    }
   }
 
   /** A loop of its own, so that its cache misses overlap. */

@@ -14,10 +14,7 @@ public abstract sealed class ListPostings extends Postings permits HeapPostings,
     super(count, ceiling, gaps);
   }
 
-  /** The index of its first doc that is not below this one, or its size. */
-  public abstract int seek(int doc);
-
-  /** The same for the end of a stretch, just after a seek to its start. */
+  /** As {@link #seek}, for the end of a stretch, just after a seek to its start. */
   public abstract int seekOnward(int doc);
 
   /** Copies the entries in [first, end). It is quickest just after a seek to the first. */

@@ -46,10 +46,13 @@ public abstract class Postings extends WeightedDocs implements Places {
   /** How many of its docs are lower than this one, or -1 if it lacks the doc. */
   abstract int indexOf(int doc);
 
+  /** The index of its first doc that is not below this one, or its size. */
+  public abstract int seek(int doc);
+
   /**
    * Reads entries from an index on, and returns how many.
    *
-   * @param previousDoc that of the entry before, or -1
+   * @param previousDoc from that of the entry before, or -1, to just below the first one's
    */
   abstract int read(int first, int previousDoc, int[] entries);
 
@@ -96,6 +99,23 @@ public abstract class Postings extends WeightedDocs implements Places {
     return listOf(kept);
   }
 
+  /**
+   * The same for those in some stretches.
+   *
+   * @param stretches each one's first doc and the one after it
+   */
+  public final Postings within(int[] stretches) {
+    IntsRefBuilder kept = new IntsRefBuilder();
+    inBatches(
+        stretches,
+        (entries, length, _) -> {
+          kept.grow(kept.length() + length);
+          System.arraycopy(entries, 0, kept.ints(), kept.length(), length);
+          kept.setLength(kept.length() + length);
+        });
+    return listOf(kept);
+  }
+
   static Postings listOf(IntsRefBuilder entries) {
     int highest = 0;
     for (int i = 0; i < entries.length(); i++) {
@@ -118,10 +138,28 @@ public abstract class Postings extends WeightedDocs implements Places {
 
   /** Gives the entries as the first so many of an array, which it uses again. */
   final void inBatches(ObjIntConsumer<int[]> each) {
-    int[] entries = new int[Math.min(count, 256)];
-    for (int first = 0, previous = -1; first < count; ) {
-      int read = read(first, previous, entries);
-      each.accept(entries, read);
+    readBatches(0, count, -1, (entries, length, _) -> each.accept(entries, length));
+  }
+
+  interface Batches {
+    /**
+     * @param first the index of the first entry
+     */
+    void accept(int[] entries, int length, int first);
+  }
+
+  final void inBatches(int[] stretches, Batches each) {
+    for (int i = 0; i < stretches.length; i += 2) {
+      int end = seek(stretches[i + 1]);
+      readBatches(stretches[i] == 0 ? 0 : seek(stretches[i]), end, stretches[i] - 1, each);
+    }
+  }
+
+  private void readBatches(int from, int end, int docBefore, Batches each) {
+    int[] entries = new int[Math.min(end - from, 512)];
+    for (int first = from, previous = docBefore; first < end; ) {
+      int read = Math.min(read(first, previous, entries), end - first);
+      each.accept(entries, read, first);
       first += read;
       previous = entries[read - 1] >>> CODE_BITS;
     }

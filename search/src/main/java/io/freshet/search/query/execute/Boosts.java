@@ -154,9 +154,9 @@ final class Boosts {
     }
   }
 
-  /** As {@link #read}, for docs of a segment, whose ordinals it also gives. */
+  /** As {@link #read}, for docs of a segment, with room for their ordinals. */
   void read(Segment segment, int[] docs, int count, int[] ordinals, float[] products) {
-    segment.ordinals(docs, count, ordinals);
+    segment.ordinals(docs, boosts.isEmpty() ? 0 : count, ordinals);
     readSums(segment.view(), ordinals, count, products);
     applyFactors(segment, docs, count, products);
   }

@@ -29,7 +29,8 @@ final class Conditions {
     this.shards = shards;
     this.words = words;
     filters = new FilterConditions(shards.deadline());
-    restrictions.add(filters.of(search.getFilter()));
+    words.scope = filters.of(search.getFilter());
+    restrictions.add(words.scope);
     if (search.getWords().getUnwantedCount() > 0) {
       restrictions.add(segment -> DocSets.not(words.in(segment).unwanted()));
       restrictions.add(filters.knownText(search.getWords()));

@@ -54,8 +54,12 @@ final class Contenders {
     return top.worstScore() * SLACK;
   }
 
+  boolean wasOnAnEarlierPage(float score) {
+    return score > top.bestScore();
+  }
+
   void add(ScoreCollector from, int doc, float boost, float bound) {
-    if (bound > top.bestScore()) {
+    if (wasOnAnEarlierPage(bound)) {
       // No bar can rule it out, and docs are quickest to score in the order that they come in.
       next.add(new Contender(from, doc, boost, bound));
       if (next.size() == MOST_TOUCHED) {
@@ -120,7 +124,7 @@ final class Contenders {
     for (int i = 0; i < next.size(); i++) {
       Contender one = next.get(i);
       float score = one.from.score(one.doc, one.boost);
-      if (score >= Math.max(0, top.worstScore()) && !(score > top.bestScore())) {
+      if (score >= Math.max(0, top.worstScore()) && !wasOnAnEarlierPage(score)) {
         scores[count] = score;
         next.set(count++, one);
       }

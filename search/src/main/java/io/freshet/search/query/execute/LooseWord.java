@@ -29,7 +29,13 @@ final class LooseWord {
 
   private record Question(BytesRef word, boolean prefix, int typos) {}
 
-  private record InFields(Question question, ImmutableIntArray fields) {}
+  /** Where a filter leaves more of a segment, the completions are listed for every filter. */
+  private static final double MOST_SHARE_LISTED_ALONE = 0.4;
+
+  /**
+   * @param stretches null for the whole segment
+   */
+  private record InFields(Question question, ImmutableIntArray fields, @Nullable ImmutableIntArray stretches) {}
 
   private final Question question;
 
@@ -54,20 +60,43 @@ final class LooseWord {
     return completes(bytes) || (near != null && near.accepts(bytes));
   }
 
+  /** It may leave out docs that the search's filter rules out. */
   Spellings in(Occurrences.Reader reader) {
     WordQuery query = reader.query;
+    InFields whole = new InFields(question, query.fields.searched(), null);
+    int[] stretches =
+        question.prefix && !query.cache.knows(reader.segment, whole) ? fewStretches(reader) : null;
     return query.cache.answer(
         reader.segment,
-        new InFields(question, query.fields.searched()),
-        () -> find(reader),
+        stretches == null
+            ? whole
+            : new InFields(question, whole.fields, ImmutableIntArray.copyOf(stretches)),
+        () -> find(reader, stretches),
         Spellings::bytes);
   }
 
-  private Spellings find(Occurrences.Reader reader) {
+  private static int @Nullable [] fewStretches(Occurrences.Reader reader) {
+    Segment segment = reader.segment;
+    int[] stretches =
+        new Intersection(segment, reader.query.scope.in(segment)).stretchesWithMoreThan(0);
+    return docsIn(stretches) <= MOST_SHARE_LISTED_ALONE * segment.maxDoc() ? stretches : null;
+  }
+
+  private static int docsIn(int[] stretches) {
+    int docs = 0;
+    for (int i = 0; i < stretches.length; i += 2) {
+      docs += stretches[i + 1] - stretches[i];
+    }
+    return docs;
+  }
+
+  private Spellings find(Occurrences.Reader reader, int @Nullable [] stretches) {
     WordQuery query = reader.query;
     Segment segment = reader.segment;
-    UnaryOperator<Postings> narrower = reader.narrower();
-    Spellings.Builder found = new Spellings.Builder(segment.maxDoc(), query.memory);
+    UnaryOperator<Postings> narrower = reader.narrower(stretches);
+    int covered = stretches == null ? segment.maxDoc() : docsIn(stretches);
+    Spellings.Builder found =
+        new Spellings.Builder(segment.maxDoc(), covered, query.memory);
     forEach(
         segment,
         query,

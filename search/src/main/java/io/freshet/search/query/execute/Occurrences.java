@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.ImmutableIntArray;
@@ -85,14 +86,21 @@ abstract class Occurrences {
       }
     }
 
-    /** For many terms, whose docs in the searched fields are needed only for a moment. */
-    UnaryOperator<Postings> narrower() {
+    /**
+     * For many terms, whose docs in the searched fields are needed only for a moment.
+     *
+     * @param stretches as for {@link Postings#within}; null for the whole segment
+     */
+    UnaryOperator<Postings> narrower(int @Nullable [] stretches) {
       if (searchesEveryField) {
-        return term -> term;
+        return term -> stretches == null ? term : term.within(stretches);
       }
-      return mayUseSpans()
-          ? spans(query.fields.searched())::list
-          : new FieldNarrower(segment.contents().dictionary(), query.fields::isSearched)::narrow;
+      int[] wanted = stretches == null ? new int[] {0, segment.maxDoc()} : stretches;
+      BiFunction<Postings, int[], Postings> inFields =
+          mayUseSpans()
+              ? spans(query.fields.searched())::list
+              : new FieldNarrower(segment.contents().dictionary(), query.fields::isSearched)::list;
+      return term -> inFields.apply(term, wanted);
     }
 
     private boolean mayUseSpans() {

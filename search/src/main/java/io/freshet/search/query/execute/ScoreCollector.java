@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import org.jspecify.annotations.Nullable;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.ListPostings;
@@ -26,6 +27,9 @@ final class ScoreCollector implements MatchCollector {
   private final boolean takesWholeFields;
   private final float head;
 
+  /** Only of docs without a whole field. */
+  private final @Nullable KnownScores known;
+
   ScoreCollector(
       Segment segment,
       SegmentWords words,
@@ -42,6 +46,7 @@ final class ScoreCollector implements MatchCollector {
     this.bounds = bounds;
     this.takesWholeFields = takesWholeFields;
     this.head = takesWholeFields ? words.highestWholeFieldScore() : 0;
+    known = takesWholeFields ? null : words.knownScores();
     required = words.meetingAtMost(bounds.met.most());
   }
 
@@ -93,8 +98,9 @@ final class ScoreCollector implements MatchCollector {
     boosts.read(segment, docs, count, batch.ordinals(), factors);
     float bar = contenders.bar();
     for (int i = 0; i < count; i++) {
-      float bound = batch.bounds()[i] * factors[i];
-      if (bound >= bar && required.contains(docs[i])) {
+      float exact = known == null ? 0 : known.get(docs[i]);
+      float bound = (exact > 0 ? exact : batch.bounds()[i]) * factors[i];
+      if (bound >= bar && !(exact > 0 && contenders.wasOnAnEarlierPage(bound)) && required.contains(docs[i])) {
         contenders.add(this, docs[i], factors[i], bound);
       }
     }
@@ -102,12 +108,22 @@ final class ScoreCollector implements MatchCollector {
   }
 
   long touch(int doc, int reads) {
-    return words.touch(doc, reads);
+    return known != null && known.get(doc) > 0 ? 0 : words.touch(doc, reads);
   }
 
   /** Below any score if the doc is another collector's. */
   float score(int doc, float boost) {
+    if (known != null && known.get(doc) > 0) {
+      return known.get(doc) * boost;
+    }
     double whole = words.wholeFieldScore(doc);
-    return whole > 0 == takesWholeFields ? (float) words.score(doc, whole) * boost : -1;
+    if (whole > 0 != takesWholeFields) {
+      return -1;
+    }
+    float score = (float) words.score(doc, whole);
+    if (known != null) {
+      known.put(doc, score);
+    }
+    return score * boost;
   }
 }

@@ -101,6 +101,14 @@ final class SegmentWords {
     return scorer().score(doc, wholeField);
   }
 
+  /** Null if none are kept. */
+  @Nullable KnownScores knownScores() {
+    Object identity = reader.segment.contents().dictionary().identity();
+    return query.scoring == null || identity == null
+        ? null
+        : new KnownScores(query.cache, identity, reader.segment.maxDoc(), query.scoring);
+  }
+
   void explain(int doc, Explanation.Builder into) {
     scorer().explain(doc, into);
     int field = wholeField(doc);

@@ -1,5 +1,9 @@
 package io.freshet.search.query.execute;
 
+import static java.util.Objects.requireNonNull;
+import io.freshet.search.index.terms.SegmentView;
+import io.freshet.search.index.StoredKeywords;
+import java.util.Map;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.SearchView;
@@ -38,6 +42,8 @@ final class Shortcuts {
    * @param nextLead no other item has a better lead in {@link TopHits}
    */
   private record Leaders(ItemFilter filter, long nextLead) {}
+
+  private record EdgesOf(Object segment) {}
 
   private final Search search;
   private final ShardSet shards;
@@ -107,21 +113,45 @@ final class Shortcuts {
     return new Leaders(edge.beyond(), TopHits.leadOf(most, 0));
   }
 
+  private @Nullable TopHits rankByKeyword(SortKey by, double matches) throws IOException {
+    long items = shards.views().values().stream().mapToLong(SearchView::size).sum();
+    double share = MARGIN * search.getDepth() / matches;
+    Map.Entry<Double, String> edge = share * items < matches ? keywordEdge(by, share) : null;
+    TopHits top =
+        edge != null && edge.getKey() * items < matches ? rankUpTo(by, edge.getValue()) : null;
+    return top != null && top.last() != null ? top : rankBySample(by, matches, items);
+  }
+
+  private Map.@Nullable Entry<Double, String> keywordEdge(SortKey by, double share) {
+    StoredKeywords field =
+        shards.views().firstEntry().getValue().storedKeywords(Segment.ref(by.getField()));
+    SegmentView largest = field == null ? null : field.largestSegment().orElse(null);
+    if (largest == null) {
+      return null;
+    }
+    return cache
+        .answer(
+            new EdgesOf(requireNonNull(largest.dictionary().identity())),
+            () -> new KeywordEdges(largest, shards.deadline()),
+            KeywordEdges::bytes)
+        .covering(share, by.getDescending());
+  }
+
   /**
    * Ranks a sample first. The last of its hits bounds the range in which the true ones lie, and the
    * sample is so large that both steps cost about the same.
    */
-  private @Nullable TopHits rankByKeyword(SortKey by, double matches) throws IOException {
-    long items = shards.views().values().stream().mapToLong(SearchView::size).sum();
+  private @Nullable TopHits rankBySample(SortKey by, double matches, long items) throws IOException {
     double share = Math.sqrt((double) search.getDepth() * items) / matches;
     if (!(share * LEAST_MATCHES_PER_SAMPLE < 1)) {
       return null;
     }
     TopHits.Candidate last = rankAmong(segment -> sample(segment, share)).last();
     String keyword = last == null ? null : SortCollector.firstKeyword(last.key(), by);
-    if (keyword == null) {
-      return null;
-    }
+    return keyword == null ? null : rankUpTo(by, keyword);
+  }
+
+  private TopHits rankUpTo(SortKey by, String keyword) throws IOException {
     ItemFilter.Bound bound = new ItemFilter.Bound(keyword, /* inclusive= */ true);
     FieldRef field = Segment.ref(by.getField());
     return rankAmong(

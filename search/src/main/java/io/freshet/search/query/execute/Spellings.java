@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * thread. Most are rare, and those are found by their docs, so scoring a doc asks only a few terms.
  */
 final class Spellings {
+  // A term is rare with so few docs, or with only one in so many.
   private static final int MOST_DOCS_OF_A_RARE_TERM = 32;
+  private static final int DOCS_PER_RARE_POSTING = 8192;
+
   private static final long BYTES_PER_TERM = 112;
   private static final long BYTES_RESERVED_AT_ONCE = 64 * BYTES_PER_TERM;
 
@@ -72,11 +75,16 @@ final class Spellings {
     private final LongStream.Builder rareByDoc = LongStream.builder();
     private final BestOfTerms.Builder docs;
     private final SearchMemory.Claim memory;
+    private final int mostRareDocs;
     private long room = BYTES_RESERVED_AT_ONCE;
     private int unlistedCeiling;
 
-    Builder(int maxDoc, SearchMemory.Claim memory) {
-      this.docs = new BestOfTerms.Builder(maxDoc);
+    /**
+     * @param covered so many of the segment's docs are looked at
+     */
+    Builder(int maxDoc, int covered, SearchMemory.Claim memory) {
+      this.docs = new BestOfTerms.Builder(maxDoc, covered);
+      this.mostRareDocs = Math.max(MOST_DOCS_OF_A_RARE_TERM, covered / DOCS_PER_RARE_POSTING);
       this.memory = memory;
     }
 
@@ -88,7 +96,7 @@ final class Spellings {
         return;
       }
       docs.add(searched);
-      boolean isRare = searched.size() <= MOST_DOCS_OF_A_RARE_TERM;
+      boolean isRare = searched.size() <= mostRareDocs;
       if (unlistedCeiling > 0
           || !reserve(BYTES_PER_TERM + (isRare ? Long.BYTES * searched.size() : 0))) {
         unlistedCeiling = Math.max(unlistedCeiling, Math.max(1, searched.ceiling()));

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.docs.DocSets;
 import com.google.common.base.Ascii;
 import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.FieldSpans;
@@ -65,6 +66,8 @@ final class WordQuery {
     }
   }
 
+  private record Scoring(Words words, WordStatistics statistics) {}
+
   final FieldWeights fields;
 
   /** How many of the wanted clauses a match must meet. */
@@ -78,6 +81,9 @@ final class WordQuery {
   /** Whether it only ranks by score, so that bounds rule out most docs before any is tested. */
   final boolean testsFewMatches;
 
+  /** What its {@link KnownScores} depend on; null on a first page, or if they have no room. */
+  final @Nullable Object scoring;
+
   /** For each clause, its forms. */
   final List<List<Form>> wanted = new ArrayList<>();
 
@@ -90,6 +96,9 @@ final class WordQuery {
   final @Nullable Form whole;
 
   final @Nullable WholeFields wholeFields;
+  /** Holds every doc that the search may show or count. */
+  Condition scope = _ -> DocSets.EVERY;
+
   final SegmentCache cache;
   final Deadline deadline;
   final SearchMemory.Claim memory;
@@ -105,11 +114,15 @@ final class WordQuery {
   WordQuery(Search search, ShardSet shards, SegmentCache cache) {
     Words words = search.getWords();
     WordStatistics statistics = search.getStatistics();
+    long docs = 0;
     long spans = 0;
     for (Segment segment : shards.segments()) {
+      docs += segment.maxDoc();
       spans += FieldSpans.bytes(segment.maxDoc(), words.getFieldsCount());
     }
     spansFit = cache.hasRoomFor(spans);
+    scoring =
+        !search.getAfter().getKey().isEmpty() && cache.hasRoomFor(KnownScores.bytes(docs)) ? new Scoring(words, statistics) : null;
     testsFewMatches =
         search.getSortCount() + search.getFacetsCount() == 0
             && !search.getCount()
