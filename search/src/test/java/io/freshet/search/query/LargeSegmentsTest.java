@@ -150,13 +150,13 @@ class LargeSegmentsTest {
 
   /** Under a filter that leaves few windows, only their completions are listed. */
   @Test
-  void aPrefixGivesTheBestHitsOfEachCategory() {
+  void aPrefixFindsItsItemsUnderOneNarrowFilterAfterAnother() {
     checkWhileItemsChange(
-        IntStream.range(0, 2 * CATEGORIES)
+        IntStream.range(0, 20)
             .mapToObj(number ->
                 TestCluster.json(
-                    "{'q':'wb','prefix':true,'limit':6,'count':true,'fields':[],'filter':{'catalog.category':'c%d'}%s}"
-                        .formatted(number / 2, number % 2 == 0 ? "" : ",'search_in':{'catalog.body':1}"))));
+                    "{'q':'wa','prefix':true,'limit':6,'count':true,'fields':[],'filter':{'id':'i%d'}%s}"
+                        .formatted(RANDOM.nextInt(ITEMS), number % 2 == 0 ? "" : ",'search_in':{'catalog.body':1}"))));
   }
 
   /** Later pages go by the scores that earlier ones have worked out. */

@@ -49,11 +49,11 @@ final class QueryKinds {
     kinds.put("suggest", () -> boosted(longWord() + "x " + words(1)).put("suggest", true));
     kinds.put(
         "prefix-with-typos",
-        () -> boosted(longWord().substring(0, 5)).put("prefix", true).put("typos", true));
+        () -> boosted(start(longWord(), 5)).put("prefix", true).put("typos", true));
     kinds.put(
         "prefix-in-title",
         () ->
-            boosted(words(1).substring(0, 1))
+            boosted(start(words(1), 1))
                 .put("prefix", true)
                 .put("search_in", "catalog.title"));
     kinds.put("commonest", () -> boosted(Vocabulary.word(0)));
@@ -65,11 +65,11 @@ final class QueryKinds {
     kinds.put(
         "sorted-by-keyword", () -> with("{'sort':['catalog.creator_id']}").put("q", words(1)));
     kinds.put("phrase", () -> boosted('"' + words(2) + '"'));
-    kinds.put("prefix-of-one", () -> boosted(words(1).substring(0, 1)).put("prefix", true));
-    kinds.put("prefix-unfiltered", () -> with("{'prefix':true}").put("q", words(1).substring(0, 1)));
+    kinds.put("prefix-of-one", () -> boosted(start(words(1), 1)).put("prefix", true));
+    kinds.put("prefix-unfiltered", () -> with("{'prefix':true}").put("q", start(words(1), 1)));
     kinds.put(
         "word-and-prefix",
-        () -> boosted(words(1) + " " + longWord().substring(0, 3)).put("prefix", true));
+        () -> boosted(words(1) + " " + start(longWord(), 3)).put("prefix", true));
     kinds.put("typos", () -> boosted(longWord() + "x " + words(1)).put("typos", true));
     kinds.put(
         "highlight",
@@ -167,9 +167,13 @@ final class QueryKinds {
 
   private String longWord() {
     return Stream.generate(() -> words(1))
-        .filter(word -> word.length() >= 6)
+        .filter(word -> word.codePoints().count() >= 6)
         .findFirst()
         .orElseThrow();
+  }
+
+  private static String start(String word, int letters) {
+    return word.substring(0, word.offsetByCodePoints(0, letters));
   }
 
   private static ObjectNode with(String json) {

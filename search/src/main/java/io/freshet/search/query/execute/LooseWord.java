@@ -1,5 +1,8 @@
 package io.freshet.search.query.execute;
 
+import java.util.LongSummaryStatistics;
+import java.util.function.DoubleConsumer;
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.terms.Dictionary;
@@ -29,6 +32,10 @@ final class LooseWord {
 
   private record Question(BytesRef word, boolean prefix, int typos) {}
 
+  // Merging so many postings costs as much as opening a term, and as reading one's positions.
+  private static final int POSTINGS_PER_TERM = 60;
+  private static final int POSTINGS_PER_NARROWED_ONE = 4;
+
   /** Where a filter leaves more of a segment, the completions are listed for every filter. */
   private static final double MOST_SHARE_LISTED_ALONE = 0.4;
 
@@ -42,6 +49,7 @@ final class LooseWord {
   /** Null if no typo is forgiven. */
   private final @Nullable NearWord near;
 
+  private @Nullable NearStarts nearStarts;
   private int seen;
 
   LooseWord(Clause clause) {
@@ -64,14 +72,21 @@ final class LooseWord {
   Spellings in(Occurrences.Reader reader) {
     WordQuery query = reader.query;
     InFields whole = new InFields(question, query.fields.searched(), null);
-    int[] stretches =
-        question.prefix && !query.cache.knows(reader.segment, whole) ? fewStretches(reader) : null;
+    int[] stretches = question.prefix ? fewStretches(reader) : null;
+    Object segment = reader.segment.contents().dictionary().identity();
+    if (segment == null) {
+      return find(reader, stretches, _ -> {});
+    }
+    Spellings all =
+        query.cache.onceItPays(
+            segment, whole, stretches == null ? 1 : 0, () -> find(reader, null, _ -> {}), Spellings::bytes);
+    if (all != null) {
+      return all;
+    }
     return query.cache.answer(
         reader.segment,
-        stretches == null
-            ? whole
-            : new InFields(question, whole.fields, ImmutableIntArray.copyOf(stretches)),
-        () -> find(reader, stretches),
+        new InFields(question, whole.fields, ImmutableIntArray.copyOf(requireNonNull(stretches))),
+        () -> find(reader, stretches, share -> query.cache.didWithout(segment, whole, share)),
         Spellings::bytes);
   }
 
@@ -90,20 +105,28 @@ final class LooseWord {
     return docs;
   }
 
-  private Spellings find(Occurrences.Reader reader, int @Nullable [] stretches) {
+  /**
+   * @param cost hears what it took, as a share of listing them for the whole segment
+   */
+  private Spellings find(Occurrences.Reader reader, int @Nullable [] stretches, DoubleConsumer cost) {
     WordQuery query = reader.query;
     Segment segment = reader.segment;
     UnaryOperator<Postings> narrower = reader.narrower(stretches);
     int covered = stretches == null ? segment.maxDoc() : docsIn(stretches);
     Spellings.Builder found =
         new Spellings.Builder(segment.maxDoc(), covered, query.memory);
+    LongSummaryStatistics sizes = new LongSummaryStatistics();
     forEach(
         segment,
         query,
         (_, term) -> {
           reader.spend((int) term.size());
+          sizes.accept(term.size());
           found.add(term, narrower.apply(term));
         });
+    double terms = POSTINGS_PER_TERM * (1.0 + sizes.getCount());
+    double postings = (reader.searchesEveryField ? 1.0 : POSTINGS_PER_NARROWED_ONE) * sizes.getSum();
+    cost.accept((terms + postings * covered / segment.maxDoc()) / (terms + postings));
     return found.build();
   }
 
@@ -112,16 +135,36 @@ final class LooseWord {
     query.deadline.check();
     Dictionary dictionary = segment.contents().dictionary();
     if (question.prefix) {
-      TermCursor cursor = dictionary.terms();
-      walk(cursor, question.word, others(query, term -> each.accept(term, cursor.postings())));
+      forEachLonger(dictionary.terms(), query, each);
+    } else if (near != null) {
+      forEachNear(near, dictionary, query, each);
     }
-    NearWord word = near;
+  }
+
+  private void forEachLonger(TermCursor cursor, WordQuery query, BiConsumer<BytesRef, Postings> each) {
+    Consumer<BytesRef> give = others(query, term -> each.accept(term, cursor.postings()));
+    walk(cursor, question.word, give);
+    if (question.typos > 0) {
+      if (nearStarts == null) {
+        nearStarts = new NearStarts(question.word.utf8ToString(), question.typos);
+      }
+      nearStarts.walk(
+          cursor,
+          term -> {
+            if (!completes(term)) {
+              give.accept(term);
+            }
+          });
+    }
+  }
+
+  private void forEachNear(NearWord word, Dictionary dictionary, WordQuery query, BiConsumer<BytesRef, Postings> each) {
     List<Dictionary> parts = dictionary.parts();
-    for (int i = 0; word != null && i < parts.size(); i++) {
+    for (int i = 0; i < parts.size(); i++) {
       int part = i;
       Consumer<BytesRef> give =
           text -> {
-            if (!completes(text) && word.accepts(text)) {
+            if (word.accepts(text)) {
               Term term = new Term(text);
               Postings docs =
                   parts.size() == 1 || firstWith(term, parts) == part

@@ -58,11 +58,6 @@ public final class SegmentCache {
     return edges.get(question, _ -> sample.getAsLong());
   }
 
-  boolean knows(Segment segment, Object question) {
-    Object identity = segment.contents().dictionary().identity();
-    return identity != null && entries.asMap().containsKey(new Key(identity, question));
-  }
-
   /**
    * @param question equal ones have equal answers, of one type, which any thread may use
    */
