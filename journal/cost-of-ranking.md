@@ -3,6 +3,8 @@
 Figures are mean CPU from `bench-queries`, on three cores of a machine whose load was 40 to 150. Each is one run, unless several are given, and runs differ by a fifth.
 "Before" is `0e6fa4f7`, and "after" is `5cb34197` or within a few lines of it.
 
+[A later round](results-page.md) took in the translations, and mended some of what is called open here.
+
 ## The tutorial's page
 
 It must cost at most three plain pages at 7 million items. Over half of it was a facet on tags, in which each match took several reads of memory at random.

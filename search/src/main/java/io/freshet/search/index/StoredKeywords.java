@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import java.util.Optional;
 import com.google.common.collect.AbstractIterator;
 import io.freshet.model.Fields;
 import io.freshet.model.config.FieldRef;
@@ -12,6 +11,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;

@@ -122,7 +122,9 @@ record ViewCheck(SearchView view, ModelShard.State state) {
   }
 
   private DocSet completions(String prefix, int leaf) {
-    BestOfTerms.Builder found = new BestOfTerms.Builder(view.segments().get(leaf).maxDoc(), view.segments().get(leaf).maxDoc());
+    BestOfTerms.Builder found =
+        new BestOfTerms.Builder(
+            view.segments().get(leaf).maxDoc(), view.segments().get(leaf).maxDoc());
     TermCursor terms = dictionary(leaf).terms();
     BytesRef term = terms.seekCeil(new BytesRef(prefix)) == SeekStatus.END ? null : terms.term();
     for (; term != null && term.utf8ToString().startsWith(prefix); term = terms.next()) {

@@ -1,7 +1,5 @@
 package io.freshet.search.query;
 
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -21,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Only a large segment is ordered by a keyword and has tiers. Searches over one are compared with
@@ -156,20 +156,26 @@ class LargeSegmentsTest {
             .mapToObj(number ->
                 TestCluster.json(
                     "{'q':'wa','prefix':true,'limit':6,'count':true,'fields':[],'filter':{'id':'i%d'}%s}"
-                        .formatted(RANDOM.nextInt(ITEMS), number % 2 == 0 ? "" : ",'search_in':{'catalog.body':1}"))));
+                        .formatted(
+                            RANDOM.nextInt(ITEMS),
+                            number % 2 == 0 ? "" : ",'search_in':{'catalog.body':1}"))));
   }
 
   /** Later pages go by the scores that earlier ones have worked out. */
   @Test
   void pagesListEveryMatchOnceAndInOrder() {
-    for (String keys : List.of("'q':'wca'", "'q':'wea wfa','match':'best','boost':{'counts.quality':{'weight':1,'max':1}}")) {
+    for (String keys :
+        List.of(
+            "'q':'wca'",
+            "'q':'wea wfa','match':'best','boost':{'counts.quality':{'weight':1,'max':1}}")) {
       ObjectNode request = (ObjectNode) TestCluster.json("{'limit':1000,'fields':[]," + keys + "}");
       List<JsonNode> hits = new ArrayList<>();
       JsonNode reply = cluster.search(cluster.gateway(), request);
       BruteForce meaning = new BruteForce(request).by(cluster.tableOf(reply));
       reply.get("hits").forEach(hits::add);
       while (reply.has("next")) {
-        reply = cluster.search(cluster.gateway(), request.deepCopy().set("after", reply.get("next")));
+        reply =
+            cluster.search(cluster.gateway(), request.deepCopy().set("after", reply.get("next")));
         reply.get("hits").forEach(hits::add);
       }
       List<ItemId> ids = hits.stream().map(hit -> ItemId.of(hit.get("id").asString())).toList();
@@ -187,12 +193,14 @@ class LargeSegmentsTest {
 
   @Test
   void aSortByAKeywordFindsItsFirstHitsAtEitherEnd() {
-    for (String keys : List.of("'q':'waa'", "'q':'wca'", "'filter':{'not':{'tags.tags':{'gte':'u9'}}}")) {
+    for (String keys :
+        List.of("'q':'waa'", "'q':'wca'", "'filter':{'not':{'tags.tags':{'gte':'u9'}}}")) {
       checkWhileItemsChange(
           Stream.of("asc", "desc")
               .map(order ->
                   TestCluster.json(
-                      "{'sort':['tags.tags:%s'],'limit':6,'count':true,'fields':[],%s}".formatted(order, keys))));
+                      "{'sort':['tags.tags:%s'],'limit':6,'count':true,'fields':[],%s}"
+                          .formatted(order, keys))));
     }
   }
 
@@ -228,7 +236,9 @@ class LargeSegmentsTest {
             request,
             reply,
             matches,
-            request.has("sort") ? Map.of() : scores.computeIfAbsent(cluster.tableOf(reply), _ -> new IdentityHashMap<>()));
+            request.has("sort")
+                ? Map.of()
+                : scores.computeIfAbsent(cluster.tableOf(reply), _ -> new IdentityHashMap<>()));
 
         // The hits fall or go, and others rise.
         List<ItemRecord> changes =

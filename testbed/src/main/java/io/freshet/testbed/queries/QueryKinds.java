@@ -52,10 +52,7 @@ final class QueryKinds {
         () -> boosted(start(longWord(), 5)).put("prefix", true).put("typos", true));
     kinds.put(
         "prefix-in-title",
-        () ->
-            boosted(start(words(1), 1))
-                .put("prefix", true)
-                .put("search_in", "catalog.title"));
+        () -> boosted(start(words(1), 1)).put("prefix", true).put("search_in", "catalog.title"));
     kinds.put("commonest", () -> boosted(Vocabulary.word(0)));
     kinds.put("two-commonest", () -> boosted(Vocabulary.word(0) + " " + Vocabulary.word(1)));
     kinds.put("plain-word", () -> with("{}").put("q", words(1)));

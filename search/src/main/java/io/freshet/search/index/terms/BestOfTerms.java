@@ -22,7 +22,8 @@ public final class BestOfTerms extends WeightedDocs {
   /** Of its own docs only, in order, and one spare. All letters' completions must fit the cache. */
   private final byte[] codes;
 
-  // For each 64 docs from its first on: how many of its own come before them, and their highest code.
+  // For each 64 docs from its first on: how many of its own come before them, and their highest
+  // code.
   private final int firstBlock;
   private final int[] ranks;
   private final byte[] highest;

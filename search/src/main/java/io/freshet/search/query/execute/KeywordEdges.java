@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A few keywords near each end of a stored segment's order, by the share of its docs that lie between
- * that end and them. It only decides what a sort tries first. Any thread may use it.
+ * A few keywords near each end of a stored segment's order, by the share of its docs that lie
+ * between that end and them. It only decides what a sort tries first. Any thread may use it.
  */
 final class KeywordEdges {
   private final NavigableMap<Double, String> fromLowest = new TreeMap<>();

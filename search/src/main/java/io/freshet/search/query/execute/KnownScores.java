@@ -3,9 +3,9 @@ package io.freshet.search.query.execute;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one search's words have scored in a stored segment's docs on earlier pages. No bound can tell
- * that a doc lies before a cursor, so each page would otherwise score all earlier hits again. A
- * cursor carries its statistics, so the scores never change. Each object serves one thread.
+ * What one search's words have scored in a stored segment's docs on earlier pages. No bound can
+ * tell that a doc lies before a cursor, so each page would otherwise score all earlier hits again.
+ * A cursor carries its statistics, so the scores never change. Each object serves one thread.
  */
 final class KnownScores {
   /** They are remembered once one doc in so many has been scored again. */

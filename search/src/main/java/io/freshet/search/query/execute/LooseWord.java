@@ -1,8 +1,7 @@
 package io.freshet.search.query.execute;
 
-import java.util.LongSummaryStatistics;
-import java.util.function.DoubleConsumer;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.terms.Dictionary;
@@ -12,8 +11,10 @@ import io.freshet.search.index.terms.TermCursor;
 import io.freshet.search.index.terms.TermList;
 import io.freshet.search.query.wire.Clause;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
@@ -42,7 +43,8 @@ final class LooseWord {
   /**
    * @param stretches null for the whole segment
    */
-  private record InFields(Question question, ImmutableIntArray fields, @Nullable ImmutableIntArray stretches) {}
+  private record InFields(
+      Question question, ImmutableIntArray fields, @Nullable ImmutableIntArray stretches) {}
 
   private final Question question;
 
@@ -79,7 +81,11 @@ final class LooseWord {
     }
     Spellings all =
         query.cache.onceItPays(
-            segment, whole, stretches == null ? 1 : 0, () -> find(reader, null, _ -> {}), Spellings::bytes);
+            segment,
+            whole,
+            stretches == null ? 1 : 0,
+            () -> find(reader, null, _ -> {}),
+            Spellings::bytes);
     if (all != null) {
       return all;
     }
@@ -108,13 +114,13 @@ final class LooseWord {
   /**
    * @param cost hears what it took, as a share of listing them for the whole segment
    */
-  private Spellings find(Occurrences.Reader reader, int @Nullable [] stretches, DoubleConsumer cost) {
+  private Spellings find(
+      Occurrences.Reader reader, int @Nullable [] stretches, DoubleConsumer cost) {
     WordQuery query = reader.query;
     Segment segment = reader.segment;
     UnaryOperator<Postings> narrower = reader.narrower(stretches);
     int covered = stretches == null ? segment.maxDoc() : docsIn(stretches);
-    Spellings.Builder found =
-        new Spellings.Builder(segment.maxDoc(), covered, query.memory);
+    Spellings.Builder found = new Spellings.Builder(segment.maxDoc(), covered, query.memory);
     LongSummaryStatistics sizes = new LongSummaryStatistics();
     forEach(
         segment,
@@ -125,7 +131,8 @@ final class LooseWord {
           found.add(term, narrower.apply(term));
         });
     double terms = POSTINGS_PER_TERM * (1.0 + sizes.getCount());
-    double postings = (reader.searchesEveryField ? 1.0 : POSTINGS_PER_NARROWED_ONE) * sizes.getSum();
+    double postings =
+        (reader.searchesEveryField ? 1.0 : POSTINGS_PER_NARROWED_ONE) * sizes.getSum();
     cost.accept((terms + postings * covered / segment.maxDoc()) / (terms + postings));
     return found.build();
   }
@@ -141,7 +148,8 @@ final class LooseWord {
     }
   }
 
-  private void forEachLonger(TermCursor cursor, WordQuery query, BiConsumer<BytesRef, Postings> each) {
+  private void forEachLonger(
+      TermCursor cursor, WordQuery query, BiConsumer<BytesRef, Postings> each) {
     Consumer<BytesRef> give = others(query, term -> each.accept(term, cursor.postings()));
     walk(cursor, question.word, give);
     if (question.typos > 0) {
@@ -158,7 +166,8 @@ final class LooseWord {
     }
   }
 
-  private void forEachNear(NearWord word, Dictionary dictionary, WordQuery query, BiConsumer<BytesRef, Postings> each) {
+  private void forEachNear(
+      NearWord word, Dictionary dictionary, WordQuery query, BiConsumer<BytesRef, Postings> each) {
     List<Dictionary> parts = dictionary.parts();
     for (int i = 0; i < parts.size(); i++) {
       int part = i;

@@ -5,9 +5,9 @@ import io.freshet.search.query.request.Forms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import org.apache.lucene.index.AutomatonTermsEnum;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.index.AutomatonTermsEnum;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.apache.lucene.util.automaton.LevenshteinAutomata;
@@ -26,7 +26,8 @@ final class NearStarts {
     Automaton starts =
         new LevenshteinAutomata(word.substring(fixed), /* withTranspositions= */ true)
             .toAutomaton(edits, word.substring(0, fixed));
-    automaton = new CompiledAutomaton(withAnyEnding(starts), /* finite= */ false, /* simplify= */ false);
+    automaton =
+        new CompiledAutomaton(withAnyEnding(starts), /* finite= */ false, /* simplify= */ false);
   }
 
   /** It stays deterministic, which a concatenation would not. */

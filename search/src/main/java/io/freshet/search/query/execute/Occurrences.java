@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.ImmutableIntArray;
@@ -19,6 +18,7 @@ import io.freshet.search.query.wire.Clause;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;

@@ -1,10 +1,10 @@
 package io.freshet.search.query.execute;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.ListPostings;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks one segment's matches by their words and boosts. A doc must pass ever tighter bounds before
@@ -100,7 +100,9 @@ final class ScoreCollector implements MatchCollector {
     for (int i = 0; i < count; i++) {
       float exact = known == null ? 0 : known.get(docs[i]);
       float bound = (exact > 0 ? exact : batch.bounds()[i]) * factors[i];
-      if (bound >= bar && !(exact > 0 && contenders.wasOnAnEarlierPage(bound)) && required.contains(docs[i])) {
+      if (bound >= bar
+          && !(exact > 0 && contenders.wasOnAnEarlierPage(bound))
+          && required.contains(docs[i])) {
         contenders.add(this, docs[i], factors[i], bound);
       }
     }

@@ -1,21 +1,22 @@
 package io.freshet.search.query.execute;
 
 import static java.util.Objects.requireNonNull;
-import io.freshet.search.index.terms.SegmentView;
-import io.freshet.search.index.StoredKeywords;
-import java.util.Map;
+
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.SearchView;
+import io.freshet.search.index.StoredKeywords;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.SegmentView;
 import io.freshet.search.query.wire.Boost;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.SortKey;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +142,8 @@ final class Shortcuts {
    * Ranks a sample first. The last of its hits bounds the range in which the true ones lie, and the
    * sample is so large that both steps cost about the same.
    */
-  private @Nullable TopHits rankBySample(SortKey by, double matches, long items) throws IOException {
+  private @Nullable TopHits rankBySample(SortKey by, double matches, long items)
+      throws IOException {
     double share = Math.sqrt((double) search.getDepth() * items) / matches;
     if (!(share * LEAST_MATCHES_PER_SAMPLE < 1)) {
       return null;

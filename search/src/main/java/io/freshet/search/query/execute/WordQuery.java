@@ -1,7 +1,7 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.docs.DocSets;
 import com.google.common.base.Ascii;
+import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.FieldSpans;
 import io.freshet.search.index.terms.Term;
@@ -96,6 +96,7 @@ final class WordQuery {
   final @Nullable Form whole;
 
   final @Nullable WholeFields wholeFields;
+
   /** Holds every doc that the search may show or count. */
   Condition scope = _ -> DocSets.EVERY;
 
@@ -122,7 +123,9 @@ final class WordQuery {
     }
     spansFit = cache.hasRoomFor(spans);
     scoring =
-        !search.getAfter().getKey().isEmpty() && cache.hasRoomFor(KnownScores.bytes(docs)) ? new Scoring(words, statistics) : null;
+        !search.getAfter().getKey().isEmpty() && cache.hasRoomFor(KnownScores.bytes(docs))
+            ? new Scoring(words, statistics)
+            : null;
     testsFewMatches =
         search.getSortCount() + search.getFacetsCount() == 0
             && !search.getCount()
