@@ -20,8 +20,8 @@ The local figures are from 1.6 million items on two cores of a machine at a load
 | The overlays are filled again from records that are asked for 128 at a time | Not timed |
 | A fetch that read ahead no longer reads up to 2,000 further cold rows on the leader's loop | Found by reading, and not timed |
 | Staging follows four lists of changes at once | Not timed. One list at a time came to about 4,000 changes a second by arithmetic, which is the rate of new ones |
-| A node is ready only once its search copies have caught up, and gets its leaderships a minute later | On real machines it had led again one second after it was ready, and then fell behind for 10 s. The minute was not run there |
-| A copy that must scan, and lacks an eighth of its shard's changes, starts over from a peer's files | Tested only with small indexes |
+| A node is ready only once its search copies have caught up, and gets its leaderships a minute later | On real machines it had led again one second after it was ready, and then fell behind for 10 s. The minute was not timed by itself |
+| A copy that must scan, and lacks an eighth of its shard's changes, starts over from a peer's files | Not timed. Three real nodes with 100,000 items did it after a freeze of 70 s, and an audit found them equal |
 | A scan fetches its next page while the last is applied. A copy of staging does the same, at 48 MiB a second and not 32 | Not timed apart |
 
 ## On real machines
@@ -37,6 +37,7 @@ The build was `a45ce55a`, with 50 million items on 24 machines, 20,000 changes, 
 | Its staging copy votes | | 206 |
 
 The killed node then got only 3% of its share, since hubs avoid a replica that is slow while cold. So **the target was still missed in that run.**
+With `f09e9966`, a later build, it had a fifth of its former calls after 58 s, and half after 82 s.
 While the emptied node was filled, its two peers were overloaded, and a tenth of the searches were refused.
 
 Half of the opening is the replay of saved cells, and a fifth is reading the saved pages. After that, a third of the writer's time went to building the first searches' filters.
