@@ -31,6 +31,22 @@ Trusting a sketch to 1.5 deviations in place of 1.75 would save a third of the c
 
 Words with a vector may skip a cluster only by the triangle inequality, and so visited a third of them. They now sweep the copies too. So do searches without a filter.
 
+## Before and after
+
+Mean µs in `bench-queries`, with the same run's viewers' words in brackets. The load was 200 to 290 on 32 cores, and **the two builds were not alternated**, since they could not share their files.
+
+| | `0827245c`, two runs | `03df6968`, one longer run |
+|---|---|---|
+| A rare category, 7.1 million items | 8,808 (496); 20,154 (1,065) | 545 (745) |
+| Words with a vector, the same | 15,877; 25,118 | 8,601 |
+| No topics, 1 million | 2,415 (121); 2,887 (189) | 1,661 (219) |
+| The same without a filter | 12,297; 14,524 | 8,180 |
+| The same with words | 10,509; 11,498 | 7,167 |
+| 47,000 items, as one of 128 nodes | 400 (306); 286 (381), probably before they were compiled | 111 (53) |
+
+The small shard has not gained: [an earlier entry](cost-of-ranking.md#vectors) had 118. Recall@20 without topics was 0.989 before, and 0.995 after.
+Copies pay only after some hundred searches. Two starved runs of the new build, with 70 to 380 timed searches of each kind, showed no gain in µs.
+
 ## Records
 
 A hit's score is the exact cosine, so a page of ten reads at least ten records, also if it asks only for ids. On a real dense node those reads were two fifths of a vector search.
