@@ -1,5 +1,6 @@
 package io.freshet.assembly;
 
+import io.freshet.staging.tick.CommitTick;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.assembly.wire.BuildStanding;
@@ -292,7 +293,7 @@ final class ShardAssembler {
     }
     long now = env.loop().nanoTime();
     long due = generations.dueNanos();
-    if (due - now > 0) {
+    if (due - now > 0 && noticed - front < CommitTick.CHANGES_WORTH_A_ROUND) {
       wakeAt(due);
       return;
     }

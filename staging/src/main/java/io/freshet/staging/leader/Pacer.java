@@ -28,7 +28,7 @@ final class Pacer {
   private static final int ENTRIES_PER_WINDOW = 3;
 
   /** The quiet delay is taken to be twice the shortest. Bulk rows may add this to it. */
-  private static final Duration ADDED_BESIDE_LIVE = Duration.ofMillis(50);
+  private static final Duration ADDED_BESIDE_LIVE = Duration.ofMillis(35);
 
   // These are on top of the shortest delay ever seen.
   private static final Duration LATE = Duration.ofMillis(150);

@@ -30,7 +30,7 @@ public final class CommitTick {
   /** So much work outweighs the cost of its round. */
   private static final long BYTES_WORTH_A_ROUND = 128 << 10;
 
-  private static final long CHANGES_WORTH_A_ROUND = 512;
+  public static final long CHANGES_WORTH_A_ROUND = 512;
 
   /** With fewer in each tick, rounds are most of what a fleet pays for its changes. */
   private static final long CHANGES_WORTH_A_TICK = 64;
