@@ -59,7 +59,7 @@ public final class Fields {
   }
 
   /**
-   * @param values indexed by field id, with null for an absent field
+   * @param values indexed by field id, with null for an absent field. A buffer that wraps UTF-8 stands for that string
    */
   public static Fields of(@Nullable Object... values) {
     ByteWriter out = new ByteWriter(64);
@@ -198,7 +198,7 @@ public final class Fields {
 
   static int tagOf(Object value) {
     return switch (value) {
-      case String _ -> STRING;
+      case String _, ByteBuffer _ -> STRING;
       case Long _ -> LONG;
       case Double _ -> DOUBLE;
       case Boolean _ -> BOOLEAN;
@@ -214,6 +214,8 @@ public final class Fields {
   static void writeBody(ByteWriter out, Object value) {
     switch (value) {
       case String string -> out.string(string);
+      case ByteBuffer utf8 ->
+          out.varint(utf8.remaining()).raw(utf8.array(), utf8.position(), utf8.limit());
       case Long number -> out.varint((number << 1) ^ (number >> 63));
       case Double number -> out.fixed64(Double.doubleToLongBits(number));
       case Boolean flag -> out.varint(flag ? 1 : 0);

@@ -72,7 +72,7 @@ public final class ChangeReader {
         if (key.holdsFields()) {
           line.fields =
               readFields(
-                  in, key, line.group != null ? line.group : findGroup(utf8, offset, length));
+                  in, key, line.group != null ? line.group : findGroup(utf8, offset, length), new LineBytes(utf8, offset, length));
         } else if (key == ChangeLine.Key.CHILDREN) {
           line.children =
               ChildrenJson.readSent(
@@ -118,11 +118,11 @@ public final class ChangeReader {
     return group;
   }
 
-  private Fields readFields(JsonParser in, ChangeLine.Key key, GroupSpec group) {
+  private Fields readFields(JsonParser in, ChangeLine.Key key, GroupSpec group, LineBytes line) {
     return switch (key) {
       case ADD -> FieldsReader.readAmounts(in, group);
       case PATCH -> FieldsReader.readPatch(in, group);
-      default -> fromBackup ? FieldsReader.readStored(in, group) : FieldsReader.read(in, group);
+      default -> fromBackup ? FieldsReader.readStored(in, group) : FieldsReader.read(in, group, line);
     };
   }
 

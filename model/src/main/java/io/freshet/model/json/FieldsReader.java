@@ -1,5 +1,6 @@
 package io.freshet.model.json;
 
+import io.freshet.model.config.FieldType;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldSpec;
@@ -21,9 +22,17 @@ public final class FieldsReader {
     return withinLimit(readStored(in, group));
   }
 
+  /** The same, for a parser that reads these bytes. */
+  static Fields read(JsonParser in, GroupSpec group, LineBytes line) {
+    return withinLimit(withoutCleared(values(in, group, line)));
+  }
+
   /** The same for a value that staging has held. Up to release 0.3.0 that could have any size. */
   static Fields readStored(JsonParser in, GroupSpec group) {
-    @Nullable Object[] values = values(in, group);
+    return withoutCleared(values(in, group, null));
+  }
+
+  private static Fields withoutCleared(@Nullable Object[] values) {
     for (int field = 0; field < values.length; field++) {
       if (values[field] == Fields.Marker.CLEAR) {
         values[field] = null;
@@ -53,12 +62,12 @@ public final class FieldsReader {
 
   /** Reads a patch, in which a null removes the field. */
   static Fields readPatch(JsonParser in, GroupSpec group) {
-    return encode(values(in, group));
+    return encode(values(in, group, null));
   }
 
   /** Reads the amounts of an add. */
   static Fields readAmounts(JsonParser in, GroupSpec group) {
-    @Nullable Object[] values = values(in, group);
+    @Nullable Object[] values = values(in, group, null);
     for (FieldSpec field : group.fields()) {
       Object amount = values[field.id()];
       if (amount != null && !(amount instanceof Number)) {
@@ -70,7 +79,7 @@ public final class FieldsReader {
     return encode(values);
   }
 
-  private static @Nullable Object[] values(JsonParser in, GroupSpec group) {
+  private static @Nullable Object[] values(JsonParser in, GroupSpec group, @Nullable LineBytes line) {
     if (!in.hasToken(JsonToken.START_OBJECT)) {
       throw Json.at("the fields of " + group.name(), Json.expected("an object", in));
     }
@@ -89,12 +98,17 @@ public final class FieldsReader {
         values[field.id()] =
             in.nextToken() == JsonToken.VALUE_NULL
                 ? Fields.Marker.CLEAR
-                : ValueReader.read(in, field);
+                : value(in, field, line);
       } catch (InvalidInputException e) {
         throw Json.at(place(group, field), e);
       }
     }
     return values;
+  }
+
+  private static Object value(JsonParser in, FieldSpec field, @Nullable LineBytes line) {
+    Object plain = line != null && field.type() == FieldType.TEXT ? line.plainText(in) : null;
+    return plain != null ? plain : ValueReader.read(in, field);
   }
 
   private static String place(GroupSpec group, FieldSpec field) {

@@ -1,9 +1,7 @@
 package io.freshet.server.routes.write;
 
+import io.freshet.model.ByteSearch;
 import java.io.ByteArrayOutputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /** Cuts a stream of chunks into lines. Only a line that spans two chunks is copied. */
 final class LineSplitter {
@@ -11,10 +9,6 @@ final class LineSplitter {
   interface Receiver {
     void line(byte[] bytes, int offset, int length);
   }
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long ONES = 0x0101010101010101L;
 
   private final Receiver receiver;
   private final ByteArrayOutputStream unfinished = new ByteArrayOutputStream(0);
@@ -32,19 +26,7 @@ final class LineSplitter {
   }
 
   private static int nextLineFeed(byte[] bytes, int from) {
-    int at = from;
-    for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
-      long word = (long) LONGS.get(bytes, at) ^ (ONES * '\n');
-      // The lowest byte that is marked is the first that is zero.
-      long zeros = (word - ONES) & ~word & (ONES << 7);
-      if (zeros != 0) {
-        return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
-      }
-    }
-    while (at < bytes.length && bytes[at] != '\n') {
-      at++;
-    }
-    return at < bytes.length ? at : -1;
+    return ByteSearch.firstOf('\n', '\n', bytes, from, bytes.length);
   }
 
   void accept(byte[] chunk) {
