@@ -144,7 +144,7 @@ class AdmissionTest {
         lag = (sequence - start) * nanosPerRow;
         pacer.released(sequence, true, lag);
       }
-      assertThat(Duration.ofNanos(lag)).isBetween(Duration.ofMillis(50), Duration.ofMillis(55));
+      assertThat(Duration.ofNanos(lag)).isBetween(Duration.ofMillis(35), Duration.ofMillis(40));
     }
   }
 }
