@@ -3,8 +3,8 @@ package io.freshet.assembly;
 import java.time.Duration;
 
 /**
- * Limits how often a shard's small generations close, since each costs a view and two messages for every
- * copy, whatever it carries. It is a limit on the rate and not a tick: commits that come on
+ * Limits how often a shard's small generations close, since each costs a view and two messages for
+ * every copy, whatever it carries. It is a limit on the rate and not a tick: commits that come on
  * staging's tick never wait here, even when one is late and the next on time.
  */
 final class GenerationPace {

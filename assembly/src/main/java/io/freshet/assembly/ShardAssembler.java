@@ -1,6 +1,5 @@
 package io.freshet.assembly;
 
-import io.freshet.staging.tick.CommitTick;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.assembly.wire.BuildStanding;
@@ -14,6 +13,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.search.replica.wire.Generation;
 import io.freshet.search.replica.wire.Publication;
 import io.freshet.staging.StagingMethods;
+import io.freshet.staging.tick.CommitTick;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.Noticed;
 import io.freshet.staging.wire.Released;

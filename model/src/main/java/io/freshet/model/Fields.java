@@ -59,7 +59,8 @@ public final class Fields {
   }
 
   /**
-   * @param values indexed by field id, with null for an absent field. A buffer that wraps UTF-8 stands for that string
+   * @param values indexed by field id, with null for an absent field. A buffer that wraps UTF-8
+   *     stands for that string
    */
   public static Fields of(@Nullable Object... values) {
     ByteWriter out = new ByteWriter(64);

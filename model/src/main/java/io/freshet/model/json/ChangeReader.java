@@ -72,7 +72,10 @@ public final class ChangeReader {
         if (key.holdsFields()) {
           line.fields =
               readFields(
-                  in, key, line.group != null ? line.group : findGroup(utf8, offset, length), new LineBytes(utf8, offset, length));
+                  in,
+                  key,
+                  line.group != null ? line.group : findGroup(utf8, offset, length),
+                  new LineBytes(utf8, offset, length));
         } else if (key == ChangeLine.Key.CHILDREN) {
           line.children =
               ChildrenJson.readSent(
@@ -122,7 +125,8 @@ public final class ChangeReader {
     return switch (key) {
       case ADD -> FieldsReader.readAmounts(in, group);
       case PATCH -> FieldsReader.readPatch(in, group);
-      default -> fromBackup ? FieldsReader.readStored(in, group) : FieldsReader.read(in, group, line);
+      default ->
+          fromBackup ? FieldsReader.readStored(in, group) : FieldsReader.read(in, group, line);
     };
   }
 

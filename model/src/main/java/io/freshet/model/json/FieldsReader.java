@@ -1,9 +1,9 @@
 package io.freshet.model.json;
 
-import io.freshet.model.config.FieldType;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import java.util.List;
@@ -79,7 +79,8 @@ public final class FieldsReader {
     return encode(values);
   }
 
-  private static @Nullable Object[] values(JsonParser in, GroupSpec group, @Nullable LineBytes line) {
+  private static @Nullable Object[] values(
+      JsonParser in, GroupSpec group, @Nullable LineBytes line) {
     if (!in.hasToken(JsonToken.START_OBJECT)) {
       throw Json.at("the fields of " + group.name(), Json.expected("an object", in));
     }
@@ -96,9 +97,7 @@ public final class FieldsReader {
       }
       try {
         values[field.id()] =
-            in.nextToken() == JsonToken.VALUE_NULL
-                ? Fields.Marker.CLEAR
-                : value(in, field, line);
+            in.nextToken() == JsonToken.VALUE_NULL ? Fields.Marker.CLEAR : value(in, field, line);
       } catch (InvalidInputException e) {
         throw Json.at(place(group, field), e);
       }

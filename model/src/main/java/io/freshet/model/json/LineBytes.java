@@ -19,8 +19,8 @@ final class LineBytes {
   }
 
   /**
-   * The text that the parser stands on; null if it is none, is too long or has an escape. The parser
-   * still checks it, as it moves on.
+   * The text that the parser stands on; null if it is none, is too long or has an escape. The
+   * parser still checks it, as it moves on.
    */
   @Nullable ByteBuffer plainText(JsonParser in) {
     if (!in.hasToken(JsonToken.VALUE_STRING)) {

@@ -29,7 +29,8 @@ class LineBytesTest {
   void textIsStoredAsJacksonReadsItWhereverItLies() {
     Random random = new Random(1);
     for (int round = 0; round < 5000; round++) {
-      String fields = "{~\"body\"~:~\"%s\"~,~\"title\"~:~\"%s\"~}".formatted(text(random), text(random));
+      String fields =
+          "{~\"body\"~:~\"%s\"~,~\"title\"~:~\"%s\"~}".formatted(text(random), text(random));
       String space = " \t\r".substring(random.nextInt(4));
       String line =
           random.nextBoolean()

@@ -141,9 +141,14 @@ record Inheritance(Step step) {
   }
 
   /** An export from after the delete may have been loaded group by group, with the owner last. */
-  private static boolean isOfNextItem(Cell cell, Version delete, Cell owner) {
+  private boolean isOfNextItem(Cell cell, Version delete, Cell owner) {
     Version exported = cell.sourceVersion();
+    // Staging's count of a group's writes says nothing of an export.
+    boolean isACount =
+        step.edition().isSince05()
+            && groups().anyMatch(group -> group.id() == cell.group() && group.numberedByStaging());
     return cell.bulk()
+        && !isACount
         && exported != null
         && exported.isAfter(delete)
         && !exported.isAfter(owner.sourceVersion());

@@ -136,6 +136,27 @@ class InheritanceTest {
   }
 
   @Test
+  void bulkValueThatStagingNumberedEndsWhereverItsCountLies() {
+    item.configuration =
+        Configuration.parse(
+            """
+            owner: catalog
+            groups:
+              catalog: {fields: {title: text}}
+              notes: {versions: staging, fields: {note: text}}
+            """);
+    int notes = 1;
+    item.live(put(CATALOG, 1, "old"));
+    for (int count = 1; count <= 3; count++) {
+      item.bulk(new Change.AsOf(A, notes, item.sequence, Fields.of("private " + count)));
+    }
+    assertThat(item.cell(notes).version()).isEqualTo(Version.of(3));
+    item.bulk(put(CATALOG, 3, "new"));
+    delete(2);
+    assertThat(item.cell(notes).latest()).isNull();
+  }
+
+  @Test
   void versionThatWasAnnouncedSinceStaysOwed() {
     oldItem();
     item.bulk(put(CATALOG, 7, "new"));
