@@ -59,3 +59,9 @@ The query threads took 5.0, 14.1 and 34.8 s for 150,000, 285,000 and 423,000 mat
 - That signatures would serve a prefix with typos. A long term has most letters somewhere, and the kind went from 5.2 to 15 ms. It walks an automaton again, and took 5.4 in one later run.
 - That the benchmark's decay was from now. It was from 1970, so no item got any boost while the bound allowed for all of it. `bench-queries` now reads the clock, so the "before" rows above had that slightly different work. It also gives the kinds turns of a second, where each had one stretch.
 - That the busy machine hid a better ratio. The quiet one gave the same.
+
+## Against Solr
+
+The only usable reading is part of one run: 7,000 searches a second against 3,870, at 200 against 499 µs of CPU. **So three times is missed, and nothing here closed the gap.** Freshet kept 1.4 of its two cores busy. Filling them would give 2.6 times, by arithmetic.
+In a profile, ranking was 38% of the node's CPU without the compiler, the HTTP loop 26%, and the node's own loop 24%. No single part of ranking was over 5% of the node.
+A run on cores that other work had swamped gave 3.9 times, which means nothing, since Solr never got warm there.
