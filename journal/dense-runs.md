@@ -211,3 +211,27 @@ In the third row nearly all slow searches fell in the first 35 s, while the comp
 
 The first three rows had my fault with filters. The single shard's slow seconds came every 30 s, which is when the node asked for a marking cycle to give heap back. It now asks every ten minutes, and keeps more.
 Each run also began with a second or two of delay, even on a warm cluster, while the load opened over a thousand connections. It now opens them first.
+
+With `45209770`, which [leaves less debt](load-debt.md), two columns were loaded once more, at 14,486 and 11,718 items a second.
+
+| Offered 5,000 searches a second | Answered | Search median; p99 | Freshness p99 |
+|---|---|---|---|
+| Three shards, the 180 s after the load; the next 180 s | 4,600; 4,995 | 167 ms and 3.0 s; 39 ms and 608 ms | 2.7 s; 374 ms |
+| One shard, the same | 4,556; 4,999 | 20 ms and 911 ms; 13 ms and 1.9 s | 3.2 s; 325 ms |
+
+In the single shard's second run, only 11 seconds had a search over 150 ms, and seven of those were the load's own first ones.
+
+The rest ran on `f09e9966`. The fleet had the brief's load, once with its 50 million items and once with 2 million.
+
+| Fault | 50 million: worst freshness; slowest search | 2 million |
+|---|---|---|
+| One machine frozen for 10 or 12 s | 1.5 s; 1.6 s. It led its shard | 0.87 s; under 0.4 s, for the worst of three |
+| A zone frozen for 20 s | 1.9 s; 1.9 s | 1.0 s; 0.59 s |
+| All killed and started: until a change that falls due takes under 5 s; until every search takes under 500 ms | 69 s; 92 s | 41 s; 54 s |
+
+- A killed dense node had a fifth of its former calls after 58 s, and half after 82 s. So the faster fading helps, but the target of 45 s is missed.
+- A second index of three shards took about 20 minutes, beside 800 changes and 1,000 searches a second. It refused 0.1% of the searches, where it had refused 36%. **The scenario still failed,** since one probe took 5.03 s. Freshness p99 was 454 ms.
+
+## Do the column and the brief's size hold for 30 minutes?
+
+No run has been that long, so none has met every merge and compaction. This takes the 24 machines, and a column of each layout.
