@@ -1,6 +1,6 @@
 # Many cores
 
-Three nodes of eight cores should do three times the work of three nodes of two. Release 0.4.0 did 1.5 to 1.9 times. **The target has not been shown.**
+Three nodes of eight cores should do three times the work of three nodes of two. Release 0.4.0 did 1.5 to 1.9 times. **Changes miss that, at 2.1 to 2.8 times. Searches made 3.4 and 2.5 times in [two runs](../docs/performance.md#nodes-of-eight-cores).**
 
 ## What is serial
 
@@ -20,7 +20,7 @@ Searches were limited by the load itself, which kept 24 in flight on any size of
 
 ## Lending a follower's shard to a worker
 
-This is built in `9daa54e7`, but it was **never timed**, and is not in the product. That commit also gives HTTP a loop for every two cores, and the simulator `--cores`.
+This is built in `9daa54e7`, and is not in the product. In one quiet pair with 500,000 items and 48 connections, it took 326,000 changes a second against 310,000 for `203c4706`, but 51.5 µs of CPU a change against 39.9. Each loop fell only from 85% to 72%. That commit also gives HTTP a loop for every two cores, and the simulator `--cores`.
 A loop for each shard was not built, since the log and the disk stamp are shared, and a leader must apply inside Raft's call.
 
 From four cores on, a follower lends the whole shard to a worker for one entry. The simulator sees no data race, so this is the argument:
@@ -32,9 +32,9 @@ From four cores on, a follower lends the whole shard to a worker for one entry. 
 - If applying throws, the machine is closed before any task sees the half entry. A lent entry counts as waiting, so the replica cannot serve meanwhile.
 
 With eight cores, 72 simulated seeds of `random`, `ambush` and `split` kept every promise. Four fault runs shared a busy machine, without a rehearsal and with `-XX:ActiveProcessorCount`.
-`crash-in-split` and `failing-store` passed with eight cores. `kill-shard-leader` failed with eight, and also with one, where nothing is lent: writes took at least 7 and 10 s to show. The cause is not known.
+`crash-in-split` and `failing-store` passed with eight cores. `kill-shard-leader` failed with eight, and also with one, where nothing is lent: writes took at least 7 and 10 s to show. The cause is not known. Later, on eight cores of its own and without the loan, that fault passed with one, two and eight reported cores. The slowest write took 1.0, 1.8 and 2.3 s to show.
 
 ## The planner
 
-This is built in `5850c8d7`, and is not in the product either: it came too late for the whole suite of tests. Nodes report their cores. A copy's burden is `load / size + 1`, where size is a node's cores over the median. So equal machines are placed as before, and a small one still gets its first copy.
+This is in the product. Nodes report their cores. A copy's burden is `load / size + 1`, where size is a node's cores over the median. So equal machines are placed as before, and a small one still gets its first copy.
 In the model, with 20 shards, machines of eight cores get 15 or 16 copies and those of two get 4 or 5. The number of shards still ignores cores.

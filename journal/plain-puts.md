@@ -1,6 +1,6 @@
 # Plain puts, and what bounds the write path
 
-The aims were 1.5 times the changes and the bulk rows of 0.4.0. **Both are missed:** changes are about level, and bulk rows are 1.1 to 1.4 times.
+The aims were 1.5 times the changes and the bulk rows of 0.4.0. **Changes are about level.** Bulk rows were 1.1 to 1.4 times, and [after a later change](#later-trials) 1.6 times on a quiet host, but 1.0 to 1.2 on a busy one.
 
 ## Method
 
@@ -53,3 +53,41 @@ They come in bursts, which may explain the acknowledgements' tail.
 
 - The larger young generation does not cost the tail. Its pauses beside a bulk load took 7 to 18 ms.
 - Skipping the general rules was expected to halve applying. Much of that time is copying the row and waiting for its memory, which a log of effects would not save either.
+
+## Later trials
+
+These are single runs of `89a98d3b`, which has each setting as a system property. Four clusters ran side by side on a quiet host, for 40 s after 70 s.
+
+| `bench --bulk` | Thousand rows a second | Freshness p99, ms |
+|---|---|---|
+| 0.4.0 | 110 | 172 |
+| As before, with a profiler attached | 143 | 161 |
+| **A generation of 512 changes does not wait, and bulk rows may add 35 ms** | 180 | 157 |
+| It does not wait, they may add 50 ms, and an entry takes half the window | 196 | 216 |
+
+Waiting for the generation's pace used up the allowance while cores were idle. Without that wait a smaller allowance is enough. The two parts were not timed apart here.
+Two later pairs on a busy host did not confirm the gain: 73 and 85 against 70 and 69. There the compiler still had 0.9 cores, against 0.6 in 0.4.0. No run of five minutes was made.
+
+| Flat out, with files in memory | Thousand changes a second | µs a change |
+|---|---|---|
+| 0.4.0 | 147 | 39.9 |
+| **As it is** | 146 | 40.5 |
+| Every write-back of over 16 MB becomes a table | 145 | 40.1 |
+| The JVM's usual limits on inlining | 130 | 45.3 |
+| Tables, and the heap touched beforehand, in another set | 132 | 44.3 |
+
+Tables were expected to save 5%. The workers saved 15% of a core, and compactions then took 25%.
+
+[A log of effects](carried-rows.md) was not built. In a profile on a busy machine, the index with its drains and merges had 39% of the CPU, write-backs and flushes 10%, HTTP 9%, and all of staging's applying 6%.
+Fetching and building records had under 2%, so publications of changed cells were not built either. The aim needs a third of all CPU to go, and only the index is that large.
+
+### Text that is not decoded
+
+A text without escapes now goes from the line's bytes into its value. Jackson still checks it. These are µs of CPU for `ChangeReader.read`, in three alternated runs on a busy machine.
+
+| A line of | Before | After |
+|---|---|---|
+| 30 words of ASCII | 1.4; 1.5; 0.7 | 1.2; 1.3; 1.0 |
+| 30 words in four scripts | 4.3; 4.3; 3.9 | 3.3; 3.6; 3.4 |
+| 3,000 words of ASCII | 30; 38; 24 | 24; 21; 19 |
+| 3,000 words in four scripts | 263; 283; 263 | 153; 129; 140 |
