@@ -28,6 +28,9 @@ import org.junit.jupiter.api.Timeout;
 class GatewaysTest {
   private static final Change CHANGE = Change.add("a", "engagement", Map.of("views", 1));
 
+  /** A clock that runs so many times slower leaves a busy machine time to answer health checks. */
+  private static final int SLOW_MOTION = 5;
+
   private enum Mood {
     WELL,
     FROZEN,
@@ -61,7 +64,7 @@ class GatewaysTest {
         if (now == Mood.FROZEN || (work && now == Mood.STUCK)) {
           end.await();
         } else if (work && (now == Mood.SLOW || now == Mood.WELL)) {
-          Thread.sleep(now == Mood.SLOW ? 600 : 10);
+          Thread.sleep(now == Mood.SLOW ? 600 * SLOW_MOTION : 10);
         }
         if (now == Mood.STARTING && !path.equals("/health/live")) {
           reply(exchange, 503, error("unavailable"));
@@ -192,6 +195,8 @@ class GatewaysTest {
 
   @Test
   void aSlowClusterIsNotAskedTwice() {
+    long start = System.nanoTime();
+    clock = () -> start + (System.nanoTime() - start) / SLOW_MOTION;
     assertThat(search(100, 50)).isZero();
     int before = first.requests.get() + second.requests.get();
     first.mood = Mood.SLOW;
