@@ -20,3 +20,21 @@ That is at most a tenth of the suite, and it would run the five heaviest classes
 
 Two cases of `GatewaysTest` count requests exactly, and so assumed that none takes 250 ms, after which the client rightly asks a second gateway. On a busy machine they failed.
 The rotation now takes its clock as an argument, and those cases stop it. Their assertions are as they were. Excusing slow requests would have left them checking least on the slowest machines.
+At a load average of about 250, the class failed 11 of 12 runs before that, and none of 12 after.
+
+One of those 11 failures was in the case of a slow cluster, whose gateways seem silent if a health check takes 200 ms. Its clock now runs five times slower.
+With still less CPU the class failed twice more, probably because connecting took over the client's 3 s. That limit does not follow the clock.
+
+## What a starved machine still breaks
+
+Twenty-eight classes, most of them new in this release, were run at a load average of 200 to 300, where a node got about a fifth of a core and took up to a minute to start.
+No run reported a wrong answer. These failed, and their limits were left as they are:
+
+| Test | How |
+|---|---|
+| `RollingUpgradeTest`, `SightUnderFaultsTest` | The cluster was not healthy within two minutes. The nodes' logs show election after election. |
+| `NormalisedSchemaTest` | One case reached its limit of 900 s. |
+| `S3Test` | It had not ended after over 20 minutes, and was stopped. |
+
+Two older tests failed once each under like loads. In `SmallHeapTest`, the conflicts were answered `unavailable`, as an `expect` is that takes over a second.
+In `DriverTest`, six queries of a rehearsal failed, which had taken 177 s in place of a few.
