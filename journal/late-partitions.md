@@ -50,3 +50,4 @@ Without `connect`, a first read of takedowns still takes ten seconds of silence 
 The same rule would stop or mark every new cluster with no takedowns yet, or with too few to reach each partition. Their topics are, event for event, those of a stall, and stay so for good.
 A sweep's doubt is rare, and its error takes back what was served. This doubt is the ordinary case, and its error is a takedown that Debezium has not yet sent, which takes effect when it comes.
 A streamed takedown that stalls in Connect is late in just that way, and the guarantees count both from their topic.
+A model that checked this disagreed: here Freshet's own timer releases an item that the database may never have allowed. So it stays a known issue.

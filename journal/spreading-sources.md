@@ -57,6 +57,16 @@ The wrong guess was that the connector is the limit. Those rates keep 74 to 95% 
 In a profile of one node, which keeps one copy, reading a snapshot took 16% of the CPU, or 11 µs a row. Debezium's events took 24%, or 28 µs. The compiler took 29%.
 With three copies a connector that cost nothing would gain 6 to 15%, so it was left as it is.
 
+A second round at `f3b7dd4e` had nodes of three cores, no profiler, and a first load that one copy indexes for the others. These three were not timed apart.
+
+| The same figures | 3 nodes | 9 nodes |
+|---|---|---|
+| A snapshot of 1.5 and 4 million rows | 61,000; 101,900; 132 µs | 129,100; 191,000; 135 µs |
+| Debezium, 1 and 3.5 million | 35,400; 43,800; 223 µs | 82,300; 95,700; 237 µs |
+| 800 partitions, 3 and 5 million | 115,000; 152,000; 63 µs | 259,000; 332,000; 68 µs |
+
+At 135 µs a row, a snapshot's must of 250,000 a second needs 34 busy cores, which that machine does not have.
+
 ## Freshness through the connectors
 
 `bench-sources --rate 4444 --queries 300 --items 20000`, on three nodes of three cores, for 40 to 45 seconds. Both runs ended with the index equal to the sources.
