@@ -216,7 +216,11 @@ public final class Fields {
     switch (value) {
       case String string -> out.string(string);
       case ByteBuffer utf8 ->
-          out.varint(utf8.remaining()).raw(utf8.array(), utf8.position(), utf8.limit());
+          out.varint(utf8.remaining())
+              .raw(
+                  utf8.array(),
+                  utf8.arrayOffset() + utf8.position(),
+                  utf8.arrayOffset() + utf8.limit());
       case Long number -> out.varint((number << 1) ^ (number >> 63));
       case Double number -> out.fixed64(Double.doubleToLongBits(number));
       case Boolean flag -> out.varint(flag ? 1 : 0);
