@@ -14,6 +14,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Tuning the peer](tuning-the-peer.md) | How is OpenSearch set up for a fair comparison? Every doubt goes in its favour. |
 | [The baseline](baseline.md) | How fast was the first working version? Right, and too slow for the 5 s. |
 | [The figures of 0.2.0](figures-0.2.0.md) | What did that release measure, against OpenSearch and on 96 machines? The runs that today's are compared with. |
+| [The figures of 0.3.0](figures-0.3.0.md) | What did that release measure on 48 and 96 machines? |
 | [Stalls](stalls.md) | Why is the rate within 1 s so far below the rate flat out? Seven causes, found by timing each stage. |
 | [Dense runs](dense-runs.md) | What limits a full machine of 8 GiB? Runs of one column on real machines. |
 | [Slower than 0.4.0](slower-than-0.4.0.md) | What did the new features cost the main job? Up to a fifth of its changes, since won back. |
@@ -24,6 +25,8 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Child tables](child-tables.md) | How do many rows fill one group's lists? |
 | [Two hops](two-hops.md) | How does a network's ban reach its creators' videos? |
 | [First loads](first-loads.md) | What does a loaded item cost, and how would it be built once? |
+| [Building once](building-once.md) | Who indexes a first load? One copy, whose files the others fetch. |
+| [What a load leaves behind](load-debt.md) | Why were the minutes after a load slow? |
 | [A load that rewrites less](loaded-tables.md) | How do new rows skip the memtable and most compactions? |
 | [Plain puts](plain-puts.md) | What bounds the write path? Total CPU for changes, and the pacer for bulk rows. |
 | [Rounds by need](rounds-by-need.md) | How does a thin stream of changes make fewer rounds on a fleet? |
@@ -35,6 +38,8 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Links that return](links-that-return.md) | What of a linked group that a rollback brings back? It is compared with its parents before it is served. |
 | [The commit tick](commit-tick.md) | How does a busy shard stop paying for each small write? One commit every 40 ms, which urgent writes skip. |
 | [Reading ahead](reading-ahead.md) | How do disk reads stay off the loop? Workers read rows first, and such a row cannot be stale. |
+| [Carried rows](carried-rows.md) | How do followers apply a change without reading? The leader's cold rows ride in the log. |
+| [Cold rows](cold-rows.md) | How does a leader read a batch's rows at once? |
 | [Staging's rows](staging-row-store.md) | How does a write avoid RocksDB and the collector? Each row lives once in pages of bytes, beside a log of notices. |
 | [Staging's packages](staging-packages.md) | Where can fifty files be cut apart? Around the state machine, so that what changes rows stays private. |
 | [Packed staging](packed-staging.md) | How does staging take half the disk? Packed values. Storing a value once was tried too. |
@@ -66,6 +71,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Copies from files](copies-from-files.md) | How does a new search copy start, and when is a stand-in worth it? From a crash image of a peer, and seldom. |
 | [Messages](messages.md) | What does a round cost between nodes? Four messages a commit, native TLS, and shared reads of the cut. |
 | [Dense restarts](dense-restarts.md) | What bounds the start of a full node? |
+| [Catching up](catching-up.md) | How does a full node come back after a kill, a long absence or an emptied disk? |
 | [Rolling upgrades](rolling-upgrades.md) | How do two releases run together, with a way back? |
 | [Detours](detours.md) | How does a call go round a cut link? In one place, by a race of two pings. |
 | [The first searches](first-searches.md) | Why were searches slow after a start or a load? |
@@ -102,13 +108,16 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Words as people write them](words-as-written.md) | How does `wifi` find `Wi-Fi`? Other forms at the same position, found once for each distinct run. |
 | [Equivalent text](equivalent-text.md) | How does text that Unicode counts as equal match alike? One normal form, and stems without accents. |
 | [Finding what was meant](finding-what-was-meant.md) | Which ranking finds the most? Every one that was tried, and how the page is shaped. |
+| [The results page](results-page.md) | What made a whole page, and the dearest kinds of search, cheaper? |
 | [Search copies](search-copies.md) | Does each copy index, or copy segments? Each indexes; copying saved too little. |
 | [Vectors](vector-index.md) | HNSW, or a log of quantized vectors? The log, for its cheap writes. |
 | [Vector clusters](vector-clusters.md) | Scan every vector, or sort them into clusters? Clusters in a mapped file, skipped by a rule that the data sets. |
 | [The vector funnel](vector-funnel.md) | How does a vector search read less? A sorted log, and the best clusters first. |
 | [Vector sections](vector-sections.md) | How is a filtered vector search cheap on a dense shard? It skips the other values' vectors. |
+| [Narrow filters and noise](narrow-filters-and-noise.md) | How is a vector search cheap under a rare value, or among vectors without topics? |
 | [A dense index](dense-index.md) | How does a search replica hold seven million items? Columns outside the heap, and bounded upkeep. |
 | [Ranking in memory](ranking-in-memory.md) | How does what ranking reads fit a small machine? Packed postings, and a heap that shrinks. |
+| [Who owns the page cache](who-owns-the-page-cache.md) | How do ranking's files stay cached, and why is a record still stored twice? |
 | [Long texts](long-texts.md) | How does an edit leave a long text alone? That is indexed apart. |
 | [A shared second index](shared-second-index.md) | How does a second index fit on a full machine? It starts as links to the first one's files. |
 | [Facets and slow requests](facets-and-slow-requests.md) | Who pays for a doc's list of keywords? The first query that needs it. And what does an idle node spend? |
@@ -151,3 +160,5 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Containers](containers.md) | How does a new pod avoid waiting for an absent peer? Its note stays on the machine. |
 | [Outside assumptions](outside-assumptions.md) | Do the libraries, the new code and the defaults do what was assumed? Ten times they did not. |
 | [The promise check](promise-check.md) | How are the promises judged from outside? From what clients sent and got back while nodes failed. |
+| [The manual's check](manual-check.md) | Where did a model that was new to the project stumble? |
+| [Flaky tests](flaky-tests.md) | Which tests failed by chance, and why? |

@@ -5,6 +5,8 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | Area | Suspected |
 |---|---|
 | Kafka | A delete that is unread in another partition ends the old item's groups only when it arrives. Inferring it earlier destroyed sound data |
+| | The mark for reused ids covers only Debezium's own tables. Another writer's value stays on an id whose delete was lost, unless it quotes a life |
+| | `ModelDatabaseTest`'s older check of a deleted item's stats fails at seeds 539 and 930, for ids whose source replies name by then. The suite runs 150 seeds |
 | | A hole of one offset still passes for a transaction's marker, if the stored value has no record left to look for |
 | | An early row of a reused id is kept only if both groups come from Debezium, and the delete is more than a lone tombstone |
 | | `replay --as-new` of a late copy of an old `create` revives the item with its first values |
@@ -36,23 +38,26 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | Each shard makes 2.5 read barriers a second to prove that it is current. Their cost on a fleet is not measured |
 | | If a parent's shard changes its leader just after a slow fan-out, the delays of spreading and indexing can add up unmarked |
 | Storage | A migration was run with 5 million items on a large machine, and not on a full small one |
-| | A member with much of its log to apply can still win an election, and then stalls |
-| | A load's tables go through no simulated crash. The larger bulk window and `LoadPractice` have no tests |
+| | `TermIndex.install` moves a whole merge on the writer, and each replica repeats the merges that follow a load |
+| | `freshet faults` has no case of a first load. The loss of the copy that builds it was simulated, and tried once by hand |
+| | `DirectReads` has never run on aarch64. No test shows that `CacheKeeper` changes what is evicted |
+| | `RecordStore.isOf` serves only indexes that no release wrote, and can go |
 | | The loop still reads some links, debts, writers' windows and dead letters itself |
 | Erasure | Once a tombstone's hiding group is cut, a source that sends the row again at the same version gets a conflict. The timer of 15 days has never fired in a test |
-| | A node that is killed between saving a map and deleting an index that it lost may keep that folder, unseen by erasure |
 | Backups | A job reads every manifest of its folder on the control leader. No job has run on many machines. Format 5 has no frozen fixture |
 | Upgrades | No real change of the index's files has gone through a level |
 | Keys | Scores use the rarity of words in all items, whatever a key's filter |
 | Children | The background audit once repaired an item's tags in `NormalisedSchemaTest`, and a restore once lost a second hop. Likely causes were mended, but neither was confirmed |
 | | `audit --sources` takes minutes on a small schema with children |
-| | `TermIndex.install` moves a whole merge on the writer, which probably caused a generation of 1.7 s |
 | Faults | On overloaded cores, `faults --fault freeze-connector` took 5.6 s for PostgreSQL's changes at `392c7bd6`, and failed. One run of a later build on quiet cores took 1.5 s. That does not show the cause |
 | | `kill-shard-leader` broke the 5 s twice on a busy machine, in [a build for many cores](many-cores.md). One run of `baaff20a` with default settings passed. That does not show the cause |
-| | In `crash-in-move`, an index is closed under running searches, which log an error |
 | Starts | A flood of searches on nodes that are still compiling took freshness to 1.2 to 1.6 s, where an earlier build had 0.8 s once |
+| | Keeping the first searches' filters takes a third of the writer after a start. They could be saved with the index, or be built in steps |
+| | A search counts as costly by the clock, so on a starved node ordinary ones wait behind the count of words. A lone reader was once refused there |
+| | A copy that is far behind starts over from files only while the cut moves, and a scan begins again under a new leader |
 | Searches | A plain search costs about 20% more CPU since scoring changed, for a cause that was not found |
-| | Vectors without topics cost 28 times a word search. A first one-letter prefix with `search_in` takes 420 ms at 3 million items |
+| | Against Solr a node kept only 1.4 of its two cores busy. The waits for batches may be the cause |
+| | Vectors without topics cost about eight times a word search. A first facet or collapse takes 1 to 3 s at 7 million items |
 | | The largest query that is allowed takes up to 0.8 s cold, and is stemmed on the gateway's loop |
 | | With a frozen node, the first searches with `partial` and a timeout under 60 ms got 503 |
 | Imports | The first row whose language is `id`, and whose own id is a word after numbers, is taken for a header if the next row gives no clue |
@@ -75,6 +80,8 @@ It followed an intended change of behaviour, and a model that did not write it f
 ## Checks that are looser than the promises
 
 - `DebeziumRandomTest` allows an old item's row on a new one unless lives are named.
+- `DebeziumTrial` has no run without `connect`, and asks for the mark of reused ids only by its end.
+- `BacklogTest` no longer asks that a write commits while the members' reads hang.
 - `EarlierGateway` stands in for 0.3.0 with today's binary rows.
 - `BansTest` waits 3 s for handovers in one case, since a new leader forgets that its shard was late.
 - `ModelDatabaseTest` writes one more change before its last comparison after lost edits, a move or compaction, since changes may wait behind a snapshot.

@@ -8,8 +8,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | Rank | Bug | What happened |
 |---|---|---|
 | 2 | [joined-csv-header-among-word-ids](joined-csv-header-among-word-ids.md) | In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread. |
-| 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Unless both tables name a `life`, a new item can show the old item's row of another table if the owner's delete event is lost or late, or nothing orders the two, until that row's own delete is read. |
-| 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | Without Kafka Connect's address, a repeated snapshot's rows are withdrawn until they come, if Debezium sends nothing to their partitions for ten seconds after its last row. |
 
 ## Fixed
 
@@ -164,6 +162,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [console-zeros-for-unknown](console-zeros-for-unknown.md) | With no shard answering, the console showed "0 items", "0 ms", "0 owed" and "0 dead letters" for figures that it did not know. |
 | 2 | [copy-outrun-by-writes](copy-outrun-by-writes.md) | A copy of a store started again and again if the writes made meanwhile outgrew the entries that its leader kept. |
 | 2 | [corrupt-kafka-record-stops-source](corrupt-kafka-record-stops-source.md) | A record that failed its checksum stopped its source, and made no letter. |
+| 2 | [count-passes-for-an-export](count-passes-for-an-export.md) | When an import overtook a delete, the new item could keep the old item's bulk value in a group that staging numbers. |
 | 2 | [creation-reuses-served-version](creation-reuses-served-version.md) | After a corrected import, a new item could be served at the very version at which the deleted one had shown other content. |
 | 2 | [csv-array-of-one-stored-literally](csv-array-of-one-stored-literally.md) | In CSV, PostgreSQL's array `{taken_down}` and Spark's `[taken_down]` were stored as those very keywords with exit 0, so `hide_when` missed them. |
 | 2 | [csv-header-quote-swallows-rows](csv-header-quote-swallows-rows.md) | An unclosed quote in a CSV header swallowed the rows up to a later quote, and the import exited with 0. |
@@ -200,6 +199,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [early-placeholder-dropped-without-letter](early-placeholder-dropped-without-letter.md) | Debezium's update with a placeholder was dropped with no letter, if it was made after its item's delete and read before the id's next creation. |
 | 2 | [edits-spend-takedown-reserve](edits-spend-takedown-reserve.md) | Edits that widened the index's columns spent the reserve, and from then on every takedown that added a value was `throttled`. |
 | 2 | [edits-widen-columns-past-heap](edits-widen-columns-past-heap.md) | Where many numeric fields held nearly equal values, a few edits to very different ones could run a search node out of heap. |
+| 2 | [erasure-misses-a-lost-index](erasure-misses-a-lost-index.md) | A node that lost a search replica, and was killed before it had deleted the files, kept them for good. `freshet erase` then confirmed an erasure although the value was still on that disk. |
 | 2 | [examined-table-renamed-keeps-truncated-rows](examined-table-renamed-keeps-truncated-rows.md) | If a table shares a Kafka topic with one that is truncated, then gets that one's name and is truncated too, the rows that it got before the first truncation stay served until an operator acts on a dead letter. |
 | 2 | [expect-duplicate-names-anothers-version](expect-duplicate-names-anothers-version.md) | A resent `expect` was answered with another writer's version, so the next `expect` overwrote that writer unseen. |
 | 2 | [expect-takedown-after-delete-is-lost](expect-takedown-after-delete-is-lost.md) | A takedown that was sent with `expect` after the delete was acknowledged and dropped, so the reused id was served. |
@@ -247,6 +247,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [known-wait-for-succeeds-without-linked-item](known-wait-for-succeeds-without-linked-item.md) | `wait_for` with a link write's token succeeded without the item, if its parent could not be read soon. |
 | 2 | [lagging-voter-looks-healthy](lagging-voter-looks-healthy.md) | `status` was healthy while a voter was far behind in the log, which invited the restart that stops its shard. |
 | 2 | [large-delete-loses-to-import](large-delete-loses-to-import.md) | A `DELETE` of 20,000 rows or more left the items served that an import had written at a higher version. |
+| 2 | [large-records-exhaust-heap](large-records-exhaust-heap.md) | A burst of explanations or gets of a large item could kill a node with many cores and a small heap, or time out as a whole. |
 | 2 | [large-transaction-empties-reused-id](large-transaction-empties-reused-id.md) | A transaction that inserted an item under a deleted id, and reloaded a second table of over 20,000 rows, left the item without its row there. |
 | 2 | [late-after-first-load](late-after-first-load.md) | On a new cluster under heavy traffic, a get of an acknowledged item took over 5 s, while hardly any request was refused. |
 | 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
@@ -379,6 +380,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [slow-clock-holds-the-time-unmarked](slow-clock-holds-the-time-unmarked.md) | With `serve`, one slow clock and another node down, the cluster's time stood still. Expired items were served, and no reply said `lagging`. |
 | 2 | [slow-read-brings-revoked-key-back](slow-read-brings-revoked-key-back.md) | A node that had confirmed a revocation accepted the key again when an older read of the keys ended after it. |
 | 2 | [slow-search-never-answers](slow-search-never-answers.md) | A slow search whose page was over 128 KiB started over until its timeout, while writes went on. |
+| 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Unless both tables name a `life`, a new item showed the old item's row of another table in unmarked replies, if the owner's delete event was lost or late, or nothing ordered the two. |
 | 2 | [split-waits-for-removed-linked-group](split-waits-for-removed-linked-group.md) | After the only linked group was removed while its source wrote, a split never ended. |
 | 2 | [sql-lookup-case-and-padding](sql-lookup-case-and-padding.md) | A SQL lookup served an item whose citext state was a takedown, and never found a char(n) id. |
 | 2 | [sql-lookup-folds-more-than-server](sql-lookup-folds-more-than-server.md) | In a database with the `C` locale, a SQL lookup on a `citext` could give `É` the row of `é`. |
@@ -391,6 +393,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [stored-padded-id-misses-takedown](stored-padded-id-misses-takedown.md) | An item that 0.4.0 had stored under a padded `char(n)` id from Debezium was hidden only by a takedown with the padding, and nothing said so. |
 | 2 | [string-lists-cut-at-commas](string-lists-cut-at-commas.md) | Under `--list-separator 'FIELD=,'`, a string of JSON Lines or Parquet such as `[451,7]` was cut at its commas with its brackets on, and `[]` became a keyword. |
 | 2 | [sweep-keeps-value-of-recreated-item](sweep-keeps-value-of-recreated-item.md) | A sweep kept another group's value whose row was gone, if its item was deleted or created during the reload. |
+| 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | Without Kafka Connect's address, a repeated snapshot's rows were withdrawn until they came, if Debezium sent nothing to their partitions for ten seconds after its last row. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
 | 2 | [table-renamed-back-keeps-truncated-rows](table-renamed-back-keeps-truncated-rows.md) | If a table keeps its Debezium topic, is renamed and gets its name back, a truncation may leave the rows that were inserted meanwhile served until an operator acts on a dead letter. |
 | 2 | [tag-after-text](tag-after-text.md) | `without` a tag served items whose tag had no space before or after it, such as `感想#ネタバレ` and `#PR#広告`. |
@@ -477,6 +480,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [erasure-changes-a-table-in-use](erasure-changes-a-table-in-use.md) | After an erasure, two nodes can give a hit different scores at one cut, and neither says `provisional_scores`. The matches are right. It ends with the next table of word statistics. |
 | 3 | [erasure-misses-entries-kept-for-a-copy](erasure-misses-entries-kept-for-a-copy.md) | An erasure was confirmed while two leaders still had the erased word in `raft/overflow`. |
 | 3 | [explain-blames-unread-parent](explain-blames-unread-parent.md) | For an item that was hidden because its parent's copy did not fit, `explain` said that the parent had not been read yet. |
+| 3 | [failing-disk-breaks-compression](failing-disk-breaks-compression.md) | If a node first compressed something while its disk was full or failing, it stopped itself at a later compression, even after the disk had been mended. |
 | 3 | [failing-ids-hold-up-lookups](failing-ids-hold-up-lookups.md) | A few hundred ids that the service answered with 403 held up every other lookup. |
 | 3 | [false-statements-in-docs](false-statements-in-docs.md) | Thirteen statements or examples of the manual were false, and twelve more contradicted others. |
 | 3 | [fan-out-dated-by-leaders-election](fan-out-dated-by-leaders-election.md) | If a change left its shard's log of changes before it was served, `status` called it as old as the leader's election, and raised a false alarm. |
@@ -526,6 +530,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [removed-source-keeps-slot](removed-source-keeps-slot.md) | A source that was removed while its database was away kept its slot for good, and nothing said so. |
 | 3 | [replacement-wait-starts-anew](replacement-wait-starts-anew.md) | Each new control leader began the wait for a dead machine again, so frequent elections put off its replacement. |
 | 3 | [replay-drops-takedown-of-deleted-item](replay-drops-takedown-of-deleted-item.md) | `replay` threw away a deleted item's unusable letter by comparing its version with another group's. |
+| 3 | [resent-letter-restarts-its-connector](resent-letter-restarts-its-connector.md) | If a shard's leader died while a dead letter was on its way there, the letter's connector failed, and began again at its checkpoint. Nothing was lost, but its changes came later. |
 | 3 | [restart-waits-too-briefly-for-ports](restart-waits-too-briefly-for-ports.md) | On a crowded machine, restarting a local node that had just been killed failed with "port is in use by another program". |
 | 3 | [restore-check-races-audit](restore-check-races-audit.md) | The fault tests' check of a restore could fail though the restored cluster was right. |
 | 3 | [restore-fails-on-cut-configuration](restore-fails-on-cut-configuration.md) | An emoji on the 1,025th character of a configuration, or a rare form of YAML, made the text without `sources` unreadable, so that no point could be restored. |
