@@ -435,6 +435,89 @@ The simulator passed 2,052 of 2,052 seeds on d1bf6f5c, and **2,320 of 2,322** ot
 In seed 801309 (`random`, 5 nodes) one node still lacked the newest map 90 s after the faults had ended. One node's control store was damaged, and the only peer that could have given it a copy was behind it.
 The two nodes that could have brought that peer up to date were waiting for the damaged one to witness their disks. That diagnosis proved wrong, and the fault is mended: see [repair-asks-one-donor](bugs/repair-asks-one-donor.md).
 
+## The check of 0.5.0, which did not end
+
+A model that wrote none of the code ran it, and then mended what it found. **No run lost an acknowledged write or served a wrong value, but a third of the list was not run.**
+Builds and other tests shared the machine's 32 cores, at a load average of 115 to 330. Timed runs had six of those cores, and had precedence on them only after the first 24 minutes.
+Most untimed runs skipped the rehearsal. The code changed meanwhile, so the runs are of ten builds from baaff20a on. None is of the final code.
+
+### The new promises
+
+| Promise | Judged by |
+|---|---|
+| An unmarked reply lacks no write of 5 s ago | Every fault run, and the second recorder below |
+| Children and atomic writes show whole | `--workload children` and `sight` |
+| Two hops, keys' filters, times of serving, erasure | `--workload sight`, which passed under seven faults. The second recorder has two hops too |
+| A rolling upgrade loses nothing | `rolling-upgrade`, between two copies of one build. Only `RollingUpgradeTest` raises the level |
+| A first load outlasts faults, also when one copy indexes it | The second recorder |
+| A restore's job outlasts faults, and no answer comes before it is whole | The second recorder, from a local folder. Nodes that read S3 themselves were not struck |
+| Earlier releases' folders and backups open whole | The second recorder, and `upgrade` |
+
+### Fault runs, seed 41
+
+The list has 90 runs: each of the 60 faults, and 30 more with other layouts, workloads or releases. By its last attempt, **46 passed, 10 failed, 4 did not end, and 30 were not run.**
+The 67 attempts held 14.1 million applied changes and 1.4 million answered reads. These are all 21 that did not pass:
+
+| Attempts | What happened | Later |
+|---|---|---|
+| `kill-shard-leader`, `freeze-connector`, `split` | 9.0, 6.1 and 6.1 s, on flooded cores | The first two passed on a later build with precedence |
+| `freeze-shard-leader`, `freeze-assembler`, `kill-search` and `freeze-search` with `--separate-roles`; `kill-search --wide` | 5.6, 5.04, 6.0, 5.3 and 6.3 s, with 11 nodes on six cores. In the first and third, the worst change was acknowledged before the fault | Not run again |
+| `failing-disk` | [A node stopped itself](bugs/failing-disk-breaks-compression.md), and changes took 18 s | Mended, and passed |
+| `upgrade` from 0.4.0 and from 0.3.0 | The new `import` sent a key that the old cluster refused. In the second run the audit also changed an item, as below | Mended. From 0.4.0 and 0.2.0 it passed |
+| `kill-majority`, `kill-all`, `reboot-all`, `kill-control-leader --separate-roles` | A first, wrong mend of the check broke its restore. Nothing else was found | Only the first was run again, and passed |
+| `old-files` | Starved nodes kept electing, and the Java client gave up on 49 changes. The checker then blamed seven counters. By the history, each lay between its acknowledged and its sent adds | Passed with precedence |
+| `rolling-upgrade`, `clock-jumps`, `crash-in-rebuild`, `restart-drained`, `wiped-disk` | Each had healed, and was stopped after 900 s without a verdict | The first passed |
+
+Not run were four runs with `--wide`, three timed ones with `sight` or `children`, `old-snapshot`, both `old-unseen`, the three `damaged-`, `failing-store`, `crash-in-transfer`, the four `-in-split`,
+nine network faults, and both `random` faults under the usual workload. `random` passed under the four other workloads.
+
+The simulator passed **1,609 of 1,610** seeds from 900001 on, over all 18 scenarios. In seed 901125 of `one-down` on three nodes, the client's request was still open on the next round's victim when that lost power.
+The client waited out its own timeout, and nothing had been acknowledged. So the scenario is at fault. It was left as it is.
+
+### Why the 5 s were missed on busy machines
+
+In the two earlier failures of `kill-shard-leader`, the nodes had not rehearsed, and searches took over 3 s before the kill. The worst changes were those of the connector that had run on the killed node.
+Two more runs of `freeze-connector` on flooded cores timed each step of PostgreSQL's takeover. It took 3.6 and 5.5 s to read again, and in the second run only 0.14 s of that was its own CPU.
+It asks the control group about a dozen times, one after another, and each answer waits for starved loops. The first guess, that loading classes was the cost, was wrong. Asking less often would help, and was not built.
+
+### The second recorder
+
+The fault runs have about 11,000 items, which is too few for loaded tables, large segments or shortcuts of ranking. So a separate script, outside this repository, loads up to 400,000 items whose values are functions of their versions.
+It kills, freezes and wipes nodes during the load, a second index, a split and a restore. It judges each reply, and in the end compares every item, and 450 or 1,050 searches, with a model or with an exhaustive search.
+
+| Runs | Result |
+|---|---|
+| Five first loads of 160,000 to 400,000 items, with 10 to 14 faults each. One killed the only copy that was indexing | Passed |
+| Folders and backups of 0.1.0 to 0.4.0, after a stop and after a kill under load, with 20,000 items | All eight passed |
+| One with a planted loss | Failed, as it must |
+
+The examples of 0.4.0, its Java client and 11 of its commands work against the new node. Two constructors and three routes are gone, and the changelog names them.
+
+### Earlier finds
+
+Of 251 cases, 240 were right at the start, and 237 of 250 that ended were right 85 minutes later. Nine no longer fit the product. Six of those have copies, which were right, and three reach no verdict.
+`late-after-first-load` needs ten idle cores, and showed its bug in both passes, at 7.8 and 23 s. One case lacked its trigger in the first pass.
+In the second, two ran out of time and were right on cores with precedence. One more looked for a setting on a page that no longer named it, and is right now that the page does.
+
+### What it found
+
+1. [An erasure missed an index that a node had lost](bugs/erasure-misses-a-lost-index.md), and was confirmed all the same.
+2. [A resent dead letter restarted its connector](bugs/resent-letter-restarts-its-connector.md). It did so ten times in the first runs, and no promise showed it.
+3. The stopped node and the refused import, above.
+4. The check's restored cluster was meant to have no audit, but a restore applies the backup's own configuration. The audit could then rightly change an item between two reads that must agree.
+   The check now turns it off before it opens that cluster.
+
+### Other tests' changes, reviewed
+
+| Change | Verdict |
+|---|---|
+| `LoadedTablesTest` flushes while it waits | As strict. It still fails with the bug planted |
+| Calls leave their carrier; the earlier mends of erasure, pending groups, clocks, children's repair and restores' refusals | No fault was found by reading |
+| The simulator's `Viewers`, the fault tests' `Nodes`, `GatewaysTest`, `KafkaReloadTest`, `RealDebeziumTest`, `CopyTargetTest` | As strict |
+| `WarmingTest` has no short times | It no longer goes through `Connecting.await` |
+| `BacklogTest` | **Looser,** by an intended change: no write need commit while every voter's reads hang |
+| `DebeziumTrial` | **Looser:** no random run lacks `connect`, and an old item's row needs its gap only by the end, not in the same reply |
+
 ## What it does not show
 
 - The data is about 11,000 items in most runs, so copies and fan-outs are short. A kill in a transfer follows the log
