@@ -27,7 +27,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final DiskWaits diskWaits = new SampledDiskWaits();
   private final ExecutorService queries =
       Executors.newFixedThreadPool(
-          (SampledDiskWaits.MOST_QUERIES_A_CORE + 1) * cores, threads("query"));
+          (SampledDiskWaits.MOST_QUERIES_A_CORE + 1) * cores, queryThreads());
 
   ThreadWorkers(Loop loop) {
     this.loop = loop;
@@ -94,6 +94,18 @@ final class ThreadWorkers implements Workers, AutoCloseable {
     } catch (RuntimeException | Error failure) {
       loop.fail(new IllegalStateException("the worker " + name + " failed: " + failure, failure));
     }
+  }
+
+  /** A lone core's one query thread would else get less of it than the compiler does. */
+  private ThreadFactory queryThreads() {
+    ThreadFactory plain = threads("query");
+    return cores > 1
+        ? plain
+        : task ->
+            plain.newThread(() -> {
+              var _ = ThreadPriority.BRISK.take();
+              task.run();
+            });
   }
 
   private static ThreadFactory threads(String kind) {
