@@ -94,6 +94,11 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   }
 
   @Override
+  public boolean hasLogToSpare() {
+    return running != null && running.raft().heapLog().hasRoomToSpare();
+  }
+
+  @Override
   public @Nullable NodeId leader() {
     Member leader = running == null ? null : running.raft().leader();
     return leader == null ? null : leader.node();

@@ -23,6 +23,7 @@ final class HeapLog {
   private final Overflow overflow;
   private long first;
   private long bytes;
+  private long lastBudget = Long.MAX_VALUE;
 
   HeapLog(RaftState state, Overflow overflow) {
     this.overflow = overflow;
@@ -33,6 +34,10 @@ final class HeapLog {
   /** The size of the applied entries that are kept. */
   long bytes() {
     return bytes;
+  }
+
+  boolean hasRoomToSpare() {
+    return bytes < lastBudget / 4;
   }
 
   /** Call it for every entry, as it is applied. */
@@ -46,6 +51,7 @@ final class HeapLog {
 
   /** Drops what is no longer needed or affordable. The last applied entry always stays. */
   void trim(long everyoneHas, long budget) {
+    lastBudget = budget;
     long applied = state.lastApplied();
     if (applied <= state.log().snapshotIndex()) {
       return;

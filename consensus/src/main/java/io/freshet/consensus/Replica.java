@@ -47,6 +47,12 @@ public interface Replica<M extends StateMachine<R>, R> {
   List<NodeId> lagging();
 
   /**
+   * Whether entries may hold more than they must. Once much of the log is kept for a member that
+   * lags, that would bring a copy of the whole store nearer.
+   */
+  boolean hasLogToSpare();
+
+  /**
    * Sets the nodes that should be the voters. While this replica leads, it works towards them one
    * safe step at a time: it adds a node that has opened the group as a learner, promotes it once it
    * has caught up, and only then removes another, handing leadership over before it is removed

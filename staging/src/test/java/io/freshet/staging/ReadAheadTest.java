@@ -54,6 +54,33 @@ class ReadAheadTest {
   }
 
   @Test
+  void onlyLeadersReadTheRowsOfWrites() {
+    StagingCluster cluster = new StagingCluster(1, YAML, 2L << 30);
+    cluster.world.runFor(Duration.ofSeconds(30));
+    List<ItemId> ids = IntStream.range(0, 900).mapToObj(ReadAheadTest::item).toList();
+    cluster.write(ids.stream().map(ReadAheadTest::title).toList());
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.syncStores();
+    IntStream.range(0, 3).forEach(cluster::crashAndRestart);
+    cluster.world.runFor(Duration.ofSeconds(30));
+
+    cluster.write(
+        ids.stream().map(id -> new Change.Put(id, 0, Version.of(2), Fields.of("new"))).toList());
+    cluster.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(sumOf("freshet.staging.row.reads", cluster)).isEqualTo(ids.size());
+    assertThat(readsOnLoops(cluster)).isZero();
+
+    IntStream.range(0, 3).forEach(cluster::crashAndRestart);
+    cluster.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(sumOf("freshet.staging.row.reads", cluster)).as("in the replay").isZero();
+    assertThat(cluster.items())
+        .hasSameSizeAs(ids)
+        .allMatch(item -> Fields.of("new").equals(item.row().cell(0).fields()));
+  }
+
+  @Test
   void norDoesItForTheItemsOfABan() {
     StagingCluster cluster =
         new StagingCluster(
@@ -98,9 +125,13 @@ class ReadAheadTest {
   }
 
   private static double readsOnLoops(StagingCluster cluster) {
+    return sumOf("freshet.staging.loop.reads", cluster);
+  }
+
+  private static double sumOf(String counter, StagingCluster cluster) {
     return IntStream.range(0, 3)
         .mapToObj(node -> cluster.node(node).environment().meters())
-        .mapToDouble(meters -> meters.get("freshet.staging.loop.reads").counter().count())
+        .mapToDouble(meters -> meters.get(counter).counter().count())
         .sum();
   }
 

@@ -240,6 +240,18 @@ final class StagingCluster {
     return (Shard) requireNonNull(requireNonNull(consensus[0].openGroups().get(group)).machine());
   }
 
+  /** Leaves no replica anything to replay. */
+  void syncStores() {
+    for (Consensus node : consensus) {
+      for (var replica : List.copyOf(node.openGroups().values())) {
+        if (replica.machine() instanceof Shard shard) {
+          world.await(shard.writeBack());
+          shard.store().sync();
+        }
+      }
+    }
+  }
+
   int leaderOf(int shard) {
     return NODES.indexOf(world.await(staging().status(shard)).leader());
   }

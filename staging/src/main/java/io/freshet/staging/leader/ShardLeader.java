@@ -347,6 +347,10 @@ public final class ShardLeader {
     LogEntry.Builder entry = LogEntry.newBuilder();
     entry.setStamp(shard.logHash().stamp()).setConfiguration(configuration);
     writes.forEach(write -> entry.addBatches(write.batch()));
+    if (replica.hasLogToSpare()) {
+      long taken = writes.stream().mapToLong(Admission.Write::bytes).sum();
+      shard.carried().addTo(entry, Admission.MOST_BYTES - configuration.size() - taken);
+    }
     proposing = true;
     long proposedAt = env.loop().nanoTime();
     commitTick.proposed(proposedAt);

@@ -1,5 +1,7 @@
 package io.freshet.staging.shard;
 
+import io.micrometer.core.instrument.Counter;
+import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -55,6 +57,8 @@ final class ReadAhead {
   private final Rows rows;
   private final LongSupplier budgetBytes;
   private final List<Executor> workers;
+  private final Consumer<ItemId> onRowRead;
+  private final Counter rowReads;
   private int turn;
 
   ReadAhead(
@@ -62,7 +66,10 @@ final class ReadAhead {
       KeyValueStore store,
       StoredValues storedValues,
       Rows rows,
-      LongSupplier budgetBytes) {
+      LongSupplier budgetBytes,
+      Consumer<ItemId> onRowRead) {
+    this.onRowRead = onRowRead;
+    this.rowReads = env.meters().counter("freshet.staging.row.reads");
     this.loop = env.loop();
     this.store = store;
     this.storedValues = storedValues;
@@ -151,6 +158,8 @@ final class ReadAhead {
     for (Lack lack : lacks) {
       if (lack.lacksRow) {
         rows.keepStored(lack.id, lack.row, headWhenAsked);
+        rowReads.increment();
+        onRowRead.accept(lack.id);
       }
       lack.values.forEach((cell, value) -> rows.keepStored(cell, value, storedWhenAsked));
     }

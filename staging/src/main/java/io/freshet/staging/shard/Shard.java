@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -64,7 +65,9 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   private final Environment env;
   private final WriteBack writeBack;
+  private final CarriedRows carried;
   private final ReadAhead reader;
+  private final ReadAhead liveReader;
 
   /** Bulk rows are read before they are paced, so live writes must not queue behind them. */
   private final ReadAhead bulkReader;
@@ -121,8 +124,10 @@ public final class Shard implements StateMachine<List<ByteString>> {
     this.values = new StoredValues(store, env.heapBytes(), env.loop().random());
     Counter readsOnLoop = env.meters().counter("freshet.staging.loop.reads");
     this.rows = new Rows(store, values, changes, cache, readsOnLoop);
-    this.reader = new ReadAhead(env, store, values, rows, this.cacheBytes);
-    this.bulkReader = new ReadAhead(env, store, values, rows, this.cacheBytes);
+    this.carried = new CarriedRows(rows, splits, this.cacheBytes);
+    this.reader = readerTelling(_ -> {});
+    this.liveReader = readerTelling(id -> carried.noteRead(id, /* forBulk= */ false));
+    this.bulkReader = readerTelling(id -> carried.noteRead(id, /* forBulk= */ true));
     this.sideKeys = new SideKeys(store, readsOnLoop);
     this.writers = new WriterWindows(sideKeys, () -> this.cacheBytes.getAsLong() / 8);
     this.links = new LinkIndex(sideKeys);
@@ -139,6 +144,10 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
   }
 
+  private ReadAhead readerTelling(Consumer<ItemId> onRowRead) {
+    return new ReadAhead(env, store, values, rows, cacheBytes, onRowRead);
+  }
+
   private long estimateLivingRows(ShardState state) {
     Configuration current = configuration;
     return current == null
@@ -149,6 +158,10 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   public Rows rows() {
     return rows;
+  }
+
+  public CarriedRows carried() {
+    return carried;
   }
 
   public ChangeLog changes() {
@@ -275,12 +288,13 @@ public final class Shard implements StateMachine<List<ByteString>> {
   public CompletableFuture<?> readAhead(ByteString entry) {
     DecodedEntry decoded = DecodedEntry.of(entry);
     readFor = decoded;
+    carried.takeFrom(decoded.entry());
     return new BatchNeeds(this, reader).read(decoded.entry().getBatchesList(), decoded.changes());
   }
 
   /** Reads what a batch needs, before it is proposed. */
   public CompletableFuture<?> readAhead(Batch batch, List<Change> changes) {
-    return new BatchNeeds(this, batch.getBulk() ? bulkReader : reader)
+    return new BatchNeeds(this, batch.getBulk() ? bulkReader : liveReader)
         .read(List.of(batch), List.of(changes));
   }
 

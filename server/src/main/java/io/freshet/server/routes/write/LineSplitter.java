@@ -1,7 +1,8 @@
 package io.freshet.server.routes.write;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.io.ByteArrayOutputStream;
 
 /** Cuts a stream of chunks into lines. Only a line that spans two chunks is copied. */
@@ -11,6 +12,10 @@ final class LineSplitter {
     void line(byte[] bytes, int offset, int length);
   }
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONES = 0x0101010101010101L;
+
   private final Receiver receiver;
   private final ByteArrayOutputStream unfinished = new ByteArrayOutputStream(0);
 
@@ -19,23 +24,32 @@ final class LineSplitter {
   }
 
   static int lineFeedsIn(byte[] chunk) {
-    ByteBuf bytes = Unpooled.wrappedBuffer(chunk);
     int count = 0;
-    for (int at = nextLineFeed(bytes, 0); at >= 0; at = nextLineFeed(bytes, at + 1)) {
+    for (int at = nextLineFeed(chunk, 0); at >= 0; at = nextLineFeed(chunk, at + 1)) {
       count++;
     }
     return count;
   }
 
-  /** Netty looks at eight bytes at a time. */
-  private static int nextLineFeed(ByteBuf bytes, int from) {
-    return bytes.indexOf(from, bytes.capacity(), (byte) '\n');
+  private static int nextLineFeed(byte[] bytes, int from) {
+    int at = from;
+    for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
+      long word = (long) LONGS.get(bytes, at) ^ (ONES * '\n');
+      // The lowest byte that is marked is the first that is zero.
+      long zeros = (word - ONES) & ~word & (ONES << 7);
+      if (zeros != 0) {
+        return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+      }
+    }
+    while (at < bytes.length && bytes[at] != '\n') {
+      at++;
+    }
+    return at < bytes.length ? at : -1;
   }
 
   void accept(byte[] chunk) {
-    ByteBuf bytes = Unpooled.wrappedBuffer(chunk);
     int start = 0;
-    for (int at = nextLineFeed(bytes, 0); at >= 0; at = nextLineFeed(bytes, start)) {
+    for (int at = nextLineFeed(chunk, 0); at >= 0; at = nextLineFeed(chunk, start)) {
       if (unfinished.size() == 0) {
         receiver.line(chunk, start, at - start);
       } else {
