@@ -41,6 +41,7 @@ final class ShardAssembler {
   private static final Duration WAIT_FOR_THE_REST = Duration.ofMillis(50);
 
   private static final int MAX_UNRELEASED_GENERATIONS = 16;
+  private static final long WORTH = Long.getLong("worth", Long.MAX_VALUE);
 
   /** So many changes share a generation's fixed costs well, and take long to fetch and to send. */
   private static final int CHANGES_WORTH_SENDING_AHEAD = 16_384;
@@ -273,7 +274,7 @@ final class ShardAssembler {
       return;
     }
     long now = env.loop().nanoTime();
-    long due = generations.dueNanos();
+    long due = noticed - front >= WORTH ? now : generations.dueNanos();
     if (due - now > 0) {
       wakeAt(due);
       return;

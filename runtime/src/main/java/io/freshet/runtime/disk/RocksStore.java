@@ -84,6 +84,7 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public Batch newBatch(long expectedBytes) {
+    if (Boolean.getBoolean("table") && expectedBytes >= LEAST_BYTES_OF_A_TABLE) { TableBatch b = new TableBatch(); b.isLoad = false; return b; }
     return new RocksBatch(new WriteBatch(Ints.saturatedCast(expectedBytes)));
   }
 
@@ -284,6 +285,7 @@ final class RocksStore implements KeyValueStore {
   }
 
   private final class TableBatch implements Batch {
+ boolean isLoad = true;
     private final GatheredWrites gathered = new GatheredWrites();
 
     @Override
@@ -295,7 +297,7 @@ final class RocksStore implements KeyValueStore {
     public void write() {
       if (gathered.count() > 0) {
         sync();
-        tables.noteLoaded(gathered.count());
+        if (isLoad) tables.noteLoaded(gathered.count());
         use(
             "write to",
             () -> {

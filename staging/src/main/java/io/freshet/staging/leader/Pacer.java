@@ -25,10 +25,10 @@ final class Pacer {
    * In parts, the window keeps every stage busy at once, and a live write waits behind only one
    * part.
    */
-  private static final int ENTRIES_PER_WINDOW = 3;
+  private static final int ENTRIES_PER_WINDOW = Integer.getInteger("parts", 3);
 
   /** The quiet delay is taken to be twice the shortest. Bulk rows may add this to it. */
-  private static final Duration ADDED_BESIDE_LIVE = Duration.ofMillis(50);
+  private static final Duration ADDED_BESIDE_LIVE = Duration.ofMillis(Long.getLong("added", 50));
 
   // These are on top of the shortest delay ever seen.
   private static final Duration LATE = Duration.ofMillis(150);
