@@ -1,6 +1,7 @@
 # Plain puts, and what bounds the write path
 
-The aims were 1.5 times the changes and the bulk rows of 0.4.0. **Changes are about level.** Bulk rows were 1.1 to 1.4 times, and [after a later change](#later-trials) 1.6 times on a quiet host, but 1.0 to 1.2 on a busy one.
+The aims were 1.5 times the changes and the bulk rows of 0.4.0. [The final runs](../docs/performance.md#against-release-040), alternated on a quiet host, gave **1.07 times the changes and 1.51 times the bulk rows**.
+In the shorter runs below, changes were about level. Bulk rows were 1.1 to 1.4 times, and [after a later change](#later-trials) 1.6 times on a quiet host, but 1.0 to 1.2 on a busy one.
 
 ## Method
 
@@ -91,3 +92,28 @@ A text without escapes now goes from the line's bytes into its value. Jackson st
 | 30 words in four scripts | 4.3; 4.3; 3.9 | 3.3; 3.6; 3.4 |
 | 3,000 words of ASCII | 30; 38; 24 | 24; 21; 19 |
 | 3,000 words in four scripts | 263; 283; 263 | 153; 129; 140 |
+
+## Short runs side by side
+
+These were the figures before the final runs. Four clusters ran side by side on 32 cores, with eight cores each, one disk for all, and no rehearsal. **These runs are short, and the nodes were still compiling.** The final check read 20,000 items.
+
+The first figure of each cell is from a quiet host, for 40 s after 70 s of warming up. It is of `89a98d3b`, set to today's pacing for the bulk rows, and its flat-out run kept its files in memory.
+The other two are of a build just before `6349f736`, for 50 s after 60 s. Their host was busy, and kept the cores waiting for 9 to 19% as long as they ran.
+
+| `bench` with | | Now | 0.4.0 |
+|---|---|---|---|
+| `--bulk` | Bulk rows a second | 179,900; 73,000; 84,600 | 109,600; 70,000; 68,500 |
+| | Freshness of the worst source, p99 in ms | 157; 210; 203 | 172; 199; 222 |
+| | The same, at worst | 238; 301; 330 | 206; 301; 288 |
+| | Query p99 in ms | 43; 51; 50 | 42; 49; 48 |
+| `--rate max --queries 0` | Changes a second | 146,100; 58,900; 61,500 | 146,800; 61,200; 62,500 |
+| | CPU a change in µs | 41; 76; 72 | 40; 69; 69 |
+| | Acknowledgement p99 in ms | 611; 4,563; 4,428 | 423; 1,477; 3,289 |
+
+The targets then stood as follows.
+
+| | Must | Goal | Measured | |
+|---|---|---|---|---|
+| Worst source's freshness p99, during a bulk load | 200 ms | 100 ms | 157 ms on a quiet host; 210 and 203 on a busy one | **Missed in two runs of three** |
+| Bulk rows meanwhile, against 0.4.0 | 1.5× | 3× | 1.64× on the quiet host; 1.04 and 1.23× on the busy one | **Missed in two runs of three** |
+| Changes flat out, against 0.4.0 | 1.5× | 3× | 1.00, 0.96, 0.98× | **Missed** |
