@@ -437,9 +437,9 @@ The two nodes that could have brought that peer up to date were waiting for the 
 
 ## The check of 0.5.0, which did not end
 
-A model that wrote none of the code ran it, and then mended what it found. **No run lost an acknowledged write or served a wrong value, but a third of the list was not run.**
-Builds and other tests shared the machine's 32 cores, at a load average of 115 to 330. Timed runs had six of those cores, and had precedence on them only after the first 24 minutes.
-Most untimed runs skipped the rehearsal. The code changed meanwhile, so the runs are of ten builds from baaff20a on. None is of the final code.
+A model that wrote none of the code ran it, and then mended what it found. **No run lost an acknowledged write or served a wrong value, but a quarter of the list was not run.**
+Builds and other tests shared the machine's 32 cores, mostly at a load average of 115 to 330. Timed runs had six of those cores, and had precedence on them only after the first 24 minutes.
+Most untimed runs skipped the rehearsal. The code changed meanwhile, so the runs are of many builds from baaff20a on. [Only a few](#on-the-frozen-code) are of the frozen code.
 
 ### The new promises
 
@@ -455,24 +455,33 @@ Most untimed runs skipped the rehearsal. The code changed meanwhile, so the runs
 
 ### Fault runs, seed 41
 
-The list has 90 runs: each of the 60 faults, and 30 more with other layouts, workloads or releases. By its last attempt, **46 passed, 10 failed, 4 did not end, and 30 were not run.**
-The 67 attempts held 14.1 million applied changes and 1.4 million answered reads. These are all 21 that did not pass:
+The list has 90 runs: each of the 60 faults, and 30 more with other layouts, workloads or releases. By its last attempt, **58 passed, 7 failed, 3 did not end, and 22 were not run.**
+The 79 attempts held 16.7 million applied changes and 1.6 million answered reads. These are all 21 that did not pass:
 
 | Attempts | What happened | Later |
 |---|---|---|
 | `kill-shard-leader`, `freeze-connector`, `split` | 9.0, 6.1 and 6.1 s, on flooded cores | The first two passed on a later build with precedence |
 | `freeze-shard-leader`, `freeze-assembler`, `kill-search` and `freeze-search` with `--separate-roles`; `kill-search --wide` | 5.6, 5.04, 6.0, 5.3 and 6.3 s, with 11 nodes on six cores. In the first and third, the worst change was acknowledged before the fault | Not run again |
 | `failing-disk` | [A node stopped itself](bugs/failing-disk-breaks-compression.md), and changes took 18 s | Mended, and passed |
-| `upgrade` from 0.4.0 and from 0.3.0 | The new `import` sent a key that the old cluster refused. In the second run the audit also changed an item, as below | Mended. From 0.4.0 and 0.2.0 it passed |
-| `kill-majority`, `kill-all`, `reboot-all`, `kill-control-leader --separate-roles` | A first, wrong mend of the check broke its restore. Nothing else was found | Only the first was run again, and passed |
+| `upgrade` from 0.4.0 and from 0.3.0 | The new `import` sent a key that the old cluster refused. In the second run the audit also changed an item, as below | Mended, and both passed |
+| `kill-majority`, `kill-all`, `reboot-all`, `kill-control-leader --separate-roles` | A first, wrong mend of the check broke its restore. Nothing else was found | The first three were run again, and passed |
 | `old-files` | Starved nodes kept electing, and the Java client gave up on 49 changes. The checker then blamed seven counters. By the history, each lay between its acknowledged and its sent adds | Passed with precedence |
-| `rolling-upgrade`, `clock-jumps`, `crash-in-rebuild`, `restart-drained`, `wiped-disk` | Each had healed, and was stopped after 900 s without a verdict | The first passed |
+| `rolling-upgrade`, `clock-jumps`, `crash-in-rebuild`, `restart-drained`, `wiped-disk` | Each had healed, and was stopped after 900 s without a verdict | The first and the last passed |
 
-Not run were four runs with `--wide`, three timed ones with `sight` or `children`, `old-snapshot`, both `old-unseen`, the three `damaged-`, `failing-store`, `crash-in-transfer`, the four `-in-split`,
-nine network faults, and both `random` faults under the usual workload. `random` passed under the four other workloads.
+Not run were four runs with `--wide`, three timed ones with `sight` or `children`, `old-unseen-rebooted`, the four `-in-split`,
+nine network faults, and `random-in-splits` under the usual workload.
 
 The simulator passed **1,609 of 1,610** seeds from 900001 on, over all 18 scenarios. In seed 901125 of `one-down` on three nodes, the client's request was still open on the next round's victim when that lost power.
 The client waited out its own timeout, and nothing had been acknowledged. So the scenario is at fault. It was left as it is.
+
+### On the frozen code
+
+All of these ran on 1b645463, and passed. None judges freshness.
+
+- `random`, `kill-all`, `reboot-all`, `wiped-disk`, `old-snapshot`, `old-unseen`, the three `damaged-`, `failing-store`, `crash-in-transfer`, and `upgrade` from 0.3.0. They are counted above.
+- 131 more seeds from 910001 on, over all scenarios but `overload`.
+- Three more runs of the second recorder: a first load that one copy indexes, and the upgrades from 0.1.0 and 0.4.0 after a kill.
+- The programs of 0.4.0.
 
 ### Why the 5 s were missed on busy machines
 
@@ -513,7 +522,7 @@ In the second, two ran out of time and were right on cores with precedence. One 
 |---|---|
 | `LoadedTablesTest` flushes while it waits | As strict. It still fails with the bug planted |
 | Calls leave their carrier; the earlier mends of erasure, pending groups, clocks, children's repair and restores' refusals | No fault was found by reading |
-| The simulator's `Viewers`, the fault tests' `Nodes`, `GatewaysTest`, `KafkaReloadTest`, `RealDebeziumTest`, `CopyTargetTest` | As strict |
+| The simulator's `Viewers`, the fault tests' `Nodes`, `GatewaysTest`, `KafkaReloadTest`, `RealDebeziumTest`, `CopyTargetTest`, `AdmissionTest`, `LargeSegmentsTest` | As strict |
 | `WarmingTest` has no short times | It no longer goes through `Connecting.await` |
 | `BacklogTest` | **Looser,** by an intended change: no write need commit while every voter's reads hang |
 | `DebeziumTrial` | **Looser:** no random run lacks `connect`, and an old item's row needs its gap only by the end, not in the same reply |
