@@ -49,8 +49,11 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | Keys | Scores use the rarity of words in all items, whatever a key's filter |
 | Children | The background audit once repaired an item's tags in `NormalisedSchemaTest`, and a restore once lost a second hop. Likely causes were mended, but neither was confirmed |
 | | `audit --sources` takes minutes on a small schema with children |
-| Faults | On overloaded cores, `faults --fault freeze-connector` took 5.6 s for PostgreSQL's changes at `392c7bd6`, and failed. One run of a later build on quiet cores took 1.5 s. That does not show the cause |
-| | `kill-shard-leader` broke the 5 s twice on a busy machine, in [a build for many cores](many-cores.md). One run of `baaff20a` with default settings passed. That does not show the cause |
+| Faults | A PostgreSQL connector's takeover asks the control group about a dozen times in turn, which took 3.6 to 5.5 s on flooded cores |
+| | With 11 nodes on six cores, five runs took 5.04 to 6.3 s |
+| | Snappy's library is still unpacked at its first use, which a failing disk may break |
+| | The simulator's `one-down` can blame a write that is still open on the next victim, as in seed 901125 with 3 nodes |
+| | The checker takes a change that the Java client gave up on for one that never landed |
 | Starts | A flood of searches on nodes that are still compiling took freshness to 1.2 to 1.6 s, where an earlier build had 0.8 s once |
 | | Keeping the first searches' filters takes a third of the writer after a start. They could be saved with the index, or be built in steps |
 | | A search counts as costly by the clock, so on a starved node ordinary ones wait behind the count of words. A lone reader was once refused there |
