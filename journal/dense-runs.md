@@ -235,3 +235,31 @@ The rest ran on `f09e9966`. The fleet had the brief's load, once with its 50 mil
 ## Do the column and the brief's size hold for 30 minutes?
 
 No run has been that long, so none has met every merge and compaction. This takes the 24 machines, and a column of each layout.
+
+The build was `b050b0a1`, and every check of the answers passed. **The brief's size holds, and the column does not.**
+
+The fleet loaded 75,800 items a second. After a minute of warming up it ran for 15 minutes, which made 10 million bulk rows. It answered all 3,000 searches a second with a p99 of 91 ms, and freshness p99 was 364 ms.
+The slowest search took 271 ms, and 27 of 48 cores were busy. Twice in the first two minutes changes took 1.4 to 2.3 s. Acknowledgements were about as slow, so the cause lies in staging. It was not traced.
+
+Then it ran for 14 minutes with faults. That refused 0.8% of the searches. Search p99 was 504 ms, and freshness p99 815 ms.
+
+| Fault | Worst freshness | Slowest search |
+|---|---|---|
+| One machine frozen for 12 s; another. We did not note whether they led | 388; 342 ms | 308; 350 ms |
+| One killed. It served 79 calls a second after 43 s, 170 after 60 s, and 190 to 360 from 66 s on | 646 ms | 378 ms |
+| A zone frozen for 20 s | 2.1 s | 2.3 s |
+| One emptied. Its search copy had caught up after 181 s, and it voted after 193 s | 1.4 s | 2.0 s |
+| Two stopped and started in turn | 1.8 s | 1.7 s |
+
+Two machines probably cannot always bear a shard's load, so that searches wait in line and are then refused.
+
+All six machines of the columns were of an older kind this time, without AVX-512, at speeds of 1,560 to 2,150. A profile showed the same shares as before. Each ran for 30 minutes from the end of its load.
+No node was short of room or taken for dead, and over 9 GB of disk were free at the end.
+
+| | First load, items a second | Searches answered; refused, a second | Search p99 | Freshness p99; worst | Bulk rows, of 2,000 |
+|---|---|---|---|---|---|
+| Three shards | 12,760 | 3,859; 637 | 178 s, since the load fell ever further behind | 767 ms; 6.7 s, in the first two seconds | 2,000 |
+| One shard | 11,141 | 4,946; 54 | 689 ms | 672 ms; 3.3 s | 1,481 |
+
+So the fleet loaded 6.8 times as fast as the single shard, but partly on faster machines. A column's machine still spends as much on HTTP, its loop and the tunnel as on ranking.
+A fleet's gateways each take few requests, so much of that is the column's own.
