@@ -4,7 +4,7 @@ What the models that worked on each area would do next, and the traps that they 
 
 | Area | Next | Traps |
 |---|---|---|
-| Wrong answers | Without `connect`, a first read of takedowns still trusts ten seconds of silence. It needs the sweep's rule: ask for a yes, or name the source. | That would ask on every new cluster that has few takedowns. |
+| Wrong answers | Trace [the scores that differed](bugs/scores-differ-at-a-switch.md). Without `connect`, a first read of takedowns still trusts ten seconds of silence. It needs the sweep's rule: ask for a yes, or name the source. | That would ask on every new cluster that has few takedowns. |
 | The brief's size | It holds without faults. Find why losing one machine of a shard refuses searches. Then run the full size, whose load should take about 12 minutes. | Sample every machine during the run, since the slowest shard decides. A load machine of four cores has sent 25,000 items a second. |
 | A dense column | The first minute after a load or a start is still bad: save the kept filters with the index, and warm the HTTP path. A request's packets cost about as much as its ranking, so try HTTP/2. | Note each machine's speed. Small shards hide faults of `FilterCache`, so time sorted searches on a large one. |
 | Room | A second index doubles the columns. Values are still stored twice a machine. | Erasure rewrites every index each 15 days, which was not tried on a full machine. |

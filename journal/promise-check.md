@@ -483,6 +483,14 @@ All of these ran on 1b645463, and passed. None judges freshness.
 - Three more runs of the second recorder: a first load that one copy indexes, and the upgrades from 0.1.0 and 0.4.0 after a kill.
 - The programs of 0.4.0.
 
+### Eighteen more runs
+
+Another model then ran the 18 untimed faults that still had no pass, on `b050b0a1`, five or six at a time. They are not counted above.
+Seventeen passed. **`crash-in-rebuild` failed,** since [two nodes' scores differed](bugs/scores-differ-at-a-switch.md). So 75 of the 90 runs have passed, 8 have failed, and 7 have not been run.
+Untimed runs do not judge freshness. In eleven of these the worst change took over 5 s.
+
+On ten cores that the fault runs left free, `late-after-first-load` was right, with 0.3 s at worst.
+
 ### Why the 5 s were missed on busy machines
 
 In the two earlier failures of `kill-shard-leader`, the nodes had not rehearsed, and searches took over 3 s before the kill. The worst changes were those of the connector that had run on the killed node.

@@ -3,6 +3,12 @@
 One file for each bug: who found it, how it showed, its cause, its fix or attempt, its test and its cost.
 Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordinary fault. Rank 2 is any other loss, wrong answer, crash or hang. Rank 3 is a late answer, a false alarm or a narrow refusal.
 
+## Open
+
+| Rank | Bug | What happened |
+|---|---|---|
+| 2 | [scores-differ-at-a-switch](scores-differ-at-a-switch.md) | Near the switch to a second index, two nodes gave different scores at one cut, and neither reply said `provisional_scores`. |
+
 ## Limits
 
 | Rank | Bug | What happened |
