@@ -197,6 +197,38 @@ class BansTest {
   }
 
   @Test
+  void lateCopiesStillCountUnderANewLeaderOfTheirParentsShard() {
+    String parent =
+        IntStream.range(0, 100)
+            .mapToObj(n -> "ada" + n)
+            .filter(id -> cluster.leaderOf(homeOf(id)) != 0)
+            .findFirst()
+            .orElseThrow();
+    int home = homeOf(parent);
+    link(parent, ITEMS_OF_ADA);
+    cluster.world.runFor(Duration.ofSeconds(5));
+    cluster.indexAt(100);
+    Fence token = cluster.write(List.of(creator(parent, 1, "Ada", "ok")));
+    Duration changedAt = cluster.world.now();
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.eventually(() ->
+        cluster.world.await(((StagingClient) cluster.staging()).spreadThrough(home))
+            >= token.sequences().firstEntry().getValue());
+
+    cluster.index = notice -> notice.getShard() == home ? notice.getSequence() : 0;
+    cluster.crashAndRestart(cluster.leaderOf(home));
+    cluster.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.provenLag()).isGreaterThanOrEqualTo(cluster.world.now().minus(changedAt));
+    cluster.index = null;
+    cluster.eventually(() -> cluster.provenLag().toSeconds() < 3);
+  }
+
+  private int homeOf(String creator) {
+    return cluster.map().shardOf(Parents.id(CREATOR, ItemId.of(creator).utf8()));
+  }
+
+  @Test
   void aBanThatHasSpreadLeavesNoKey() {
     link("ada", 300);
 

@@ -57,6 +57,9 @@ public final class LinkWork {
     this.spreader =
         new ParentSpreader(
             loop, shard, number, () -> map.get().shards().size(), staging, unserved, this::step);
+    if (shard.sequence() > 0 && !shard.linkedGroups().isEmpty()) {
+      unserved.inherit(shard.linkedGroups().iterator().next().id(), map.get().shards().size());
+    }
   }
 
   public void step() {

@@ -43,8 +43,21 @@ final class UnservedCopies {
     askedAtNanos = loop.nanoTime() - BETWEEN_QUESTIONS_NANOS;
   }
 
+  /**
+   * A new leader does not know which copies the last one followed, so it follows all that were
+   * sent. One group stands for all, since a shard answers with its head.
+   */
+  void inherit(int group, int shards) {
+    follow(group, 1, 0, shards);
+  }
+
   /** The change of this sequence and age has reached its items in so many shards. */
   void add(int group, long sequence, long ageNanos, int shards) {
+    follow(group, sequence, ageNanos, shards);
+    step();
+  }
+
+  private void follow(int group, long sequence, long ageNanos, int shards) {
     for (int shard = 0; shard < shards; shard++) {
       Deque<Copies> queue =
           unserved.computeIfAbsent(new Target(shard, group), _ -> new ArrayDeque<>(2));
@@ -57,7 +70,6 @@ final class UnservedCopies {
         newest.changedAtNanos = loop.nanoTime() - ageNanos;
       }
     }
-    step();
   }
 
   long servedThrough() {

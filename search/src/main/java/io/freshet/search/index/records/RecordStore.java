@@ -348,11 +348,6 @@ public final class RecordStore implements Closeable {
   private boolean isOf(int ordinal, long fingerprint) {
     if (notes.fingerprintAt(ordinal) == RecordNotes.NO_FINGERPRINT && !isVacant(ordinal)) {
       notes.putFingerprint(ordinal, RecordNotes.fingerprint(latestId(ordinal)));
-      if (notes.isBlank(ordinal)) {
-        // The index was saved without its notes.
-        StoredRecord stored = latest(ordinal);
-        notes.put(ordinal, stored.lastChange(), stored.marks());
-      }
     }
     return notes.fingerprintAt(ordinal) == fingerprint;
   }
