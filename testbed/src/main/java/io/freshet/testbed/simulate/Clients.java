@@ -1,19 +1,25 @@
 package io.freshet.testbed.simulate;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.freshet.model.Change;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
 import io.freshet.search.query.ItemLookup;
+import io.freshet.server.Node;
+import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import io.freshet.staging.Origin;
 import io.freshet.testbed.simulate.ItemHistory.Answer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +43,7 @@ final class Clients {
   private final Referee referee;
   private final Checker checker;
   private final Cluster cluster;
+  private final Multiset<SimulatedNode> timedRequests = HashMultiset.create();
   private boolean healthy;
   private boolean mustAnswer;
   private Duration slowest = Duration.ZERO;
@@ -64,6 +71,11 @@ final class Clients {
   /** How many changes still lack their answer, or the query that shows them fresh. */
   int unfinished() {
     return unfinished;
+  }
+
+  /** Whether a write that must be fresh, or a query for it, waits for this machine's reply. */
+  boolean hasTimedRequestOn(SimulatedNode machine) {
+    return timedRequests.contains(machine);
   }
 
   /** The longest that a timed write took from its sending to a query that showed it. */
@@ -109,8 +121,8 @@ final class Clients {
 
   private void send(Origin origin, List<Pending> batch, Listener listener) {
     List<Change> changes = batch.stream().map(Pending::change).toList();
-    cluster.ask(
-        cluster.anyMachine(),
+    ask(
+        batch.stream().anyMatch(Pending::healthy) && !origin.bulk(),
         node -> node.staging().write(Schema.CONFIGURATION, origin, changes),
         results -> {
           List<Pending> again = new ArrayList<>();
@@ -124,6 +136,27 @@ final class Clients {
           resend(origin, again, listener);
         },
         () -> resend(origin, batch, listener));
+  }
+
+  private <T> void ask(
+      boolean timed,
+      Function<Node, CompletableFuture<T>> request,
+      Consumer<T> answered,
+      Runnable failed) {
+    SimulatedNode machine = cluster.anyMachine();
+    int count = timed ? 1 : 0;
+    timedRequests.add(machine, count);
+    cluster.ask(
+        machine,
+        request,
+        answer -> {
+          timedRequests.remove(machine, count);
+          answered.accept(answer);
+        },
+        () -> {
+          timedRequests.remove(machine, count);
+          failed.run();
+        });
   }
 
   private void resend(Origin origin, List<Pending> batch, Listener listener) {
@@ -166,16 +199,22 @@ final class Clients {
         () ->
             query(
                 item,
+                /* timed= */ true,
                 found -> polled.accept(found.sequence() >= answer.result().sequence()),
                 () -> polled.accept(false)));
   }
 
   /** Asks for the record as the index holds it, hidden or not. */
   void query(ItemHistory item, Consumer<ItemLookup> answered, Runnable failed) {
+    query(item, /* timed= */ false, answered, failed);
+  }
+
+  private void query(
+      ItemHistory item, boolean timed, Consumer<ItemLookup> answered, Runnable failed) {
     BiConsumer<@Nullable ItemRecord, Long> check = checker.beginQuery(item);
     boolean mayFail = !mustAnswer;
-    cluster.ask(
-        cluster.anyMachine(),
+    ask(
+        timed,
         node -> node.queries().inspect(item.id),
         found -> {
           reads++;

@@ -89,6 +89,8 @@ final class Scripts {
       simulation.clients.expectFreshness(true);
       world.runFor(Duration.ofMillis(200));
       runForUpTo(1000);
+      // The promise is for requests to the other nodes, and one of the last round may still be here.
+      world.runUntil(() -> !simulation.clients.hasTimedRequestOn(victim));
       referee.tell(victim + " " + bringDown(victim));
       runForUpTo(10_000);
       simulation.heal();

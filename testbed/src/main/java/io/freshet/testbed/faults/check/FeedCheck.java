@@ -86,7 +86,8 @@ final class FeedCheck {
       long position = ledger.acknowledged(lane);
       long version = position == Lane.DELETED ? Change.DELETE_VERSION : Lane.version(position);
       long last = noticed.getOrDefault(lane, 0L);
-      if (lane.group() != Group.CREATOR && lane.group() != Group.TABLE && last != version) {
+      boolean fits = last == version || ledger.isReachedInDoubt(lane, Lane.settled(last));
+      if (lane.group() != Group.CREATOR && lane.group() != Group.TABLE && !fits) {
         findings.add(
             Promise.FEED,
             "%s is at %s, and its last notice at %d"

@@ -15,12 +15,16 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What was sent by when, and what was acknowledged in the end. */
 public final class Ledger {
   private final Map<Lane, NavigableMap<Long, Long>> sent = new HashMap<>();
   private final Map<Lane, Long> acknowledged = new LinkedHashMap<>();
+
+  /** How many of a counter's adds the Java client gave up on. Each may have landed, once. */
+  private final Map<Lane, Integer> addsInDoubt = new HashMap<>();
 
   private record Rival(Change.Kind kind, Lane lane, long version) {}
 
@@ -47,6 +51,10 @@ public final class Ledger {
           sent.computeIfAbsent(lane, _ -> new TreeMap<>()).put(write.start(), goal);
         }
         if (!answer.isAcknowledgement()) {
+          boolean neverResent = write.node() == Event.Write.ANY_NODE;
+          if (change.kind() == Change.Kind.ADD && neverResent && answer.needsResend()) {
+            addsInDoubt.merge(lane, 1, Integer::sum);
+          }
           return;
         }
         // Counters are counted here, and not taken from the versions that the cluster names.
@@ -90,7 +98,16 @@ public final class Ledger {
   public boolean isFinal(Lane lane, long position) {
     boolean emptied =
         lane.group() == Group.TABLE && acknowledged(lane) == Lane.settled(Group.EMPTIED);
-    return position == acknowledged(lane) || (emptied && position == 0);
+    return position == acknowledged(lane)
+        || (emptied && position == 0)
+        || isReachedInDoubt(lane, position);
+  }
+
+  /** Whether a counter is here if some of the adds that were given up have landed. */
+  boolean isReachedInDoubt(Lane lane, long position) {
+    long certain = Lane.version(acknowledged(lane));
+    return IntStream.rangeClosed(1, addsInDoubt.getOrDefault(lane, 0))
+        .anyMatch(landed -> position == Lane.settled(certain + landed));
   }
 
   /** Whether queries must show the item in the end. */

@@ -88,10 +88,14 @@ final class JavaClientUser implements Client {
     } catch (FreshetException | CompletionException e) {
       recorder.failed("the Java client threw " + e);
     }
-    if (answer.needsResend()) {
-      recorder.failed("the Java client gave up on " + change);
+    // An update that ends in a conflict has added nothing, so no counter may show it.
+    boolean refused = answer.outcome().equals("conflict");
+    if (refused || answer.needsResend()) {
+      recorder.failed("the Java client gave up on " + change + " after " + answer);
     }
-    recorder.wrote(start, List.of(change), answer);
+    if (!refused) {
+      recorder.wrote(start, List.of(change), answer);
+    }
   }
 
   @Override

@@ -16,6 +16,8 @@ import io.freshet.testbed.faults.history.Question.Kind;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -210,6 +212,25 @@ class CheckerTest {
     history.answered(Change.add(A, 1), "applied", 1);
     ObjectNode two = with(record(A, 1), Group.COUNTER, 2, Group.COUNTER.fields(A, 2, false));
     history.breaks(Promise.EXACT_COUNTERS, () -> history.shows(get(A), two));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true", "3, true", "4, false"})
+  void addThatWasGivenUpMayHaveLandedOnce(long count, boolean isRight) {
+    history.applied(Change.put(A, 1)).answered(Change.add(A, 1), "applied", 1);
+    history.answered(Change.add(A, 2), "applied", 2);
+    history.add(
+        new Event.Write(
+            Event.Write.ANY_NODE,
+            history.now(),
+            history.now(),
+            List.of(Change.add(A, 3)),
+            List.of(Event.Answer.NONE),
+            ""));
+    ObjectNode end =
+        with(record(A, 1), Group.COUNTER, count, Group.COUNTER.fields(A, count, false));
+    history.shows(last(Kind.STAGED), end).finds(last(Kind.BY_IDS), 1, end);
+    assertThat(history.all().isEmpty()).isEqualTo(isRight);
   }
 
   @Test
