@@ -190,18 +190,23 @@ public sealed interface Change {
     }
   }
 
+  /** Another change, with something more said about it. */
+  sealed interface Wrapper extends Change {
+    Change change();
+
+    @Override
+    default ItemId id() {
+      return change().id();
+    }
+
+    @Override
+    default int group() {
+      return change().group();
+    }
+  }
+
   /** A change that says which of its id's items it is for. No other change holds one. */
-  record OfLife(Change change, Life life) implements Change {
-    @Override
-    public ItemId id() {
-      return change.id();
-    }
-
-    @Override
-    public int group() {
-      return change.group();
-    }
-
+  record OfLife(Change change, Life life) implements Wrapper {
     @Override
     public boolean deletes() {
       return change.deletes();
@@ -218,19 +223,9 @@ public sealed interface Change {
    *
    * @param log null unless the event is from a database's log
    */
-  record Placed(Change change, Place place, @Nullable LogEvent log) implements Change {
+  record Placed(Change change, Place place, @Nullable LogEvent log) implements Wrapper {
     public Placed(Change change, Place place) {
       this(change, place, null);
-    }
-
-    @Override
-    public ItemId id() {
-      return change.id();
-    }
-
-    @Override
-    public int group() {
-      return change.group();
     }
 
     @Override
@@ -383,16 +378,7 @@ public sealed interface Change {
    * A dead letter's change, which an operator sends again. It ends the hold of its own letter and
    * of no other, and while the group is withheld it wins a tie.
    */
-  record Replay(Versioned change, long stamp) implements Change {
-    @Override
-    public ItemId id() {
-      return change.id();
-    }
-
-    @Override
-    public int group() {
-      return change.group();
-    }
+  record Replay(Versioned change, long stamp) implements Wrapper {
   }
 
   /** Ends the hold of a dead letter that an operator has dropped. */

@@ -9,6 +9,7 @@ import io.freshet.model.config.GroupSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,15 @@ public final class ChildList {
     Builder out = new Builder(group, new Cursor(Fields.EMPTY));
     children.forEach(out::add);
     return out.build(header);
+  }
+
+  /** The same children, each with its fields edited. */
+  public static Fields edit(GroupSpec group, Fields value, UnaryOperator<Fields> edit) {
+    List<Child> children =
+        read(value).stream()
+            .map(it -> new Child(it.key(), it.version(), it.state(), edit.apply(it.fields())))
+            .toList();
+    return write(group, new Cursor(value).header(), children);
   }
 
   /** A run of digits counts as a number, so that child 10 follows child 9. */

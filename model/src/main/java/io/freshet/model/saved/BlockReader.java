@@ -117,19 +117,9 @@ public final class BlockReader {
 
   private static Fields renumber(Fields value, SavedGroup saved, GroupSpec group) {
     saved.requireNamed(value);
-    if (!group.many()) {
-      return saved.renumber(value, group);
-    }
-    List<Child> children =
-        ChildList.read(value).stream()
-            .map(child ->
-                new Child(
-                    child.key(),
-                    child.version(),
-                    child.state(),
-                    saved.renumber(child.fields(), group)))
-            .toList();
-    return ChildList.write(group, new ChildList.Cursor(value).header(), children);
+    return group.many()
+        ? ChildList.edit(group, value, fields -> saved.renumber(fields, group))
+        : saved.renumber(value, group);
   }
 
   /** Without those of groups that have been removed. */

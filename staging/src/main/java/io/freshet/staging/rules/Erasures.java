@@ -64,17 +64,7 @@ public final class Erasures {
     if (group == null || !group.many() || deciding.isEmpty()) {
       return FieldEdits.only(value, deciding);
     }
-    return ChildList.write(
-        group,
-        new ChildList.Cursor(value).header(),
-        ChildList.read(value).stream()
-            .map(child ->
-                new Child(
-                    child.key(),
-                    child.version(),
-                    child.state(),
-                    FieldEdits.only(child.fields(), deciding)))
-            .toList());
+    return ChildList.edit(group, value, fields -> FieldEdits.only(fields, deciding));
   }
 
   private boolean precedesDelete(Cell cell) {
