@@ -219,11 +219,11 @@ class CheckerTest {
   void addThatWasGivenUpMayHaveLandedOnce(long count, boolean isRight) {
     history.applied(Change.put(A, 1)).answered(Change.add(A, 1), "applied", 1);
     history.answered(Change.add(A, 2), "applied", 2);
-    history.add(
+    history.add((start, end) ->
         new Event.Write(
             Event.Write.ANY_NODE,
-            history.now(),
-            history.now(),
+            start,
+            end,
             List.of(Change.add(A, 3)),
             List.of(Event.Answer.NONE),
             ""));
