@@ -378,8 +378,7 @@ public sealed interface Change {
    * A dead letter's change, which an operator sends again. It ends the hold of its own letter and
    * of no other, and while the group is withheld it wins a tie.
    */
-  record Replay(Versioned change, long stamp) implements Wrapper {
-  }
+  record Replay(Versioned change, long stamp) implements Wrapper {}
 
   /** Ends the hold of a dead letter that an operator has dropped. */
   record Release(ItemId id, int group, long stamp) implements Change {}

@@ -3,7 +3,6 @@ package io.freshet.model.saved;
 import io.freshet.model.ByteReader;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.Child;
 import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;

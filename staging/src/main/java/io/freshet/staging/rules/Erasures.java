@@ -1,7 +1,6 @@
 package io.freshet.staging.rules;
 
 import io.freshet.model.Cell;
-import io.freshet.model.Child;
 import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;

@@ -89,8 +89,6 @@ final class Scripts {
       simulation.clients.expectFreshness(true);
       world.runFor(Duration.ofMillis(200));
       runForUpTo(1000);
-      // The promise is for requests to the other nodes, and one of the last round may still be here.
-      world.runUntil(() -> !simulation.clients.hasTimedRequestOn(victim));
       referee.tell(victim + " " + bringDown(victim));
       runForUpTo(10_000);
       simulation.heal();
@@ -137,6 +135,8 @@ final class Scripts {
     ways.put("has a full disk", victim.disk()::fill);
     ways.put("has a slow disk", () -> victim.disk().slowDown(Duration.ofMillis(500)));
     String way = List.copyOf(ways.keySet()).get(world.random().nextInt(ways.size()));
+    // The promise is for requests to the other nodes, and one of the last round may still be here.
+    world.runUntil(() -> !simulation.clients.hasTimedRequestOn(victim));
     requireNonNull(ways.get(way)).run();
     return way;
   }
