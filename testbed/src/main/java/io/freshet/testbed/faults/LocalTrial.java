@@ -39,6 +39,9 @@ record LocalTrial(
           };
       Nemesis nemesis = new Nemesis(nodes, outside, trial.operator, note, load.seed(), hold);
       nemesis.awaitHealth();
+      if (faults.contains(Fault.KILL_BUILDER)) {
+        trial.loadFirst(load.seed(), nemesis::killBuilder);
+      }
       return trial.run(
           load,
           hold.plusSeconds(15).multipliedBy(faults.size()),

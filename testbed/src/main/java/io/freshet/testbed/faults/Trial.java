@@ -10,6 +10,7 @@ import io.freshet.testbed.faults.clients.Client;
 import io.freshet.testbed.faults.clients.Crowd;
 import io.freshet.testbed.faults.clients.Feature;
 import io.freshet.testbed.faults.clients.FeatureClients;
+import io.freshet.testbed.faults.clients.FirstLoader;
 import io.freshet.testbed.faults.clients.Operator;
 import io.freshet.testbed.faults.clients.OwnAudit;
 import io.freshet.testbed.faults.clients.Pacer;
@@ -58,6 +59,7 @@ final class Trial implements AutoCloseable {
   private final Outside outside;
   private final Path dir;
   private final List<Path> disks;
+  private final List<String> troubles = new ArrayList<>();
   private final String run = "r" + Long.toHexString(ThreadLocalRandom.current().nextLong() >>> 40);
 
   /**
@@ -73,6 +75,17 @@ final class Trial implements AutoCloseable {
     recorder = new Recorder(http, outside.services());
     operator = new Operator(http, recorder);
     crowd = new Crowd(access, http, recorder, operator);
+  }
+
+  /** Before {@link #run}, whose verdict covers this too: a first load, while faults strike. */
+  void loadFirst(long seed, Runnable faults) {
+    try (Pacer pacer = new Pacer(recorder, seed)) {
+      new FirstLoader(recorder, run).start(pacer);
+      attempt(faults);
+      pacer.stopWriting();
+      attempt(() -> drain(pacer, List.of()));
+      attempt(() -> operator.await("every copy to hold the first load", operator::isHealthy));
+    }
   }
 
   /**
@@ -94,7 +107,6 @@ final class Trial implements AutoCloseable {
     if (load.workload() == Workload.CORRECTIONS) {
       recorder.askForShortPages();
     }
-    List<String> troubles = new ArrayList<>();
     try {
       try (Pacer pacer = new Pacer(recorder, load.seed())) {
         operator.openConnections();
@@ -104,16 +116,16 @@ final class Trial implements AutoCloseable {
         main.forEach(client -> client.start(pacer));
         pacer.slowDown(Math.max(1, FULL_PACE_RATE / load.rate()));
         others.forEach(client -> client.start(pacer));
-        attempt(() -> faults.accept(traffic), troubles);
+        attempt(() -> faults.accept(traffic));
         pacer.stopWriting();
-        attempt(() -> drain(pacer, clients), troubles);
+        attempt(() -> drain(pacer, clients));
       }
-      main.forEach(_ -> attempt(() -> operator.readFinalState(recorder.writes()), troubles));
-      clients.forEach(client -> attempt(client::finish, troubles));
+      main.forEach(_ -> attempt(() -> operator.readFinalState(recorder.writes())));
+      clients.forEach(client -> attempt(client::finish));
     } finally {
       clients.forEach(Client::close);
     }
-    return judge(timed && !sweeps, troubles);
+    return judge(timed && !sweeps);
   }
 
   private void drain(Pacer pacer, List<Client> clients) {
@@ -123,12 +135,12 @@ final class Trial implements AutoCloseable {
     Tasks.sleep(Checker.PROMISED);
   }
 
-  private Result judge(boolean timed, List<String> troubles) throws IOException {
+  private Result judge(boolean timed) throws IOException {
     List<Event> history = recorder.history();
     Checker.Verdict verdict = Checker.check(history, timed);
     Findings findings = verdict.findings();
     if (troubles.isEmpty()) {
-      attempt(() -> new OwnAudit(http, findings).run(), troubles);
+      attempt(() -> new OwnAudit(http, findings).run());
     }
     troubles.forEach(trouble -> findings.add(Findings.Promise.RECOVERS, trouble));
     if (!findings.broken().isEmpty()) {
@@ -138,7 +150,7 @@ final class Trial implements AutoCloseable {
   }
 
   /** A cluster that is stuck still has a history worth judging. */
-  private static void attempt(Runnable step, List<String> troubles) {
+  private void attempt(Runnable step) {
     try {
       step.run();
     } catch (CommandException e) {

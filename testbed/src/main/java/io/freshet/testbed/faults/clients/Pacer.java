@@ -27,6 +27,7 @@ public final class Pacer implements AutoCloseable {
   public Pacer(Recorder recorder, long seed) {
     this.recorder = recorder;
     this.seeds = new Random(seed);
+    recorder.setGivenUp(false);
   }
 
   public void read(Duration pace, Function<Random, Runnable> next) {
@@ -68,7 +69,7 @@ public final class Pacer implements AutoCloseable {
   public void close() {
     writing = false;
     reading = false;
-    recorder.giveUp();
+    recorder.setGivenUp(true);
     tasks.close();
   }
 

@@ -78,9 +78,9 @@ public final class Recorder {
     shortPages = true;
   }
 
-  /** Ends all resending. */
-  void giveUp() {
-    givenUp = true;
+  /** Ends all resending, or allows it again. */
+  void setGivenUp(boolean givenUp) {
+    this.givenUp = givenUp;
   }
 
   /** Sends changes, and resends each one until its answer is final. */

@@ -41,7 +41,9 @@ public record Item(String run, Pool pool, int number) {
     /** Never changes, and is paged through. */
     STILL(300),
     /** Comes only from files. */
-    FILED(1000);
+    FILED(1000),
+    /** Comes with a first load, before any other. There is no end of these. */
+    LOADED(0);
 
     public final int size;
 

@@ -61,6 +61,23 @@ public final class Nemesis {
     blows.awaitHealth();
   }
 
+  /**
+   * Beside a first load, kills a node that indexes it for other copies. They have some of its files
+   * by then.
+   */
+  public void killBuilder() {
+    try {
+      String builder = new LogWatch(nodes, nodes.all()).await(LogWatch.REST).lastWord();
+      int victim = nodes.named(builder).orElseThrow();
+      blows.note("a first load is left to", victim);
+      blows.hold();
+      blows.crash(victim);
+      blows.hold();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   public void strike(Fault fault, Traffic traffic, Crowd crowd) {
     blows.rest();
     try {
@@ -76,7 +93,7 @@ public final class Nemesis {
 
   private void cause(Fault fault, Traffic traffic, Crowd crowd) throws IOException {
     switch (fault) {
-      case NONE -> blows.hold();
+      case NONE, KILL_BUILDER -> blows.hold();
       case KILL_SHARD_LEADER -> blows.crash(victims.shardLeader());
       case FREEZE_SHARD_LEADER -> blows.freeze(victims.shardLeader());
       case FREEZE_EACH_STAGING -> nodes.withRole("staging").forEach(this::freezeAndRecover);
