@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,10 +55,21 @@ public final class Rebuilds {
   private final ClusterView cluster;
   private final Admin admin;
   private final Staging staging;
+  private final Supplier<CompletableFuture<?>> moveCut;
   private boolean advancing;
 
-  /** Call it on the loop. */
-  public Rebuilds(Environment env, ClusterView cluster, Admin admin, Staging staging) {
+  /**
+   * Call it on the loop.
+   *
+   * @param moveCut takes each shard's cut past every one that was read before the call
+   */
+  public Rebuilds(
+      Environment env,
+      ClusterView cluster,
+      Admin admin,
+      Staging staging,
+      Supplier<CompletableFuture<?>> moveCut) {
+    this.moveCut = moveCut;
     this.env = env;
     this.cluster = cluster;
     this.admin = admin;
@@ -264,11 +276,16 @@ public final class Rebuilds {
     return admin.install(Transition.switchOver(present));
   }
 
-  /** Installing what is there already waits until every live node has it. */
+  /**
+   * Installing what is there already waits until every live node has it. The new index's answers
+   * are provisional until the old one is gone, and by then the cut is past all that the old one's
+   * were not.
+   */
   private CompletableFuture<Void> retire(Configuration present) {
     return admin
         .install(present)
         .thenCompose(_ -> Futures.delay(env.loop(), GRACE))
+        .thenCompose(_ -> moveCut.get())
         .thenCompose(_ -> admin.install(Transition.retire(present)));
   }
 

@@ -25,6 +25,11 @@ public interface Views {
     return false;
   }
 
+  /** Whether queries have switched from this index to a later one. */
+  default boolean isReplaced(long index) {
+    return false;
+  }
+
   /** Whether a source's gap has closed the cluster to viewers. */
   default boolean isClosedByGap() {
     return false;

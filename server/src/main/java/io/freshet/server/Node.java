@@ -8,6 +8,7 @@ import io.freshet.control.ClusterSettings;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Control;
 import io.freshet.control.NodeSettings;
+import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -28,6 +29,7 @@ import io.freshet.sources.Sources;
 import io.freshet.staging.Staging;
 import io.freshet.staging.StagingService;
 import io.freshet.staging.leader.Crowding;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -42,6 +44,8 @@ public final class Node {
   private static final int CALLS_OF_REAL_TRAFFIC = 60;
 
   private volatile boolean isSearched;
+  private static final Duration TIME_TO_MOVE_CUT = Duration.ofSeconds(30);
+
   private final Loop loop;
   private final Consensus consensus;
   private final Control control;
@@ -82,7 +86,7 @@ public final class Node {
     control.recoverCutFrom(shards::head);
     search = new SearchReplicas(env, view, indexes, control::searchReady);
     Assemblers.start(env, view, control.cuts());
-    rebuilds = new Rebuilds(env, view, control.admin(), staging);
+    rebuilds = new Rebuilds(env, view, control.admin(), staging, this::moveCut);
     new Auditor(env, view, staging, search);
     RecentWaits waits = new QueryServer(env, search, ranker).waits();
     env.loop()
@@ -95,6 +99,10 @@ public final class Node {
               env.disk().giveWayToSearches(isSearched);
             });
     queries = new QueryCoordinator(env, view, control.cuts(), control.metadata(), staging::settle);
+  }
+
+  private CompletableFuture<Fence> moveCut() {
+    return shards.makeEmptyChange().thenCompose(fence -> queries.await(fence, TIME_TO_MOVE_CUT));
   }
 
   public Consensus consensus() {

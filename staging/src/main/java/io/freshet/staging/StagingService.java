@@ -12,6 +12,7 @@ import io.freshet.consensus.StateMachine;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.ShardReplicas;
+import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Restoring;
@@ -357,6 +358,17 @@ public final class StagingService {
           purges.put(number, shard == null ? null : shard.purge());
         });
     return purges;
+  }
+
+  /**
+   * Makes a change that alters no item in every shard, and gives its fence. Any thread may call.
+   */
+  public CompletableFuture<Fence> makeEmptyChange() {
+    return Futures.all(
+            requireNonNull(cluster.map()).shards().stream()
+                .map(one -> erase(one.shard(), List.of(), /* wholly= */ false).thenApply(_ -> true))
+                .toList())
+        .thenCompose(_ -> client.fence());
   }
 
   /**

@@ -150,6 +150,11 @@ public record Configuration(
     return second != null && second.index() > index() ? second : null;
   }
 
+  /** Whether the index before this one is still kept, and so may still answer somewhere. */
+  public boolean isSwitching() {
+    return transition.second() != null && building() == null;
+  }
+
   /** Whether the group's stored values may have other fields or types than it has now. */
   public boolean isReshaped(GroupSpec group) {
     return indexing.reshaped().contains(group.id());

@@ -172,7 +172,16 @@ final class OpenQuery<T> {
   }
 
   private void useCut(CompletableFuture<Cut> cut) {
-    cut.thenAccept(this::atCut)
+    long configured = configurationVersion();
+    // A cut from before a change of configuration may have been answered for under the earlier one.
+    cut.thenAccept(
+            found -> {
+              if (configured == configurationVersion()) {
+                atCut(found);
+              } else {
+                useCut(cuts.soon());
+              }
+            })
         .exceptionally(failure -> {
           if (cause(failure) instanceof UnavailableException unread) {
             startOver("the cut could not be read: " + unread.getMessage());
@@ -181,6 +190,11 @@ final class OpenQuery<T> {
           }
           return null;
         });
+  }
+
+  private long configurationVersion() {
+    Configuration configuration = requireNonNull(cluster.map()).configuration();
+    return configuration == null ? 0 : configuration.version();
   }
 
   private void atCut(Cut cut) {

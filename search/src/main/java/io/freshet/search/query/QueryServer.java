@@ -92,7 +92,8 @@ public final class QueryServer {
       refused.increment();
       return completedFuture(QueryReply.newBuilder().setRefusal(Refusal.BUSY).build());
     }
-    QueryReply.Builder reply = QueryReply.newBuilder();
+    QueryReply.Builder reply =
+        QueryReply.newBuilder().setIndexIsReplaced(replicas.isReplaced(request.getIndex()));
     SortedMap<Integer, IndexView> held = new TreeMap<>();
     boolean closed =
         replicas.isClosedUnknownTo(request.getConfiguration())

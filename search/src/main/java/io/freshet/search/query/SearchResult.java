@@ -27,7 +27,7 @@ import tools.jackson.core.JsonGenerator;
  * @param total how many items match, if that was asked
  * @param missingShards what a partial answer lacks; empty for a whole one
  * @param laggingShards shards whose cut is far behind, or cannot move for lack of nodes
- * @param provisionalScores whether another node might score differently at this cut
+ * @param provisionalScores whether another node might rank differently at this cut
  * @param suggestion the query in a likelier spelling, if one was asked for and found
  */
 public record SearchResult(

@@ -1,8 +1,10 @@
 package io.freshet.search.query;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -209,7 +211,7 @@ final class SearchRun {
         .setNext(Strings.nullToEmpty(next(hits, passed)))
         .addAllLaggingShards(replicas.laggingShards(attempt.map()))
         .setSuggestion(Suggestions.of(request.search().getProofread(), ranked.replies()))
-        .setProvisionalScores(request.search().getStatistics().getProvisional());
+        .setProvisionalScores(isProvisional(ranked));
     ranked.missing().stream().forEach(page::addMissingShards);
     for (QueryReply reply : ranked.replies()) {
       page.setTotal(page.getTotal() + reply.getTotal())
@@ -238,6 +240,13 @@ final class SearchRun {
       }
     }
     return page.build();
+  }
+
+  /** Whether another node may answer at this cut by another table of statistics, or index. */
+  private boolean isProvisional(Gathered ranked) {
+    return request.search().getStatistics().getProvisional()
+        || requireNonNull(attempt.map().configuration()).isSwitching()
+        || Iterables.any(ranked.replies(), QueryReply::getIndexIsReplaced);
   }
 
   /** Ends a stage, and gives its microseconds. */

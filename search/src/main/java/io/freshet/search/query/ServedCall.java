@@ -178,7 +178,11 @@ final class ServedCall {
     if (reply.build().getSerializedSize() > MOST_BYTES_OF_A_MEMBER) {
       reply.clear().setRefusal(Refusal.TOO_LARGE);
     }
-    reply.setMember(member).setWaitedMicros(waited).addAllShards(views.keySet());
+    reply
+        .setMember(member)
+        .setIndexIsReplaced(envelope.getIndexIsReplaced())
+        .setWaitedMicros(waited)
+        .addAllShards(views.keySet());
     synchronized (this) {
       envelope.addMembers(reply);
     }

@@ -136,6 +136,13 @@ public final class SearchReplicas implements Views {
   }
 
   @Override
+  public boolean isReplaced(long index) {
+    ClusterMap map = cluster.map();
+    Configuration present = map == null ? null : map.configuration();
+    return present != null && index < present.index();
+  }
+
+  @Override
   public boolean isClosedByGap() {
     ClusterMap map = cluster.map();
     return map != null && map.closingGap() != null;

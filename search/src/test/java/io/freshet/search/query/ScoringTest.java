@@ -194,6 +194,33 @@ class ScoringTest {
     assertThat(cluster.search(cluster.nodes.getLast(), json("{'q':'harbour'}"))).isEqualTo(first);
   }
 
+  @Test
+  void aGatewayThatMissedTheSwitchLearnsFromTheReplicasThatItsAnswerIsProvisional() {
+    add("old", 40, "harbour");
+    assertThat(cluster.search("{'q':'harbour'}").has("provisional_scores")).isFalse();
+    cluster.nodes.forEach(node -> node.knowsALaterIndex = true);
+    assertThat(cluster.search("{'q':'harbour'}").has("provisional_scores")).isTrue();
+    List<CompletableFuture<SearchResult>> batch =
+        IntStream.range(0, 8)
+            .mapToObj(_ -> cluster.gateway().queries.search(json("{'q':'harbour'}")))
+            .toList();
+    assertThat(batch.stream().map(cluster.world::await)).allMatch(SearchResult::provisionalScores);
+  }
+
+  @Test
+  void aCutThatWasReadBeforeAChangeOfConfigurationIsNotUsedAfterIt() {
+    add("old", 40, "harbour");
+    CompletableFuture<SearchResult> open =
+        cluster.gateway().queries.search(json("{'q':'harbour'}"));
+    cluster.world.runFor(Duration.ofNanos(500_000));
+    Fence moved = cluster.commit(List.of());
+    cluster.configure(
+        TestCluster.CONFIGURATION
+            .next(TestCluster.CONFIGURATION.yaml().replace("wlan", "wifi"))
+            .next());
+    assertThat(cluster.world.await(open).cut().covers(moved)).isTrue();
+  }
+
   private static List<String> scores(SearchResult result) {
     return result.hits().stream().map(hit -> hit.record().id() + "=" + hit.score()).toList();
   }

@@ -110,6 +110,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
     final Map<Integer, NavigableMap<Long, IndexView>> views = new TreeMap<>();
     Duration queryTime = Duration.ZERO;
     int rankingsToFail;
+    boolean knowsALaterIndex;
     boolean cutUnreadable;
     private final ShardIndexes factory;
     private final Map<Integer, ShardIndex> indexes = new TreeMap<>();
@@ -176,6 +177,11 @@ final class TestCluster implements AutoCloseable, ClusterView {
     public @Nullable IndexView acquire(int shard, long index, long at) {
       IndexView view = views.getOrDefault(shard, new TreeMap<>()).get(at);
       return view != null && view.tryRetain() ? view : null;
+    }
+
+    @Override
+    public boolean isReplaced(long index) {
+      return knowsALaterIndex;
     }
 
     @Override

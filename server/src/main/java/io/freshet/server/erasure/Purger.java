@@ -8,7 +8,6 @@ import com.google.protobuf.BytesValue;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Control;
-import io.freshet.model.Fence;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -219,7 +218,8 @@ public final class Purger {
   /** The tables of words are counted from the indexes, so every node's must be clean first. */
   private CompletableFuture<Boolean> purgeControl(Order order) {
     return cleanIndexesUntil(order, () -> requireNonNull(control.view().map()).nodes().keySet())
-        .thenCompose(_ -> queries.dropUnusedWords(control.admin()::catchUp, this::makeEmptyChange))
+        .thenCompose(
+            _ -> queries.dropUnusedWords(control.admin()::catchUp, staging::makeEmptyChange))
         .thenCompose(
             _ -> control.metadata().put(BARRIER, ByteString.copyFromUtf8(env.self().address())))
         .thenCompose(_ -> control.metadata().get(BARRIER))
@@ -232,12 +232,6 @@ public final class Purger {
                       .thenApply(isDone -> isDone ? null : BUSY_TICK));
             },
             loop);
-  }
-
-  private CompletableFuture<Fence> makeEmptyChange() {
-    return staging
-        .erase(0, List.of(), /* wholly= */ false)
-        .thenCompose(_ -> staging.client().fence());
   }
 
   /** Runs a step again after the pause that it gives, until it gives none. */

@@ -13,6 +13,7 @@ final class RebuildScript {
   private static final Duration UNDISTURBED_LIMIT = Duration.ofSeconds(20);
   private static final int ROUNDS = 2;
   private static final int REQUESTS_PER_ROUND = 5;
+  private static final double SEARCHES_AROUND_A_SWITCH = 200;
 
   private final Simulation simulation;
   private final World world;
@@ -30,9 +31,7 @@ final class RebuildScript {
     world.runFor(Duration.ofMillis(world.random().nextInt(3000)));
     simulation.clients.expectFreshness(true);
     simulation.clients.expectAnswers(true);
-    request("the strict configuration is applied", rebuilds -> rebuilds.apply(Strict.YAML));
-    simulation.referee.await(
-        Check.CONVERGES, UNDISTURBED_LIMIT, this::isStrict, () -> "the rebuild has not ended");
+    switchToStrict();
     simulation.clients.expectAnswers(false);
     simulation.clients.expectFreshness(false);
     simulation.awaitClients();
@@ -44,6 +43,26 @@ final class RebuildScript {
       }
       simulation.heal();
     }
+  }
+
+  /** With no write to move the cut, searches meet the same one before and after the switch. */
+  void playWithoutWrites() {
+    simulation.checker.allowStrict();
+    simulation.boot();
+    world.runFor(Duration.ofSeconds(3));
+    simulation.traffic.stop();
+    simulation.awaitClients();
+    simulation.viewers.searchAt(SEARCHES_AROUND_A_SWITCH);
+    world.runFor(Duration.ofSeconds(1));
+    switchToStrict();
+    world.runFor(Duration.ofSeconds(1));
+    simulation.traffic.start();
+  }
+
+  private void switchToStrict() {
+    request("the strict configuration is applied", rebuilds -> rebuilds.apply(Strict.YAML));
+    simulation.referee.await(
+        Check.CONVERGES, UNDISTURBED_LIMIT, this::isStrict, () -> "the rebuild has not ended");
   }
 
   private boolean isStrict() {

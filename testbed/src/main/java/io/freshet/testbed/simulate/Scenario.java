@@ -24,6 +24,8 @@ public enum Scenario {
   FLEET(3),
   /** Second indexes are built, cancelled and rolled back, first in peace and then under faults. */
   REBUILD(1),
+  /** A switch to a second index while nothing is written. */
+  QUIET_SWITCH(1),
   /** Shards are split, first in peace, then under random faults and with a fault at each stage. */
   SPLIT(1),
   /**
@@ -62,7 +64,8 @@ public enum Scenario {
     return switch (this) {
       case GROW -> Shape.growing(nodes, 0);
       case REGROUP -> Shape.growing(nodes, 2 * (nodes / 3));
-      case RANDOM, AMBUSH, REBUILD, SPLIT, REMOVAL, CHAINS -> Shape.draw(nodes, random);
+      case RANDOM, AMBUSH, REBUILD, QUIET_SWITCH, SPLIT, REMOVAL, CHAINS ->
+          Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
       case SEARCHES, OVERLOAD -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
@@ -88,6 +91,7 @@ public enum Scenario {
       case ONE_PART, LONE_ROLES -> scripts.eachPartInTurn();
       case POWER_CUT -> scripts.powerCuts();
       case FLOOD -> scripts.flood();
+      case QUIET_SWITCH -> new RebuildScript(simulation).playWithoutWrites();
       case REBUILD -> new RebuildScript(simulation).play();
       case REMOVAL, CHAINS -> new RemovalScript(simulation, this == CHAINS).play();
       case SPLIT -> new SplitScript(simulation).splitUnderFaults();

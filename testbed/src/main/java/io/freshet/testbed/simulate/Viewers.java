@@ -32,7 +32,7 @@ final class Viewers {
 
   private record ViewName(int shard, long index, long sequence) {}
 
-  private record Scored(Fence cut, long index, ItemId id) {}
+  private record Scored(Fence cut, ItemId id) {}
 
   /** Hears how each search ended, and after how long. */
   interface Listener {
@@ -177,8 +177,7 @@ final class Viewers {
 
   private void checkScores(SearchResult page) {
     for (SearchResult.Hit hit : page.hits()) {
-      Scored name =
-          new Scored(page.cut().toFence(), page.configuration().index(), hit.record().id());
+      Scored name = new Scored(page.cut().toFence(), hit.record().id());
       float first = scores.computeIfAbsent(name, _ -> hit.score());
       referee.require(
           first == hit.score(),

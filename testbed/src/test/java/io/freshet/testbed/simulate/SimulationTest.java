@@ -26,6 +26,7 @@ class SimulationTest {
     "FLOOD, 3, 1",
     "REBUILD, 3, 6",
     "REBUILD, 5, 4",
+    "QUIET_SWITCH, 3, 3",
     "REMOVAL, 3, 3",
     "CHAINS, 3, 3",
     "SPLIT, 1, 1",
