@@ -32,7 +32,7 @@ A rollback first went round this rule. It gives the group its old id, which was 
 Debezium fills its topics one after another, and sends nothing for an empty table. A time limit would be wrong for a large table that comes before it.
 But the snapshot's very last row is marked `last`, and a streamed change follows the snapshot. So the newest events of all configured topics are looked at, for the connector that has filled the owner's.
 If the last table is not mapped and the database is idle, the items wait for its next change.
-A table that is added to a running connector has no such witness. For blocks the operator decides. For a plain table the empty topic counts as read, as in 0.4.0.
+A table that is added to a running connector has no such witness. For blocks the operator decides. For a plain table items go on, and [replies name the source](late-partitions.md#a-first-read-still-goes-on).
 
 A restored owner has a checkpoint, so it was no witness either, and a restore with an empty topic of blocks stayed closed. A backup now says which topics had been read.
 

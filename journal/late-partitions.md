@@ -46,8 +46,19 @@ So a sweep waits. Without `connect` it asks the operator after those ten seconds
 
 ## A first read still goes on
 
-Without `connect`, a first read of takedowns still takes ten seconds of silence for a partition's end, and an empty topic for an empty table.
-The same rule would stop or mark every new cluster with no takedowns yet, or with too few to reach each partition. Their topics are, event for event, those of a stall, and stay so for good.
-A sweep's doubt is rare, and its error takes back what was served. This doubt is the ordinary case, and its error is a takedown that Debezium has not yet sent, which takes effect when it comes.
-A streamed takedown that stalls in Connect is late in just that way, and the guarantees count both from their topic.
-A model that checked this disagreed: here Freshet's own timer releases an item that the database may never have allowed. So it stays a known issue.
+Without `connect`, a first read of takedowns took ten seconds of silence for a partition's end, and an empty topic for an empty table.
+The argument was that this doubt is the ordinary case: a new cluster with no takedowns yet, or too few to reach each partition, has the topics of a stall, event for event.
+A model that checked this disagreed. Freshet's own timer released an item that the database may never have allowed, and no reply said so.
+
+| Option | Verdict |
+|---|---|
+| The owner waits for evidence or a yes | Not built. A new cluster with an empty table of takedowns would serve nothing, where 0.4.0 served all |
+| A question in a dead letter, as a sweep has | Not built. `discard --all` would answer it, a no means nothing here, and a restore would wait for it |
+| A gap that closes nothing (`UnprovenRead`) | Chosen. It outlasts restarts and backups already, and `status` prints its reason |
+
+So items still go on, but not in silence. With and without `connect` there is now one loop: the gap opens at the first look that finds no proof, and ends on the sweep's evidence (`SnapshotArrival`) or on `sources resume`.
+The silence only decides when items are served under that mark. A later event in *another* partition or topic ends the owner's wait but not the gap, because a producer keeps no order between them.
+
+The gap is durable before the owner starts. A gateway that has not heard of it has not heard of the owner's progress either, and names that source.
+
+Release 0.4.0 noted no first reads. Its checkpoint has another key, which now counts as that note. A topic that did not exist under 0.4.0 has no checkpoint, and a backup of 0.4.0 is restored under the new keys, so those two may need the yes once.

@@ -22,11 +22,19 @@ public record Gap(
   /** The cause of a gap that ends only when the configuration tells an id's items apart. */
   public static final String REUSED_IDS = "reused-ids";
 
+  /** The cause of a gap that lasts until a first read is known to have had every row. */
+  public static final String UNPROVEN_READ = "unproven-read";
+
   private static final int FORMAT = 1;
 
   /** A reload may spell the ids as before, and does not say which item a row is of. */
   public boolean endsWithAReload() {
-    return !cause.startsWith(OF_IDS) && !cause.equals(REUSED_IDS);
+    return !cause.startsWith(OF_IDS) && !isOnlyADoubt();
+  }
+
+  /** Whether no event was lost, and only what the events say is too little. */
+  public boolean isOnlyADoubt() {
+    return cause.equals(REUSED_IDS) || cause.equals(UNPROVEN_READ);
   }
 
   public Gap withAccepted(boolean isAccepted) {

@@ -61,6 +61,11 @@ public final class CheckpointStore {
     return new Checkpoint.Saved(writer, List.copyOf(offsets.values()));
   }
 
+  /** Whether the source has been read by a release up to 0.4.0, and not yet by this one. */
+  boolean isOfEarlierRelease() throws InterruptedException {
+    return Task.await(metadata.get(key)).isPresent();
+  }
+
   /** Replaces what was loaded or saved before. */
   public synchronized void save(Checkpoint.Saved whole) throws InterruptedException {
     Map<String, List<Checkpoint.Offset>> parts = new TreeMap<>();

@@ -12,6 +12,7 @@ import io.freshet.sources.support.FirstReads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -25,93 +26,136 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
 
   /** Returns once the source may read its topics. */
   void awaitTurn() throws InterruptedException {
+    noteEarlierReleasesRead();
     if (group.id() == context.configuration().owner() && isNew(source.name)) {
       new FirstReads(context).await(awaited -> activity.enter("starting", awaited));
     }
   }
 
+  /** Only its checkpoint shows that, and the reader soon replaces it. */
+  private void noteEarlierReleasesRead() throws InterruptedException {
+    if (FirstReads.canHide(context.configuration(), group)
+        && new CheckpointStore(context.metadata(), source.name).isOfEarlierRelease()) {
+      new FirstReads(context).note(source.name, group);
+    }
+  }
+
   /** Notes when a group that can hide has been read to its end. */
   void follow(SnapshotLog snapshots) throws InterruptedException {
+    UnprovenRead unproven = new UnprovenRead(source, group, context);
     if (!FirstReads.canHide(context.configuration(), group)) {
+      unproven.end();
       return;
     }
+    noteEarlierReleasesRead();
     FirstReads reads = new FirstReads(context);
-    if (reads.hasEnded(source.name, group)) {
+    // A group that a rollback brings back has had its snapshot.
+    boolean wasProven = reads.readersOf(group.id()).contains(source.name) && !unproven.isOpen();
+    if (wasProven && reads.hasEnded(source.name, group)) {
       return;
     }
     if (FirstReads.needsGap(group) && reads.readersOf(group.id()).isEmpty()) {
       context.gaps().add(FirstReads.gap(source.name, group));
     }
     try (TopicTails tails = new TopicTails(context.configuration(), activity.secrets())) {
-      Backoff backoff = new Backoff(LOOK_PERIOD, Duration.ofSeconds(1));
-      // A group that a rollback brings back has had its snapshot.
-      boolean wasRead = reads.readersOf(group.id()).contains(source.name);
-      while (!wasRead && !hasEveryRow(tails, snapshots)) {
-        backoff.sleep();
+      if (source.isDebezium && !wasProven) {
+        awaitProof(tails, snapshots, unproven);
       }
-      if (!tails.isEmpty(source.name)) {
-        awaitPresentEnds();
-        awaitLatePartitions(snapshots);
-      }
+      awaitPresentEnds(tails);
     }
+    unproven.end();
     reads.end(source.name, group);
   }
 
-  private void awaitPresentEnds() throws InterruptedException {
+  /**
+   * Returns once the topics are known to have every row, or an operator has said so. Replies name
+   * the source until then, and so new items go on where there is nothing to wait for.
+   */
+  private void awaitProof(TopicTails tails, SnapshotLog snapshots, UnprovenRead unproven)
+      throws InterruptedException {
+    FirstReads reads = new FirstReads(context);
+    Map<Snapshot, SnapshotArrival> arrivals = new HashMap<>();
+    boolean mayEndEarly = source.connectCheck == null;
+    Backoff backoff = new Backoff(LOOK_PERIOD, Duration.ofSeconds(1));
+    for (; !unproven.isVouchedFor() && !isAcceptedAsEmpty(tails); backoff.sleep()) {
+      boolean isPast = tails.isEveryPartitionPastSnapshot(source) || isDelivered(tails);
+      if (isPast && haveArrived(tails, snapshots, arrivals)) {
+        return;
+      }
+      unproven.open();
+      if (mayEndEarly
+          && !isUnderWay(tails, snapshots)
+          && (haveArrived(tails, snapshots, arrivals)
+              || arrivals.values().stream().allMatch(SnapshotArrival::isSilent))) {
+        awaitPresentEnds(tails);
+        reads.end(source.name, group);
+        mayEndEarly = false;
+      }
+    }
+  }
+
+  private void awaitPresentEnds(TopicTails tails) throws InterruptedException {
+    if (tails.isEmpty(source.name)) {
+      return;
+    }
     long now = System.nanoTime();
     while (activity.wholeAsOfNanos().orElse(now) - now <= 0) {
       Thread.sleep(LOOK_PERIOD);
     }
   }
 
-  private void awaitLatePartitions(SnapshotLog snapshots) throws InterruptedException {
+  /** Takes one more look at each snapshot whose last row the topics have. */
+  private boolean haveArrived(
+      TopicTails tails, SnapshotLog snapshots, Map<Snapshot, SnapshotArrival> arrivals)
+      throws InterruptedException {
+    awaitPresentEnds(tails);
     // In this order, one that is judged meanwhile is not missed.
     List<Snapshot> ended = new ArrayList<>(snapshots.endingAt(snapshots.unjudgedEnds()));
     ended.addAll(snapshots.judged());
-    for (SnapshotArrival arrival :
-        ended.stream().map(each -> new SnapshotArrival(source, activity, each)).toList()) {
-      while (!arrival.isComplete() && !arrival.isSilent()) {
-        Thread.sleep(Duration.ofSeconds(1));
-      }
-      awaitPresentEnds();
+    arrivals.keySet().retainAll(ended);
+    boolean all = true;
+    for (Snapshot snapshot : ended) {
+      all &=
+          arrivals
+              .computeIfAbsent(snapshot, _ -> new SnapshotArrival(source, activity, snapshot))
+              .isComplete();
     }
+    return all;
   }
 
-  /** Whether Debezium is known to have sent every row of its first snapshot. */
-  private boolean hasEveryRow(TopicTails tails, SnapshotLog snapshots) throws InterruptedException {
-    if (!tails.isDebezium(source.name)) {
-      return true;
-    }
+  private boolean isAcceptedAsEmpty(TopicTails tails) throws InterruptedException {
     List<Gap> gaps = new FirstReads(context).gapsOf(source.name, group);
-    boolean isEmpty = tails.isEmpty(source.name);
-    if (isEmpty && !gaps.isEmpty() && gaps.stream().allMatch(Gap::accepted)) {
-      return true;
-    }
-    if (source.connectCheck != null) {
-      return tails.isEveryPartitionPastSnapshot(source) || isDelivered(source.connectCheck, tails);
-    }
-    if (!isEmpty) {
-      awaitPresentEnds();
-      return snapshots.hasEndedFirst()
-          || (tails.isPastSnapshot(source.name)
-              && !(tails.endsAmidRows(source.name) && snapshots.hasMarkedStart()));
+    return !gaps.isEmpty() && gaps.stream().allMatch(Gap::accepted) && tails.isEmpty(source.name);
+  }
+
+  /** Whether more rows of Debezium's first snapshot must be expected. */
+  private boolean isUnderWay(TopicTails tails, SnapshotLog snapshots) throws InterruptedException {
+    if (!tails.isEmpty(source.name)) {
+      awaitPresentEnds(tails);
+      return !snapshots.hasEndedFirst()
+          && (!tails.isPastSnapshot(source.name)
+              || (tails.endsAmidRows(source.name) && snapshots.hasMarkedStart()));
     }
     // An empty table and one whose turn in the snapshot is still to come look the same.
     List<String> owners = waitingOwners().stream().filter(tails::isDebezium).toList();
     if (owners.stream().anyMatch(tails::isPastSnapshot)) {
-      return true;
+      return false;
     }
-    if (gaps.isEmpty()) {
-      return owners.isEmpty();
+    if (new FirstReads(context).gapsOf(source.name, group).isEmpty()) {
+      return !owners.isEmpty();
     }
     activity.problem(
         "its topic is empty. If the table is empty too, run `freshet sources accept-gap %s`"
             .formatted(source.name));
-    return false;
+    return true;
   }
 
   /** An offset from before a snapshot that other topics show says nothing of that snapshot. */
-  private boolean isDelivered(ConnectCheck connect, TopicTails tails) {
+  private boolean isDelivered(TopicTails tails) {
+    ConnectCheck connect = source.connectCheck;
+    if (connect == null) {
+      return false;
+    }
     Map<String, Snapshot.Taken> taken = tails.snapshotTimes();
     try {
       for (String topic : source.topics) {

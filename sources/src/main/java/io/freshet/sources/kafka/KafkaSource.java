@@ -457,10 +457,17 @@ public final class KafkaSource implements Source {
         context, new StoredCheck(context, group, () -> {}, null).passed(readings));
   }
 
-  /** Approves the sweep that a dead letter has asked about. */
+  /** Approves the sweeps that dead letters have asked about, and vouches for a first read. */
   @Override
   public void resume(Context context) throws InterruptedException {
-    Questions.approve(context, name);
+    UnprovenRead unproven = new UnprovenRead(this, filled, context);
+    boolean isUnproven = unproven.isOpen();
+    if (isUnproven) {
+      unproven.vouch();
+    }
+    if (!isUnproven || Questions.approval(context, name).get() != null) {
+      Questions.approve(context, name);
+    }
   }
 
   /**

@@ -113,7 +113,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
   boolean fromSnapshot(Snapshot snapshot, SnapshotLog log, boolean approved, boolean isEarly)
       throws InterruptedException {
     List<Gap> open =
-        openGaps("").stream().filter(gap -> !gap.cause().equals(Gap.REUSED_IDS)).toList();
+        openGaps("").stream().filter(gap -> !gap.isOnlyADoubt()).toList();
     // It may be filtered, and then asks about most of the table for no reason.
     if (snapshot.isOnDemand() && open.isEmpty() && !approved) {
       return true;

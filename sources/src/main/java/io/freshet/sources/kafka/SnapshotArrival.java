@@ -54,7 +54,8 @@ final class SnapshotArrival {
 
   /** Whether the looks so far leave no evidence to expect, other than a change some day. */
   boolean isSilent() {
-    return source.connectCheck == null && lookedAt - silentSince >= SILENCE_NANOS;
+    return source.connectCheck == null
+ && (unproven.isEmpty() || lookedAt - silentSince >= SILENCE_NANOS);
   }
 
   /** Takes one more look. Call it about once a second. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Sources that can hide items, but have nothing to say, hold none up. */
+/** Sources that can hide items, but have nothing to say, hold none up. Debezium's need a yes. */
 @Timeout(300)
 class EmptyTakedownsTest {
   private static final String YAML =
@@ -53,6 +53,19 @@ class EmptyTakedownsTest {
           start(
               "old", YAML.replace("KAFKA", "type: kafka, brokers: \"" + broker.address() + "\""))) {
         Caller node = new Caller(old.url(0));
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .untilAsserted(() ->
+                assertThat(node.send("POST", "/v1/search", "{}").body())
+                    .contains("\"id\":\"a\"", "\"stale_sources\":[\"blocks\",\"captured\"]"));
+        for (String source : new String[] {"blocks", "captured"}) {
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .untilAsserted(() ->
+                  assertThat(node.get("/v1/status").json().path("problems").toString())
+                      .contains("freshet sources resume " + source));
+          assertThat(node.command("sources", "resume", source).exitCode()).isZero();
+        }
         expectTheItem(node);
         assertThat(node.command("backup", backup).exitCode()).isZero();
       }

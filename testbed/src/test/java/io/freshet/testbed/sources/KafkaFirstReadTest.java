@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import java.util.concurrent.CompletableFuture;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
@@ -15,11 +17,14 @@ class KafkaFirstReadTest extends KafkaFixture {
 
   private final String verdicts = topic + "-verdicts";
 
-  private Set<String> startBoth(String settings) {
-    String second =
-        "  verdicts: {type: kafka, brokers: \"%s\", topic: %s, group: verdict, format: debezium%s}\n"
+  private String both(String settings) {
+    return yaml("group: catalog, format: debezium")
+        + "  verdicts: {type: kafka, brokers: \"%s\", topic: %s, group: verdict, format: debezium%s}\n"
             .formatted(broker.address(), verdicts, settings);
-    rig = new Rig(yaml("group: catalog, format: debezium") + second, folder);
+  }
+
+  private Set<String> startBoth(String settings) {
+    rig = new Rig(both(settings), folder);
     Set<String> served = rig.watchServed();
     rig.start();
     return served;
@@ -165,6 +170,86 @@ class KafkaFirstReadTest extends KafkaFixture {
     rig.expect("a", "catalog", "{'title':'A'}");
     Rig.eventually(() -> assertThat(served).contains("b "));
     assertThat(served).containsExactly("b ");
+  }
+
+  /** The topic is empty, or its second partition is, for longer than any timer would wait. */
+  private void expectNamedBeforeAnyItem(boolean isEmpty) throws InterruptedException {
+    broker.createTopic(verdicts, 2);
+    if (!isEmpty) {
+      row(verdicts, "z", "'state':'fine'", "last_in_data_collection");
+    }
+    items("last");
+    rig = new Rig(both(""), folder);
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    CompletableFuture<Void> gate =
+        rig.holdBack(change -> change.group() == rig.group("catalog") && reached.complete(null));
+    rig.start();
+    Rig.eventually(() -> assertThat(reached).isDone());
+    expectNamed();
+    gate.complete(null);
+    rig.expect("a", "catalog", "{'title':'A'}");
+    rig.stop();
+    rig.start();
+    awaitCaughtUp();
+    expectNamed();
+  }
+
+  private void expectNamed() throws InterruptedException {
+    assertThat(rig.gaps())
+        .singleElement()
+        .matches(gap -> gap.source().equals("verdicts") && gap.accepted())
+        .matches(gap -> gap.reason().contains("`freshet sources resume verdicts`"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void silentTopicIsNamedUntilEachPartitionShowsTheEnd(boolean isEmpty)
+      throws InterruptedException {
+    expectNamedBeforeAnyItem(isEmpty);
+    row(verdicts, 1, "a", "'state':'taken_down'", "true");
+    rig.expect("a", "verdict", "{'state':'taken_down'}");
+    expectNamed();
+
+    for (int partition = 0; partition < 2; partition++) {
+      String change =
+          "{'op':'c','after':{'id':'n%d'},'source':{'name':'db','lsn':2,'ts_ms':2}}"
+              .formatted(partition);
+      var _ = producer.send(new ProducerRecord<>(verdicts, partition, "n", change.replace('\'', '"')));
+    }
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void silentTopicIsNamedUntilConnectOrTheOperatorSpeaks(boolean asksConnect)
+      throws InterruptedException {
+    expectNamedBeforeAnyItem(true);
+    try (StandInConnect connect = new StandInConnect(verdicts)) {
+      if (asksConnect) {
+        connect.commit("{'ts_usec':1000}");
+        restart(both(connect.setting()));
+      } else {
+        rig.sources.resume("verdicts").join();
+      }
+      Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+    }
+  }
+
+  @Test
+  void topicThatAnEarlierReleaseHasReadIsNotNamed() throws InterruptedException {
+    broker.createTopic(verdicts, 1);
+    items("last");
+    rig = new Rig(both(""), folder);
+    String checkpoint =
+        "{'cluster':'%s','offsets':[{'topic':'%s','partition':0,'next':0,'metadata':''}]}"
+            .formatted(rig.node.map().clusterId(), verdicts);
+    rig.node
+        .metadata()
+        .put("sources/checkpoint/verdicts", ByteString.copyFromUtf8(checkpoint.replace('\'', '"')))
+        .join();
+    rig.start().expect("a", "catalog", "{'title':'A'}");
+
+    assertThat(rig.gaps()).isEmpty();
   }
 
   @Test
