@@ -52,7 +52,7 @@ A blocking or repeated snapshot by another connector goes by its start, so there
 
 The row is still served, but no longer in silence. **Once anything but the log has decided an item's fate, replies name the owner's source, until the configuration has lives or `reuses_ids: false`.**
 It is the gap that compaction already opened. `OldItemsRows` opens it before it stages a later snapshot's row that differs from the stored item, a lone tombstone or a withdrawal.
-It also opens it just after a write has left a row that the log does not order against the id's delete. That is after, because two sources race, and the later read sees both writes. So that row can show for a moment before the mark does.
+It also opens it before a row can show that the log does not order against the id's delete ([below](#the-mark-comes-first)).
 
 | Option | Verdict |
 |---|---|
@@ -62,15 +62,33 @@ It also opens it just after a write has left a row that the log does not order a
 | Name it when a snapshot changes a *stored* item | Built. The model failed at seeds 385 and 404: a snapshot brought an item ahead of its stream, and an earlier item's row followed |
 | The same, also when it brings one | Chosen |
 
-The price is one line of configuration after a first repair, truncation or backfill by snapshot. Until the gap opens, such sources also read each delete's item back, and on MySQL each row of the other tables. That was not timed.
+The price is one line of configuration after a first repair, truncation or backfill by snapshot. Until the gap opens, such sources also read each delete's item back. That was not timed.
 Values of other writers are outside the rule. They belong to the id until its delete is read, unless they quote a life.
 
 A whole snapshot or a complete import used to end that gap, though neither says whose a value is. Now only the configuration does.
 
+## The mark comes first
+
+The first fix left three moments in which the row showed and the mark did not.
+
+| The moment | Now |
+|---|---|
+| The other table's connector read each row back after writing it. A read beforehand would race with the owner's delete | Staging refuses such a row while its event `needsOrder`, in the step that would apply it. The connector opens the gap and sends it again. That also spares the read of each of MySQL's rows |
+| The gap was durable, but a gateway hears of it only with its next heartbeat, or not at all if it is cut off | The connector waits 5.25 s, once for each gap. A gateway that has not heard by then has no fresh proof of the source, and names it as behind |
+| A read took its marks when it began, and then waited for a token | It adds the gaps that are open at its end |
+
+A row that is staged before the delete is still found by reading back. That is early enough, since it shows only with the next item, which waits for the delete's call.
+Asking every gateway would be quicker than the wait, but needs the wait anyway for one that does not answer. It was not built.
+
 ## The test
 
 `ModelDatabaseTest` allows an earlier item's stats only for an id whose own events have opened the gap, or after compaction. That held for 3,000 seeds in each of 19 setups.
-The older check below fails at seeds 539 and 930, beyond the 150 that the suite runs, for ids that are marked by then. The long run left such ids out of it. `OldItemsRowsTest` has the connector's part.
+`OldItemsRowsTest` has the connector's part. The older check below failed at two later seeds, for ids that were marked by then. The suite now runs both.
+
+| Seed | Cause |
+|---|---|
+| 930 | The product's. A snapshot's row overtook a delete that was waiting behind an earlier one. Only an overtaking *insert* let a late delete end the old item's rows, so a row that MySQL's cascade had taken stayed. A snapshot's row now does too |
+| 539 | The model's. Before PostgreSQL's first commit, it gave an incremental snapshot's row a stream position past writes that were not committed, and so not streamed |
 
 `ModelDatabaseTest` now allows no item to show the stats of one whose delete event has been staged, except in compressed transactions and while the row is ahead of its stream.
 Before the fix, and without that last exception, ten setups failed by seed 7. It also plays unlogged cascades, with no lost events. `SnapshotLivesTest` and `RoundedSnapshotTest` have the parts that were mended earlier.

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     a change that is dated earlier may be older than the row, though it follows it. Else 0
  * @param images null unless several changes of its row may have this position
  * @param sent known only for a delete, and for a row that was read beside the stream
+ * @param needsOrder whether staging refuses it if its row may be that of a deleted item with its id
  */
 public record LogEvent(
     Kind kind,
@@ -24,7 +25,8 @@ public record LogEvent(
     long epochMillis,
     long aheadUntil,
     @Nullable Images images,
-    Sent sent) {
+    Sent sent,
+    boolean needsOrder) {
   /**
    * Digests of the row before and after a change. Each is 0 if there is no row.
    *
@@ -55,6 +57,7 @@ public record LogEvent(
 
   private static final int HAS_IMAGES = 1 << 6;
   private static final int HAS_SENT = 1 << 7;
+  private static final int NEEDS_ORDER = 1 << 8;
   private static final Kind[] KINDS = Kind.values();
   private static final Numbering[] NUMBERINGS = Numbering.values();
 
@@ -65,7 +68,7 @@ public record LogEvent(
       long commit,
       boolean opensStream,
       long epochMillis) {
-    this(kind, numbering, position, commit, opensStream, epochMillis, 0, null, Sent.UNKNOWN);
+    this(kind, numbering, position, commit, opensStream, epochMillis, 0, null, Sent.UNKNOWN, false);
   }
 
   public boolean isOfSnapshot() {
@@ -74,12 +77,18 @@ public record LogEvent(
 
   public LogEvent inEpoch(long millis) {
     return new LogEvent(
-        kind, numbering, position, commit, opensStream, millis, aheadUntil, images, sent);
+        kind, numbering, position, commit, opensStream, millis, aheadUntil, images, sent, needsOrder);
+  }
+
+  public LogEvent needingOrder() {
+    return new LogEvent(
+        kind, numbering, position, commit, opensStream, epochMillis, aheadUntil, images, sent, true);
   }
 
   @SuppressWarnings("EnumOrdinal")
   public void writeTo(ByteWriter out) {
     int flags = kind.ordinal() << 3 | numbering.ordinal() << 1 | (opensStream ? 1 : 0);
+    flags |= needsOrder ? NEEDS_ORDER : 0;
     Version sending = sent.asList();
     out.varint(flags | (images == null ? 0 : HAS_IMAGES) | (sending == null ? 0 : HAS_SENT));
     out.varint(position).varint(commit).varint(epochMillis).varint(aheadUntil);
@@ -102,6 +111,7 @@ public record LogEvent(
         in.varint(),
         in.varint(),
         (flags & HAS_IMAGES) != 0 ? new Images(in.varint(), in.varint(), in.varint() != 0) : null,
-        Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null));
+        Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null),
+ (flags & NEEDS_ORDER) != 0);
   }
 }

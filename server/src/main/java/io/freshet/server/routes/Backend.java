@@ -121,7 +121,8 @@ public record Backend(
   public Staleness staleness() {
     // The map is read second, so it has every gap that these watermarks have passed.
     Watermarks marks = watermarks.known();
-    return new Staleness(map(), marks, watermarks.now());
+    ClusterMap map = map();
+    return new Staleness(map, marks, watermarks.now(), map);
   }
 
   /** Every connector, lookup and derivation of the cluster, with what replies say of it. */

@@ -24,9 +24,15 @@ import tools.jackson.databind.JsonNode;
  * cut. Whatever is not proven current counts as behind.
  *
  * @param now by the watermarks' clock
+ * @param later the map when the read had ended
  */
-public record Staleness(ClusterMap map, Watermarks marks, long now) {
+public record Staleness(ClusterMap map, Watermarks marks, long now, ClusterMap later) {
   private static final long PROMISED_MILLIS = SourceState.PROMISED.toMillis();
+
+  /** A read that has waited may show what a gap was opened for meanwhile. */
+  public Staleness until(ClusterMap atTheEnd) {
+    return new Staleness(map, marks, now, atTheEnd);
+  }
 
   /** The sources that are behind or have a gap. */
   public SortedSet<String> sources() {
@@ -49,6 +55,7 @@ public record Staleness(ClusterMap map, Watermarks marks, long now) {
       }
     }
     gaps().forEach(gap -> stale.add(gap.source()));
+    gapsIn(later).forEach(gap -> stale.add(gap.source()));
     return stale;
   }
 
@@ -63,6 +70,10 @@ public record Staleness(ClusterMap map, Watermarks marks, long now) {
 
   /** The open gaps, but for those of groups that have been removed. */
   public List<Gap> gaps() {
+    return gapsIn(map);
+  }
+
+  private static List<Gap> gapsIn(ClusterMap map) {
     Configuration configuration = map.configuration();
     return configuration == null || map.gaps().isEmpty()
         ? List.of()

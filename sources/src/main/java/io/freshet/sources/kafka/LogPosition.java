@@ -87,6 +87,6 @@ record LogPosition(
       LogEvent.@Nullable Images images,
       Sent sent) {
     return new LogEvent(
-        kind, numbering, position, commit, opensStream, 0, aheadUntil, images, sent);
+        kind, numbering, position, commit, opensStream, 0, aheadUntil, images, sent, false);
   }
 }

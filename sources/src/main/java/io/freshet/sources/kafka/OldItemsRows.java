@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import java.util.stream.IntStream;
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -15,7 +17,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.sources.support.WriteStep;
 import io.freshet.staging.Origin;
-import io.freshet.staging.rules.LogOrder;
+import io.freshet.staging.rules.EarlyRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -88,36 +90,20 @@ final class OldItemsRows implements WriteStep {
       return !wasRead && !WaitingChanges.isContentOf(cell, change.stated());
     }
 
-    /** Whether {@link #hasUnorderedRow} may hold after it. */
-    boolean mayLeaveUnorderedRow(Change change) {
-      LogEvent log = logOf(change);
-      return change.stated().deletes()
-          || (log != null
+    /** The change, which staging is to refuse if it would leave an unordered row. */
+    Change needingOrder(Change change) {
+      return change.lifeless() instanceof Change.Placed placed
+              && placed.log() != null
               && others.contains(change.group())
-              && (isOfLaterSnapshot(log) || log.images() != null));
+              && (isOfLaterSnapshot(placed.log()) || placed.log().images() != null)
+          ? new Change.Placed(placed.change(), placed.place(), placed.log().needingOrder())
+              .in(change.life())
+          : change;
     }
 
-    /**
-     * Whether it has a snapshot's row that may be from after its last delete, or one at that very
-     * position.
-     */
     boolean hasUnorderedRow(Row row) {
-      Change.Place delete = row.cell(owner).marks().lastDelete();
-      return delete != null
-          && others.stream()
-              .map(row::cell)
-              .filter(Cell::hasRow)
-              .anyMatch(cell -> isUnordered(cell, delete));
-    }
-
-    private static boolean isUnordered(Cell cell, Change.Place delete) {
-      Change.Place row = cell.marks().valueAt();
-      if (row == null || !row.hasSource()) {
-        return false;
-      }
-      return row.sourcePosition() == 0
-          ? Math.max(row.latestMillis(), LogOrder.aheadUntil(cell)) >= delete.sourceMillis()
-          : row.sourcePosition() == delete.sourcePosition();
+      return others.stream()
+          .anyMatch(group -> EarlyRows.isUnordered(row.cell(group), row.cell(owner)));
     }
 
     private static boolean isOfLaterSnapshot(LogEvent log) {
@@ -146,18 +132,33 @@ final class OldItemsRows implements WriteStep {
         : context;
   }
 
-  /** A crash before the report stages the changes again, and so finds the same doubt. */
+  /**
+   * Replies name the source before a doubtful row can show. One that follows the delete is refused
+   * until then. One that precedes it shows only with the next item, which waits for this call. A
+   * crash before the report stages the changes again, and so finds the same doubt.
+   */
   @Override
   public List<WriteResult> write(Origin origin, List<? extends Change> changes)
       throws InterruptedException {
     if (!isReported && replacesAnItem(changes)) {
       report("a snapshot, a sweep or a lone tombstone has brought, changed or ended an item");
     }
-    List<WriteResult> results = Task.await(WriteStep.send(context, origin, changes));
-    if (!isReported
-        && rowsOf(changes.stream().filter(tables::mayLeaveUnorderedRow).toList()).values().stream()
-            .anyMatch(tables::hasUnorderedRow)) {
-      report("the database's log does not order an item's delete and its row of another table");
+    if (isReported) {
+      return Task.await(WriteStep.send(context, origin, changes));
+    }
+    List<Change> guarded = changes.stream().map(tables::needingOrder).toList();
+    List<WriteResult> results =
+        new ArrayList<>(Task.await(WriteStep.send(context, origin, guarded)));
+    List<Integer> refused =
+        IntStream.range(0, results.size())
+            .filter(i -> EarlyRows.UNORDERED.equals(results.get(i).reason()))
+            .boxed()
+            .toList();
+    if (!refused.isEmpty() || deleteLeftUnorderedRow(changes)) {
+      report(EarlyRows.UNORDERED);
+      Iterator<WriteResult> answers =
+          write(origin, refused.stream().map(changes::get).toList()).iterator();
+      refused.forEach(i -> results.set(i, answers.next()));
     }
     return results;
   }
@@ -187,8 +188,11 @@ final class OldItemsRows implements WriteStep {
         && one.fields().equals(other.fields()));
   }
 
-  private Map<Target, Row> rowsOf(List<? extends Change> changes) throws InterruptedException {
-    return Target.read(context, changes.stream().map(Target::of).toList());
+  private boolean deleteLeftUnorderedRow(List<? extends Change> changes)
+      throws InterruptedException {
+    List<Target> deleted =
+        changes.stream().filter(change -> change.stated().deletes()).map(Target::of).toList();
+    return Target.read(context, deleted).values().stream().anyMatch(tables::hasUnorderedRow);
   }
 
   private void report(String doubt) throws InterruptedException {

@@ -47,6 +47,7 @@ final class ReuseOfIds {
     }
   }
 
+  /** Returns once every reply names the source. */
   static void report(Context context, String source, String doubt) throws InterruptedException {
     context
         .gaps()
@@ -55,6 +56,7 @@ final class ReuseOfIds {
             context.configuration().owner(),
             Gap.REUSED_IDS,
             doubt + ", so an item may have values of a deleted one with its id; " + REMEDY);
+    context.gaps().awaitNamed(source, Gap.REUSED_IDS);
   }
 
   /** Either remedy ends the gap. */

@@ -1,5 +1,7 @@
 package io.freshet.sources.support;
 
+import ambiguou;
+import java.util.Objects;
 import com.google.common.base.Ascii;
 import io.freshet.control.Metadata;
 import io.freshet.model.Gap;
@@ -40,6 +42,20 @@ public final class SourceGaps {
   public void openAccepted(String source, int group, String cause, String reason)
       throws InterruptedException {
     add(new Gap(source, group, cause, shortened(reason), System.currentTimeMillis(), true));
+  }
+
+  /**
+   * Returns once every node names the source of this gap, which takes seconds if it is new. A node
+   * that has not heard of it has no later proof of the source either, and so takes that for behind.
+   */
+  public void awaitNamed(String source, String cause) throws InterruptedException {
+    Stored<Long> named = new Stored<>(metadata, "sources/named/" + source + "/" + cause, Long.class);
+    for (Gap gap : ofSource(source)) {
+      if (gap.cause().equals(cause) && !Objects.equals(named.get(), gap.openedAtMillis())) {
+        Thread.sleep(SourceState.PROMISED.plusMillis(250));
+        named.update(_ -> gap.openedAtMillis());
+      }
+    }
   }
 
   private static String shortened(String reason) {

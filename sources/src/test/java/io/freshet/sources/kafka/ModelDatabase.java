@@ -67,6 +67,7 @@ final class ModelDatabase {
   private int flushed;
   private long end = 900_000_000;
   private long lastCommit;
+  private long connectedAt;
   private long clock = 1_700_000_000_000L;
   private long n;
 
@@ -239,7 +240,9 @@ final class ModelDatabase {
 
   void incrementalSnapshot() {
     stream(Integer.MAX_VALUE);
-    ObjectNode source = source(end, lastCommit, clock + random.nextInt(300), 1);
+    // PostgreSQL streams no write before its commit.
+    long reached = brand == Brand.POSTGRES && lastCommit == 0 ? connectedAt : end;
+    ObjectNode source = source(reached, lastCommit, clock + random.nextInt(300), 1);
     snapshot(brand == Brand.POSTGRES ? source.putNull("lsn") : source, "incremental");
   }
 
@@ -258,7 +261,8 @@ final class ModelDatabase {
     streamed = 0;
     flushed = 0;
     lastCommit = 0;
-    snapshot(source(end += 10, 0, snapshotTime(), 0), "true");
+    connectedAt = end += 10;
+    snapshot(source(connectedAt, 0, snapshotTime(), 0), "true");
     clock += brand == Brand.MARIADB ? 1200 : 0;
   }
 

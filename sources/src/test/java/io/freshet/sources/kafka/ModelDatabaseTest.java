@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.util.stream.IntStream;
 import static io.freshet.sources.kafka.ModelDatabase.IDS;
 import static io.freshet.sources.kafka.ModelDatabase.TABLES;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -85,7 +86,7 @@ class ModelDatabaseTest {
               stats: {type: kafka, brokers: none, topic: stats, group: stats, format: debezium, paths: {%s}}
             """
                 .formatted(paths, paths.equals(OWNERS_LIFE) ? "" : paths));
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (int seed : IntStream.concat(IntStream.range(0, SEEDS), IntStream.of(539, 930)).toArray()) {
       Run run = new Run(configuration, brand, paths, cascades, new Random(seed));
       try {
         run.play();
@@ -211,14 +212,17 @@ class ModelDatabaseTest {
       String id = change.id().toString();
       OldItemsRows.Tables tables = OldItemsRows.Tables.of(configuration);
       if (tables != null
-          && ((tables.isBesideLog(change) && tables.replacesItem(change, found))
-              || (tables.mayLeaveUnorderedRow(change) && tables.hasUnorderedRow(row(id))))) {
+          && tables.isBesideLog(change) && tables.replacesItem(change, found)) {
         inDoubt.add(id);
       }
       if (!inDoubt.contains(id) && valueOf(id, 0) != null && valueOf(id, 1) != null) {
         assertThat((Long) row(id).cell(1).fields().get(1))
             .as("the item of stats that are in no doubt")
             .isGreaterThanOrEqualTo((Long) row(id).cell(0).fields().get(1));
+      }
+      // This doubt is reported only after its write, so it excuses nothing above.
+      if (tables != null && change.stated().deletes() && tables.hasUnorderedRow(row(id))) {
+        inDoubt.add(id);
       }
     }
 
@@ -236,9 +240,14 @@ class ModelDatabaseTest {
     private WriteRules.Decision apply(Change change) {
       String id = change.id().toString();
       suspect = id;
-      WriteRules.Decision decision =
-          new WriteRules(configuration, row(id), _ -> Fields.EMPTY, false, ++sequence)
-              .decide(change);
+      WriteRules rules =
+          new WriteRules(configuration, row(id), _ -> Fields.EMPTY, false, ++sequence);
+      OldItemsRows.Tables tables = OldItemsRows.Tables.of(configuration);
+      if (tables != null
+          && EarlyRows.UNORDERED.equals(rules.decide(tables.needingOrder(change)).reason())) {
+        inDoubt.add(id);
+      }
+      WriteRules.Decision decision = rules.decide(change);
       histories
           .computeIfAbsent(id, _ -> new StringBuilder())
           .append("%s: %s%n".formatted(change, decision.outcome()));

@@ -1,5 +1,6 @@
 package io.freshet.staging.rules;
 
+import io.freshet.model.LogEvent;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * @param deleteSent that of the delete against which rows are judged
  */
 public record EarlyRows(Step step, Sent deleteSent) {
+  /** Staging gives this reason to an event that {@linkplain LogEvent#needsOrder needs an order}. */
+  public static final String UNORDERED =
+      "the database's log does not order an item's delete and its row of another table";
+
   EarlyRows(Step step) {
     this(step, step.row().cell(step.configuration().owner()).marks().lineage().sent());
   }
@@ -60,6 +65,21 @@ public record EarlyRows(Step step, Sent deleteSent) {
         || (made != null
             && made.sourcePosition() == 0
             && sent.isAtOrBefore(owner.lineage().sent()));
+  }
+
+  /**
+   * Whether the cell has a snapshot's row that may be from after the owner's last delete, or one at
+   * that very position.
+   */
+  public static boolean isUnordered(Cell cell, Cell owner) {
+    Change.Place row = cell.marks().valueAt();
+    Change.Place delete = owner.marks().lastDelete();
+    if (delete == null || !cell.hasRow() || row == null || !row.hasSource()) {
+      return false;
+    }
+    return row.sourcePosition() == 0
+        ? Math.max(row.latestMillis(), LogOrder.aheadUntil(cell)) >= delete.sourceMillis()
+        : row.sourcePosition() == delete.sourcePosition();
   }
 
   /** A takedown outlasts its item. What lets an item be served must not. */

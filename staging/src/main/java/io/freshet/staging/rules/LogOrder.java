@@ -209,6 +209,11 @@ public final class LogOrder {
         && place.liesBefore(held);
   }
 
+  /** Whether the cell holds a snapshot's row that follows it in their partition. */
+  boolean liesBeforeSnapshot() {
+    return held != null && held.hasSource() && !hasPosition(held) && place.liesBefore(held);
+  }
+
   /**
    * A transaction that was open during a snapshot has lower positions, so its commit and its time
    * must be earlier too. A delete counts all the same, since it ends the item's other groups.

@@ -54,7 +54,14 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
         cell.group() == step.configuration().owner() ? step.row().deletedAt() : null;
     LogOrder order = new LogOrder(cell, deletedAt, place, log, holdsCell);
     Places places = new Places(step, order.place(), order);
-    return places.notingSent(change, places.inLogOrder(change, cell, order), order.sent());
+    Decision decision =
+        places.notingSent(change, places.inLogOrder(change, cell, order), order.sent());
+    Row row = decision.row();
+    boolean isRefused =
+        log.needsOrder()
+            && row != null
+            && EarlyRows.isUnordered(row.cell(cell.group()), row.cell(step.configuration().owner()));
+    return isRefused ? step.conflict(cell, EarlyRows.UNORDERED) : decision;
   }
 
   /** Keeps what orders a snapshot's row against its item's delete, and against its own stream. */
@@ -368,12 +375,13 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
         : step.changed(outcome, requireNonNull(version), released);
   }
 
-  /** Whether this delete was not seen before, and the creation that followed it found its item. */
+  /** Whether this delete was not seen before, and a creation or a snapshot has overtaken it. */
   private boolean isNewsOfAnEarlierItem(Cell owner) {
     Marks marks = owner.marks();
     return !step.row().isDeleted()
         && (Inheritance.awaitsDelete(owner) || (order != null && place.sourcePosition() != 0))
-        && (place.isBefore(marks.lastCreation()) || (order != null && order.wasWaitedFor()))
+        && (place.isBefore(marks.lastCreation())
+            || (order != null && (order.wasWaitedFor() || order.liesBeforeSnapshot())))
         && !place.isCopyOf(marks.lastCreation())
         && !place.isAtOrBefore(marks.lastDelete())
         && !place.isCopyOf(marks.lastDelete());

@@ -84,8 +84,15 @@ class OldItemsRowsTest extends KafkaFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void rowOfTheDeletesOwnCompressedTransactionNamesTheSource(boolean isReadFirst) {
+  void rowOfTheDeletesOwnCompressedTransactionNamesTheSource(boolean isReadFirst) throws InterruptedException {
     startWithATaggedItem();
+    CompletableFuture<Long> shownAt = new CompletableFuture<>();
+    rig.afterEachChange =
+        _ -> {
+          if ((rig.shown("a", "catalog") + rig.shown("a", "tags")).matches(".*new.*whose.*")) {
+            shownAt.complete(System.currentTimeMillis());
+          }
+        };
     if (isReadFirst) {
       event(tags, "u", 20, "whose");
       rig.expect("a", "tags", "{'tags':'whose'}");
@@ -97,5 +104,9 @@ class OldItemsRowsTest extends KafkaFixture {
       event(tags, "u", 20, "whose");
     }
     expectNamed();
+
+    // By then even a node that is cut off names the source.
+    Rig.eventually(() -> assertThat(shownAt).isDone());
+    assertThat(shownAt.join()).isGreaterThan(rig.gaps().getFirst().openedAtMillis() + 5000);
   }
 }

@@ -62,7 +62,7 @@ public final class QueryRoutes {
     Consumer<JsonGenerator> marks =
         out -> {
           SearchResult.writeLagging(out, staleness.shards());
-          staleness.writeSources(out);
+          staleness.until(backend.map()).writeSources(out);
         };
     String id = call.path("id");
     return call.whileClientWaits(

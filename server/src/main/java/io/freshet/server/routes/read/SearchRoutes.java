@@ -91,7 +91,7 @@ public final class SearchRoutes {
         .thenApply(results -> {
           // Replicas answer a node that knows the cluster to be closed, as this one may by now.
           backend.requireOpenToViewers();
-          return new Found(results, staleness);
+          return new Found(results, staleness.until(backend.map()));
         });
   }
 
