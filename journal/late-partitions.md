@@ -44,6 +44,9 @@ A rule that ever withdraws x in the first history therefore does so in the secon
 To go on after a silence hides a live row, and no reply says so. That was built first, with ten seconds. To wait serves a deleted row, but replies can name the source meanwhile.
 So a sweep waits. Without `connect` it asks the operator after those ten seconds, as other sweeps in doubt do.
 
+A snapshot that lacked no *stored* row still ended its gap at once. But a takedown that was made during the gap has no stored row, and its item was served until a late partition brought it.
+So a gap in a group that can hide now waits for the same evidence. A snapshot's sweep also ended the gap of a child table's first read, which is now left to that read.
+
 ## A first read still goes on
 
 Without `connect`, a first read of takedowns took ten seconds of silence for a partition's end, and an empty topic for an empty table.

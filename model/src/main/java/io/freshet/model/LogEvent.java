@@ -77,12 +77,30 @@ public record LogEvent(
 
   public LogEvent inEpoch(long millis) {
     return new LogEvent(
-        kind, numbering, position, commit, opensStream, millis, aheadUntil, images, sent, needsOrder);
+        kind,
+        numbering,
+        position,
+        commit,
+        opensStream,
+        millis,
+        aheadUntil,
+        images,
+        sent,
+        needsOrder);
   }
 
   public LogEvent needingOrder() {
     return new LogEvent(
-        kind, numbering, position, commit, opensStream, epochMillis, aheadUntil, images, sent, true);
+        kind,
+        numbering,
+        position,
+        commit,
+        opensStream,
+        epochMillis,
+        aheadUntil,
+        images,
+        sent,
+        true);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -112,6 +130,6 @@ public record LogEvent(
         in.varint(),
         (flags & HAS_IMAGES) != 0 ? new Images(in.varint(), in.varint(), in.varint() != 0) : null,
         Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null),
- (flags & NEEDS_ORDER) != 0);
+        (flags & NEEDS_ORDER) != 0);
   }
 }

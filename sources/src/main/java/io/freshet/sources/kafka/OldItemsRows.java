@@ -1,7 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.stream.IntStream;
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -20,8 +18,10 @@ import io.freshet.staging.Origin;
 import io.freshet.staging.rules.EarlyRows;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 

@@ -6,6 +6,7 @@ import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LookupReload;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.Stored;
 import java.util.List;
 import java.util.Objects;
@@ -108,12 +109,12 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
 
   /**
    * @param isEarly whether some of its rows may still be on their way to other partitions
-   * @return false if it lacks rows that may yet come, and so nothing was done
+   * @return false if it may lack rows that are yet to come, and so nothing was done
    */
   boolean fromSnapshot(Snapshot snapshot, SnapshotLog log, boolean approved, boolean isEarly)
       throws InterruptedException {
     List<Gap> open =
-        openGaps("").stream().filter(gap -> !gap.isOnlyADoubt()).toList();
+        openGaps("").stream().filter(gap -> !gap.isOnlyADoubt() && !FirstReads.isGap(gap)).toList();
     // It may be filtered, and then asks about most of the table for no reason.
     if (snapshot.isOnDemand() && open.isEmpty() && !approved) {
       return true;
@@ -135,7 +136,14 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
           topic.ofSnapshot(snapshot, extent, extent.beginsTheTopic() && open.isEmpty());
       Sweep sweep = sweep(evidence);
       Sweep.Tally tally = approved ? null : sweep.run(Sweep.Scope.NOTHING);
-      if (isEarly && extent.starts().size() > 1 && tally != null && tally.missing() > 0) {
+      // A takedown that the gap has lost has no stored row that could be missed.
+      boolean mayLackTakedowns =
+          FirstReads.canHide(context.configuration(), source.group)
+              && open.stream().anyMatch(Gap::endsWithAReload);
+      if (isEarly
+          && extent.starts().size() > 1
+          && tally != null
+          && (tally.missing() > 0 || mayLackTakedowns)) {
         return false;
       }
       Result result = settle(sweep, tally, trust, snapshot.name(), "Debezium's snapshot");

@@ -55,7 +55,7 @@ final class SnapshotArrival {
   /** Whether the looks so far leave no evidence to expect, other than a change some day. */
   boolean isSilent() {
     return source.connectCheck == null
- && (unproven.isEmpty() || lookedAt - silentSince >= SILENCE_NANOS);
+        && (unproven.isEmpty() || lookedAt - silentSince >= SILENCE_NANOS);
   }
 
   /** Takes one more look. Call it about once a second. */

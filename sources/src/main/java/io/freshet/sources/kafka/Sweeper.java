@@ -139,7 +139,7 @@ final class Sweeper {
       return "looking for rows that were truncated, or deleted without their ids, or that a snapshot lacks";
     }
     if (!postponed.isEmpty()) {
-      return "a snapshot lacks rows, which may still be on their way to a quiet partition";
+      return "a snapshot's rows may still be on their way to a quiet partition";
     }
     return isOwed() ? "looking for deletes that were compacted away unread" : null;
   }
@@ -250,8 +250,8 @@ final class Sweeper {
     } else if (inQuestion == null && next.isSilent()) {
       questions.askAboutReload(
           next.snapshot.nameOfArrival(),
-          "Debezium's snapshot lacks rows, which were kept: without `connect`, nothing shows that"
-              + " they are not still on their way to a quiet partition");
+          "without `connect`, nothing shows that no row of Debezium's snapshot is still on its way"
+              + " to a quiet partition. So any gap stays open, and rows that it lacks were kept");
       inQuestion = next;
       return true;
     } else if (inQuestion == null || questions.isOpen(next.snapshot.nameOfArrival())) {

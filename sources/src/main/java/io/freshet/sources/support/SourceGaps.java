@@ -1,13 +1,13 @@
 package io.freshet.sources.support;
 
-import ambiguou;
-import java.util.Objects;
 import com.google.common.base.Ascii;
 import io.freshet.control.Metadata;
 import io.freshet.model.Gap;
+import io.freshet.model.SourceState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -49,7 +49,8 @@ public final class SourceGaps {
    * that has not heard of it has no later proof of the source either, and so takes that for behind.
    */
   public void awaitNamed(String source, String cause) throws InterruptedException {
-    Stored<Long> named = new Stored<>(metadata, "sources/named/" + source + "/" + cause, Long.class);
+    Stored<Long> named =
+        new Stored<>(metadata, "sources/named/" + source + "/" + cause, Long.class);
     for (Gap gap : ofSource(source)) {
       if (gap.cause().equals(cause) && !Objects.equals(named.get(), gap.openedAtMillis())) {
         Thread.sleep(SourceState.PROMISED.plusMillis(250));

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.stream.IntStream;
 import static io.freshet.sources.kafka.ModelDatabase.IDS;
 import static io.freshet.sources.kafka.ModelDatabase.TABLES;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -22,6 +21,7 @@ import io.freshet.sources.kafka.ModelDatabase.Message;
 import io.freshet.sources.kafka.ModelDatabase.Tuple;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
+import io.freshet.staging.rules.EarlyRows;
 import io.freshet.staging.rules.LogOrder;
 import io.freshet.staging.rules.WriteRules;
 import java.time.Duration;
@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -211,8 +212,7 @@ class ModelDatabaseTest {
     private void checkOldStatsAreReported(Change change, Row found) {
       String id = change.id().toString();
       OldItemsRows.Tables tables = OldItemsRows.Tables.of(configuration);
-      if (tables != null
-          && tables.isBesideLog(change) && tables.replacesItem(change, found)) {
+      if (tables != null && tables.isBesideLog(change) && tables.replacesItem(change, found)) {
         inDoubt.add(id);
       }
       if (!inDoubt.contains(id) && valueOf(id, 0) != null && valueOf(id, 1) != null) {

@@ -1,12 +1,12 @@
 package io.freshet.staging.rules;
 
-import io.freshet.model.LogEvent;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.Lineage;
+import io.freshet.model.LogEvent;
 import io.freshet.model.Marks;
 import io.freshet.model.Row;
 import io.freshet.model.Sent;

@@ -60,7 +60,8 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     boolean isRefused =
         log.needsOrder()
             && row != null
-            && EarlyRows.isUnordered(row.cell(cell.group()), row.cell(step.configuration().owner()));
+            && EarlyRows.isUnordered(
+                row.cell(cell.group()), row.cell(step.configuration().owner()));
     return isRefused ? step.conflict(cell, EarlyRows.UNORDERED) : decision;
   }
 

@@ -61,7 +61,8 @@ class DebeziumChildrenTest {
       connect.capture(name, database, KafkaConnect.LOSSLESS);
       try (Rig rig = new Rig(yaml(topic), folder).start()) {
         expect(rig, homes);
-        Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+        Rig.eventually(
+            () -> assertThat(rig.gaps()).noneMatch(gap -> gap.closes(rig.node.configuration())));
 
         Random random = new Random(name.hashCode());
         for (int step = 1; step <= 600; step++) {
@@ -84,6 +85,8 @@ class DebeziumChildrenTest {
         }
         expect(rig, homes);
         assertThat(rig.letters("tags")).isEmpty();
+        // Each partition has shown by now that the snapshot is over.
+        Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
 
         database.execute("insert into items values (98, 'unfit', '" + "x".repeat(9000) + "')");
         rig.expect("unfit", "tags", "pending");

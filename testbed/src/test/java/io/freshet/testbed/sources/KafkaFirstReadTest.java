@@ -1,10 +1,10 @@
 package io.freshet.testbed.sources;
 
-import java.util.concurrent.CompletableFuture;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,7 +214,8 @@ class KafkaFirstReadTest extends KafkaFixture {
       String change =
           "{'op':'c','after':{'id':'n%d'},'source':{'name':'db','lsn':2,'ts_ms':2}}"
               .formatted(partition);
-      var _ = producer.send(new ProducerRecord<>(verdicts, partition, "n", change.replace('\'', '"')));
+      var _ =
+          producer.send(new ProducerRecord<>(verdicts, partition, "n", change.replace('\'', '"')));
     }
     Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
   }

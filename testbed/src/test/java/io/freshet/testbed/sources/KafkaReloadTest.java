@@ -214,6 +214,28 @@ class KafkaReloadTest extends KafkaFixture {
   }
 
   @Test
+  void gapOfTakedownsEndsOnlyOnceEveryPartitionHasItsRows() throws Exception {
+    String yaml = yaml(catalog.replace("catalog", "verdict")).replace("reason:", "title:");
+    rig = new Rig(yaml, folder).start();
+    snapshot("a", "b", "c");
+    settle();
+    Rig.eventually(() ->
+        assertThat(rig.node.metadata().get("sources/read/" + rig.group("verdict")).join())
+            .isPresent());
+    loseEvents();
+    connect.commit("{'ts_usec':1001000}");
+    snapshot("a", "b", "c");
+    connect.expectMoreQuestions();
+    assertThat(rig.gaps()).isNotEmpty().noneMatch(Gap::accepted);
+
+    row(1, "true", "taken down in the gap");
+    producer.flush();
+    connect.commit("{'ts_usec':1002000}");
+    expectNoGap();
+    assertThat(rig.cell("taken down in the gap", "verdict").hasRow()).isTrue();
+  }
+
+  @Test
   void wholeSnapshotEndsAGapAndAsksAboutOtherWritersValues() throws Exception {
     start(catalog);
     snapshot("a", "b", "c", "gone");

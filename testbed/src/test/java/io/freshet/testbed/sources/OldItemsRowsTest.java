@@ -2,6 +2,7 @@ package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,7 +85,8 @@ class OldItemsRowsTest extends KafkaFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void rowOfTheDeletesOwnCompressedTransactionNamesTheSource(boolean isReadFirst) throws InterruptedException {
+  void rowOfTheDeletesOwnCompressedTransactionNamesTheSource(boolean isReadFirst)
+      throws InterruptedException {
     startWithATaggedItem();
     CompletableFuture<Long> shownAt = new CompletableFuture<>();
     rig.afterEachChange =
