@@ -48,6 +48,7 @@ public final class WatermarkExchange {
   private final Map<NodeId, PeerClock> peers = new HashMap<>();
   private final Map<Integer, Proof> shardProofs = new TreeMap<>();
   private final Map<String, Proof> sourceProofs = new TreeMap<>();
+  private final ServedSources served = new ServedSources();
   private volatile Supplier<Map<String, Long>> ownSources = Map::of;
   private LongSupplier timeAsOfNanos = () -> Long.MAX_VALUE;
   private volatile Watermarks known = Watermarks.NONE;
@@ -178,6 +179,6 @@ public final class WatermarkExchange {
       sources.put(source, Math.max(before.ofSource(source), ofSource.applyAsLong(source)));
     }
     long oldest = shards.subArray(0, present.servingShards()).stream().min().orElse(NEVER);
-    known = new Watermarks(shards, oldest, sources);
+    known = new Watermarks(shards, oldest, sources, served.follow(sources, oldest, now()));
   }
 }

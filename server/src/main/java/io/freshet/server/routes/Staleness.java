@@ -49,7 +49,7 @@ public record Staleness(ClusterMap map, Watermarks marks, long now, ClusterMap l
     Configuration configuration = map.configuration();
     if (configuration != null) {
       for (String source : configuration.sources().keySet()) {
-        if (now - marks.ofSource(source) > lagMillis) {
+        if (marks.isSourcePast(source, lagMillis, now)) {
           stale.add(source);
         }
       }
