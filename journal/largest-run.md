@@ -12,3 +12,18 @@ After the cuts of all, a change that fell due took under 5 s again after 56, 46 
 ## Where does a full column's time go?
 
 Profiles of one large machine miss the cost of packets, wake-ups and scarce pages. So the same three machines are loaded with 7.1 million items, and profiled during the load, in the minute after it, and once they are warm.
+
+With `12c682a6` and one shard they loaded 14,000 items a second. Every check of the answers passed. The figures are in hundredths of a core, of which a machine has 200.
+
+| When | What it showed |
+|---|---|
+| The load | The machine that builds was the limit, with 10 idle. Made-up searches took 31 of it. The others had 84 and 36 idle |
+| The next 30 s, with 5,000 searches a second | Nothing was idle. The compiler took 25 to 32, merges up to 19, and staging's reads and compaction 25 to 40. About 71,000 searches were refused in the whole run, and the first changes took 4.6 s |
+| Two minutes later | Ranking took about 50, HTTP 27 and the loop 16, with 25,000 switches between threads a second |
+
+**Once, acknowledgements stalled for 2.4 s,** as they had twice [on 24 machines](dense-runs.md#do-the-column-and-the-briefs-size-hold-for-30-minutes). About then one machine ended the compaction of its 5 GB of loaded tables.
+I guessed that deleting them held up the log's fsync. But unlinking those tables on the same machines left every fsync under 10 ms, though it took 0.5 to 0.8 s itself.
+I then guessed that RocksDB left the deleting to a reader. A small program showed no read over 12 ms in three runs.
+
+`ColdRows` keeps each table open, so it is the last to close them, and the blocks are freed in that call. It did so at the lowest priority, while it held the lock that every cold read takes.
+It now closes them outside the lock, which `ColdRowsTest` holds. That this was the stall is an inference, since no stack was taken during it.

@@ -1,13 +1,14 @@
 package io.freshet.runtime.disk;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -25,10 +26,15 @@ final class ColdRows implements AutoCloseable {
 
   private record Table(RowBlocks blocks, PageCache.OpenFile file) {}
 
+  private final Consumer<PageCache.OpenFile> closer;
   private final Map<Path, Table> known = new HashMap<>();
 
   /** Those that have rows. */
   private volatile List<Table> tables = List.of();
+
+  ColdRows(Consumer<PageCache.OpenFile> closer) {
+    this.closer = closer;
+  }
 
   /** Forgets the tables that have gone, and reads some new ones. One thread calls it at a time. */
   void follow(Collection<Path> live, Options options) {
@@ -57,18 +63,22 @@ final class ColdRows implements AutoCloseable {
     }
   }
 
-  private synchronized void keepOnly(Set<Path> live) {
-    for (Path table : new ArrayList<>(known.keySet())) {
-      Table gone = live.contains(table) ? null : known.remove(table);
-      if (gone != null) {
-        gone.file.close();
-      }
-    }
+  /** Closing a deleted table frees its blocks, which is slow, so no reader may wait for that. */
+  private void keepOnly(Set<Path> live) {
+    Map<Path, Table> gone = Maps.filterKeys(known, table -> !live.contains(table));
+    List<Table> toClose = List.copyOf(gone.values());
+    gone.clear();
     publish();
+    toClose.forEach(table -> closer.accept(table.file));
   }
 
+  /** Once it returns, no request still uses a table that has been forgotten. */
   private void publish() {
-    tables = known.values().stream().filter(table -> table.blocks.bytes() > 0).toList();
+    List<Table> withRows =
+        known.values().stream().filter(table -> table.blocks.bytes() > 0).toList();
+    synchronized (this) {
+      tables = withRows;
+    }
   }
 
   boolean isEmpty() {

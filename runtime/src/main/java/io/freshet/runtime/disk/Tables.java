@@ -29,7 +29,7 @@ final class Tables {
   /** A read asks every table that waits, which costs what waiting saves for so many keys. */
   private static final int LOADED_KEYS_PER_READ = 20;
 
-  final ColdRows coldRows = new ColdRows();
+  final ColdRows coldRows = new ColdRows(PageCache.OpenFile::close);
 
   private final Options options;
   private final LongAdder reads = new LongAdder();

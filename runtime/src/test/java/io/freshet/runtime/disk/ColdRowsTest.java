@@ -14,10 +14,14 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,26 @@ class ColdRowsTest {
     }
     assertThat(store.tables().coldRows.request(keys.stream().mapToInt(RowBlocks::hashOf).toArray()))
         .isGreaterThan(400);
+  }
+
+  @Test
+  void readsDoNotWaitWhileCompactedTablesAreFreed() throws IOException {
+    write(stores.open(folder), IntStream.range(0, ITEMS), 1, /* isLoaded= */ false);
+    AtomicReference<ColdRows> rows = new AtomicReference<>();
+    List<Integer> askedMeanwhile = new ArrayList<>();
+    rows.set(
+        new ColdRows(file -> {
+          askedMeanwhile.add(
+              CompletableFuture.supplyAsync(() -> rows.get().request(new int[] {hash(1)}))
+                  .orTimeout(30, TimeUnit.SECONDS)
+                  .join());
+          file.close();
+        }));
+    try (Options options = new Options()) {
+      rows.get().follow(List.of(onlyTable()), options);
+      rows.get().follow(List.of(), options);
+    }
+    assertThat(askedMeanwhile).containsExactly(0);
   }
 
   @Test
