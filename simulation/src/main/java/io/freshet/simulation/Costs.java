@@ -13,7 +13,12 @@ import java.time.Duration;
  * @param slowness how many times as long all work takes on this machine
  */
 public record Costs(
-    Duration task, Duration packet, Duration handshake, double coldSlowdown, Duration warming, double slowness) {
+    Duration task,
+    Duration packet,
+    Duration handshake,
+    double coldSlowdown,
+    Duration warming,
+    double slowness) {
   /** Work takes no time. */
   public static final Costs FREE =
       new Costs(Duration.ZERO, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO, 1);
@@ -25,7 +30,8 @@ public record Costs(
           Duration.ofNanos(60_000),
           Duration.ofMillis(2),
           1,
-          Duration.ZERO, 1);
+          Duration.ZERO,
+          1);
 
   /** The same without a rehearsal. */
   public static final Costs COLD =

@@ -107,7 +107,9 @@ final class Processor {
   @SuppressWarnings("ReferenceEquality")
   long spend(long warmNanos) {
     double coldness = Math.max(0, 1 - (double) worked / (double) (costs.warming().toNanos() + 1));
-    long nanos = (long) ((double) warmNanos * costs.slowness() * (1 + (costs.coldSlowdown() - 1) * coldness));
+    long nanos =
+        (long)
+            ((double) warmNanos * costs.slowness() * (1 + (costs.coldSlowdown() - 1) * coldness));
     worked += nanos;
     if (running != null) {
       running.freeAt += nanos / running.cores;

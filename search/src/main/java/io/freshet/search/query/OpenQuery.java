@@ -15,6 +15,7 @@ import io.freshet.runtime.Loop;
 import io.freshet.runtime.Spares;
 import io.freshet.runtime.Spares.Use;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.search.query.admission.SearchAdmission.Ticket;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ShardsUnansweredException;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One query from its arrival to its answer or its deadline. It waits for a cut that covers the
@@ -46,6 +48,7 @@ final class OpenQuery<T> {
   private final OpenCalls calls = new OpenCalls();
 
   private Fence waitFor = Fence.NONE;
+  private @Nullable Ticket hubTicket;
   private int failedAttempts;
   private int callsPaidFor;
   private boolean needsTime;
@@ -94,6 +97,15 @@ final class OpenQuery<T> {
   void handOver() {
     isRanking = true;
     obstacle = () -> late("the search replicas were too slow");
+  }
+
+  /** Notes that its gateway is its hub too, and has given it a second ticket for that. */
+  void runAsOwnHub(Ticket ticket) {
+    hubTicket = ticket;
+  }
+
+  @Nullable Ticket hubTicket() {
+    return hubTicket;
   }
 
   /** Notes that its hub had no room for it. */

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,6 +102,15 @@ class FanOutTest {
             .toList();
     batch.forEach(search -> assertWhole(TestCluster.render(cluster.world.await(search))));
     assertThat(calledBy(gateway(), Scatter.RELAY)).hasSizeBetween(6, 20);
+  }
+
+  @Test
+  void aSlowSearchHasItsViewsKeptThroughTheRelays() {
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ofMillis(250));
+    JsonNode page = cluster.search(MOST_VIEWED);
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ZERO);
+    assertWhole(page);
+    assertThat(Set.copyOf(calledBy(gateway(), Scatter.QUERY))).hasSizeLessThan(NODES / 3);
   }
 
   @Test

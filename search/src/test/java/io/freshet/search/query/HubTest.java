@@ -8,6 +8,7 @@ import io.freshet.runtime.rpc.Header;
 import io.freshet.search.query.route.Hub;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.simulation.Network;
+import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -149,6 +150,20 @@ class HubTest {
 
     others.forEach(node -> cluster.declareWarming(node.process.id()));
     searchForASecond(others);
+  }
+
+  @Test
+  void aHubsOwnClientsMayWaitAsLongForTheNodesAsAllOthers() {
+    searchForASecond(cluster.nodes.subList(0, NODES));
+    NodeId id = requests(Hub.SEARCH.name()).findFirst().orElseThrow().to();
+    List<TestCluster.Node> hub =
+        cluster.nodes.stream().filter(node -> node.process.id().equals(id)).toList();
+    Gauge limit = cluster.world.node(id).environment().meters().get("freshet.query.limit").gauge();
+    double before = limit.value();
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ofMillis(60));
+    searchForASecond(hub);
+    searchForASecond(hub);
+    assertThat(limit.value()).isEqualTo(before);
   }
 
   private Stream<Network.Message> requests(String method) {

@@ -1,17 +1,12 @@
 package io.freshet.testbed.simulate;
 
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
-import io.freshet.control.ClusterMap;
-
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.TreeMultiset;
 import com.google.common.math.Quantiles;
+import io.freshet.control.ClusterMap;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.rpc.Header;
 import io.freshet.search.query.route.Hub;
@@ -22,12 +17,15 @@ import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fleet's searches at their full rate, on machines of uneven speed whose hosts stall them now and
@@ -116,7 +114,10 @@ final class UnevenScript {
   }
 
   private void restartCold(SimulatedNode machine) {
-    strike("the fastest machine that shares a hub's shard is killed", List.of(machine), SimulatedNode::kill);
+    strike(
+        "the fastest machine that shares a hub's shard is killed",
+        List.of(machine),
+        SimulatedNode::kill);
     watch(3, WITHOUT_A_MACHINE);
     referee.tell("it starts cold");
     machine.setCosts(Costs.COLD.slowedBy(requireNonNull(slowness.get(machine))));

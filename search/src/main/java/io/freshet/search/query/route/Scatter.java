@@ -24,8 +24,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -51,6 +49,12 @@ public final class Scatter {
   private static final int MOST_DIRECT_CALLS = 24;
 
   private static final int LEAST_RELAYED_CALLS = 3;
+
+  /** A fault fails many searches once, and their hub could not bear all their calls. */
+  private static final int RELAYED_ATTEMPTS = 3;
+
+  /** A hedge goes only to a replica that would have answered so many times over. */
+  private static final int OVERTAKING = 4;
 
   private static final Duration HEDGE_CHECK = Duration.ofMillis(20);
 
@@ -91,8 +95,8 @@ public final class Scatter {
 
   /**
    * As {@link #ask}, for a search or a batch. If that takes n calls and n is large, about √n relays
-   * make √n each. What a relay fails to get is asked for directly, and so is all of a later
-   * attempt.
+   * make √n each. What a relay fails to get is asked for directly, and so is all of a search that
+   * keeps failing.
    */
   public CompletableFuture<Gathered> askThroughRelays(BitSet shards) {
     List<Call> calls = plan(shards, List.of());
@@ -125,28 +129,23 @@ public final class Scatter {
   }
 
   private boolean usesRelays() {
-    return replicas.width(attempt.map()) > MOST_DIRECT_CALLS && attempt.earlierFailures() == 0;
+    return replicas.width(attempt.map()) > MOST_DIRECT_CALLS
+        && attempt.earlierFailures() < RELAYED_ATTEMPTS;
   }
 
   private int shardsInAGroup() {
     return IntMath.sqrt(attempt.map().shards().size(), RoundingMode.CEILING);
   }
 
-  /**
-   * Groups are fixed ranges of shards, so rankings and fetches use the same few links. Each hub has
-   * its own place in a group, which spreads the relays' work.
-   */
+  /** Groups are fixed ranges of shards, so rankings and fetches use the same few links. */
   private Call relayOf(Collection<Call> group, int width) {
-    Call relay =
-        Collections.min(
-            group,
-            Comparator.comparingInt(
-                call -> Math.floorMod(call.shards.nextSetBit(0) - replicas.seat(), width)));
-
     BitSet shards = new BitSet();
     group.forEach(call -> shards.or(call.shards));
-
-    return new Call(relay.node, shards, List.of(), Kind.RELAYED);
+    int first = shards.nextSetBit(0) / width * width;
+    int size = Math.min(width, attempt.map().shards().size() - first);
+    SearchNode relay =
+        replicas.relayFor(attempt.map(), first, size).orElse(group.iterator().next().node);
+    return new Call(relay, shards, List.of(), Kind.RELAYED);
   }
 
   private CompletableFuture<Gathered> ask(BitSet shards, List<NodeId> tried, Obstacle obstacle) {
@@ -336,7 +335,7 @@ public final class Scatter {
      * prevent that, since the calls to all other shards fill it.
      */
     private boolean isOvertakenBy(Call other) {
-      return waited().toNanos() > 2 * other.node.recentCallNanos(loop.nanoTime());
+      return waited().toNanos() > OVERTAKING * other.node.recentCallNanos(loop.nanoTime());
     }
 
     /**

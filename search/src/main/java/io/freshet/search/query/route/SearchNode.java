@@ -104,6 +104,11 @@ final class SearchNode {
     coldUntilNanos = now + COLD_FOR.toNanos();
   }
 
+  /** For how much longer it counts as cold. */
+  long coldNanos(long now) {
+    return Math.max(0, coldUntilNanos - now);
+  }
+
   Duration usualCallTime() {
     return Duration.ofNanos((long) callNanos);
   }
@@ -112,9 +117,17 @@ final class SearchNode {
     return callNanos * fade(now);
   }
 
-  /** How long a call sent now would take, given those that it would queue behind. */
-  double expectedNanos(long now) {
-    return LEAST_CALL_NANOS + nanosPerOpenCall * fade(now) * (1 + openCalls);
+  /**
+   * How long a call sent now would take, given those that it would queue behind.
+   *
+   * @param mayWarm whether the call may serve to warm the node. One that is late already may not
+   */
+  double expectedNanos(long now, boolean mayWarm) {
+    double halfLife =
+        mayWarm && openCalls == 0 && coldNanos(now) > 0
+            ? HALF_LIFE_WHILE_COLD_NANOS
+            : HALF_LIFE_NANOS;
+    return LEAST_CALL_NANOS + nanosPerOpenCall * fade(now, halfLife) * (1 + openCalls);
   }
 
   /** Takes out the shards whose views it lacked just now, and for longer the more often it did. */
@@ -156,7 +169,13 @@ final class SearchNode {
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> delegate(
       Rpc.Method<Q, R> method, Q request, Duration timeout) {
     CompletableFuture<R> call = rpc.call(id, method, request, timeout);
-    call.thenRun(this::heard);
+    call.whenComplete((_, failure) -> {
+      if (failure == null) {
+        heard();
+      } else if (!call.isCancelled()) {
+        probeIfQuietFor(Duration.ZERO);
+      }
+    });
     return call;
   }
 
@@ -210,7 +229,10 @@ final class SearchNode {
     }
     boolean worked = request.getQuestionCase() != QueryRequest.QuestionCase.QUESTION_NOT_SET;
     if (worked && reply.getMissingShardsCount() < request.getShardsCount()) {
-      timed(tookNanos, ahead);
+      // Fetches pass the queue, so a quick one says nothing of how long a ranking would take.
+      if (!request.hasFetchBatch() || tookNanos > callNanos) {
+        timed(tookNanos, ahead);
+      }
       roundTripNanos =
           Math.clamp((double) tookNanos, LEAST_CALL_NANOS, roundTripNanos * (1 + RECENCY));
     } else if (worked) {
@@ -236,8 +258,10 @@ final class SearchNode {
   }
 
   private double fade(long now) {
-    boolean needsUse = openCalls == 0 && coldUntilNanos - now > 0;
-    return StrictMath.pow(
-        0.5, (now - timedNanos) / (needsUse ? HALF_LIFE_WHILE_COLD_NANOS : HALF_LIFE_NANOS));
+    return fade(now, HALF_LIFE_NANOS);
+  }
+
+  private double fade(long now, double halfLifeNanos) {
+    return StrictMath.pow(0.5, (now - timedNanos) / halfLifeNanos);
   }
 }
