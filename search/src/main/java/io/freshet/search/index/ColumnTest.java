@@ -13,8 +13,12 @@ sealed interface ColumnTest {
   /** Tests ordinals. */
   IntPredicate at(Snapshot snapshot);
 
-  /** Tests an item's latest values, for the writer. */
-  boolean passesNow(int ordinal);
+  /**
+   * Tests an item's latest values, for the writer. Unless the value is 0, it alone decides.
+   *
+   * @param value the item's in the first column, or 0 if there is no column
+   */
+  boolean passesNow(int ordinal, long value);
 
   /** False only if an item passes or fails alike with either value in one of the columns. */
   boolean tellsApart(Column column, long one, long other);
@@ -40,7 +44,7 @@ sealed interface ColumnTest {
     }
 
     @Override
-    public boolean passesNow(int ordinal) {
+    public boolean passesNow(int ordinal, long value) {
       return items.has(ordinal);
     }
 
@@ -73,8 +77,8 @@ sealed interface ColumnTest {
     }
 
     @Override
-    public boolean passesNow(int ordinal) {
-      return (masks.get(ordinal) & bits) != 0;
+    public boolean passesNow(int ordinal, long value) {
+      return (value & bits) != 0;
     }
 
     @Override
@@ -96,8 +100,8 @@ sealed interface ColumnTest {
     }
 
     @Override
-    public boolean passesNow(int ordinal) {
-      return values.get(ordinal) < limit;
+    public boolean passesNow(int ordinal, long value) {
+      return value < limit;
     }
 
     @Override
@@ -122,9 +126,8 @@ sealed interface ColumnTest {
     }
 
     @Override
-    public boolean passesNow(int ordinal) {
-      long value = field.latest(ordinal);
-      return value >= min && value <= max && (value != Long.MIN_VALUE || field.isLowest(ordinal));
+    public boolean passesNow(int ordinal, long value) {
+      return field.isWithin(ordinal, value, min, max);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.freshet.search.index;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Columns;
@@ -14,6 +15,7 @@ import io.freshet.search.index.terms.TextIndex;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,7 +25,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,13 @@ final class FilterCache {
   /** A test that comes once, such as a range that ends now, is not worth finding every doc. */
   private static final int USES_BEFORE_KEEPING = 3;
 
-  /** Several times what testing a doc takes, so that new tests never keep the writer busy. */
-  private static final int PAUSE_NANOS_PER_DOC = 50;
+  // Several times what reading and testing a doc take, so that new tests never keep the writer
+  // busy.
+  private static final int PAUSE_NANOS_PER_DOC = 30;
+  private static final int PAUSE_NANOS_PER_TEST_OF_A_DOC = 2;
+
+  /** So many tests of one column are found in one pass over the docs, which holds the writer. */
+  private static final int MOST_TESTS_A_PASS = 32;
 
   private static final Duration MOST_PAUSE_SAVED = Duration.ofMillis(300);
   private static final Duration UNUSED_UNTIL_REPLACED = Duration.ofSeconds(5);
@@ -60,6 +66,9 @@ final class FilterCache {
   /** What views know of {@link #kept}. */
   private Map<ColumnTest, Place> places = Map.of();
 
+  /** {@link #kept}, with the tests of the same columns together. */
+  private Collection<List<Kept>> families = List.of();
+
   /** The ids of the segments that queries see, in their order. */
   private int[] leaves = {};
 
@@ -68,6 +77,7 @@ final class FilterCache {
 
   private static final class Kept {
     final ColumnTest test;
+    final @Nullable Column firstColumn;
 
     /** By segment id. The bits of replaced docs mean nothing. */
     final Map<Integer, DocBits.Builder> docs = new HashMap<>();
@@ -83,7 +93,12 @@ final class FilterCache {
 
     Kept(ColumnTest test, long nowNanos) {
       this.test = test;
+      this.firstColumn = test.columns().isEmpty() ? null : test.columns().getFirst();
       this.usedNanos = nowNanos;
+    }
+
+    boolean passesNow(int ordinal) {
+      return test.passesNow(ordinal, firstColumn == null ? 0 : firstColumn.get(ordinal));
     }
 
     DocBits.Builder in(int segment) {
@@ -167,7 +182,7 @@ final class FilterCache {
       long location = locations.get(ordinal);
       if (location != 0) {
         one.in(leaves)[Ints.indexOf(leaves, TermIndex.segmentOf(location))].set(
-            TermIndex.docOf(location), one.test.passesNow(ordinal));
+            TermIndex.docOf(location), one.passesNow(ordinal));
       }
     }
     one.crossed.clear();
@@ -176,20 +191,22 @@ final class FilterCache {
   private void testNewDocs(SegmentView segment) {
     int first = tested.getOrDefault(segment.id(), 0);
     if (first < segment.maxDoc()) {
-      for (Kept one : kept.values()) {
-        DocBits.Builder docs = one.in(segment.id());
-        for (int doc = first; doc < segment.maxDoc(); ) {
-          int from = doc;
-          long word = docs.word(from) & ~(-1L << from);
-          for (int end = Math.min(segment.maxDoc(), (from | (Long.SIZE - 1)) + 1);
-              doc < end;
-              doc++) {
-            word |= (one.test.passesNow(segment.ordinals()[doc]) ? 1L : 0L) << doc;
-          }
-          docs.setWord(from, word);
-        }
-      }
+      families.forEach(family -> test(family, segment, first));
       tested.put(segment.id(), segment.maxDoc());
+    }
+  }
+
+  private static void test(List<Kept> family, SegmentView segment, int firstDoc) {
+    WordOfValues values = new WordOfValues(family.getFirst().firstColumn, segment.ordinals());
+    DocBits.Builder[] docs = new DocBits.Builder[family.size()];
+    Arrays.setAll(docs, i -> family.get(i).in(segment.id()));
+    for (int from = firstDoc, to; from < segment.maxDoc(); from = to) {
+      to = Math.min(segment.maxDoc(), (from | (Long.SIZE - 1)) + 1);
+      values.read(from, to);
+      for (int i = 0; i < docs.length; i++) {
+        long earlier = docs[i].word(from) & ~(-1L << from);
+        docs[i].setWord(from, earlier | (values.passing(family.get(i).test) << from));
+      }
     }
   }
 
@@ -229,12 +246,30 @@ final class FilterCache {
     }
     nextTestNanos = nowNanos + Math.max(nextTestNanos - nowNanos, -MOST_PAUSE_SAVED.toNanos());
     while (nextTestNanos - nowNanos <= 0 && !wanted.isEmpty()) {
-      ColumnTest test = wanted.remove();
-      if (!kept.containsKey(test) && !test.isSpent() && makeRoom(nowNanos)) {
-        keep(new Kept(test, nowNanos), segments, text.locations());
-        nextTestNanos += (long) PAUSE_NANOS_PER_DOC * columns.items();
+      List<Kept> family = keepNextFamily(nowNanos);
+      if (!family.isEmpty()) {
+        segments.forEach(segment -> findDocs(family, segment, text.locations()));
+        nextTestNanos +=
+            (long) columns.items()
+                * (PAUSE_NANOS_PER_DOC + PAUSE_NANOS_PER_TEST_OF_A_DOC * family.size());
       }
     }
+  }
+
+  /** The first wanted test and others of its columns, whose docs are still to be found. */
+  private List<Kept> keepNextFamily(long nowNanos) {
+    List<Column> shared = wanted.element().columns();
+    List<Kept> family = new ArrayList<>();
+    for (ColumnTest test : List.copyOf(wanted)) {
+      if (family.size() < MOST_TESTS_A_PASS && test.columns().equals(shared)) {
+        wanted.remove(test);
+        if (!kept.containsKey(test) && !test.isSpent() && makeRoom(nowNanos)) {
+          family.add(new Kept(test, nowNanos));
+          keep(family.getLast());
+        }
+      }
+    }
+    return family;
   }
 
   private boolean makeRoom(long nowNanos) {
@@ -248,19 +283,19 @@ final class FilterCache {
     return kept.size() < MAX_TESTS;
   }
 
-  private void keep(Kept one, List<SegmentView> segments, Column locations) {
-    FixedBitSet passing = SweepingTest.sweep(one.test::passesNow, columns.items());
-    for (SegmentView segment : segments) {
+  private static void findDocs(List<Kept> family, SegmentView segment, Column locations) {
+    test(family, segment, 0);
+    for (Kept one : family) {
       DocBits.Builder docs = one.in(segment.id());
-      int[] ordinals = segment.ordinals();
       for (int base = 0; base < segment.maxDoc(); base += Long.SIZE) {
-        long word = 0;
-        for (int doc = base; doc < Math.min(segment.maxDoc(), base + Long.SIZE); doc++) {
-          word |= (passing.get(ordinals[doc]) ? 1L : 0L) << doc;
+        if (lacksOnlyReplaced(docs.word(base), base, segment, locations)) {
+          docs.setWord(base, -1);
         }
-        docs.setWord(base, lacksOnlyReplaced(word, base, segment, locations) ? -1 : word);
       }
     }
+  }
+
+  private void keep(Kept one) {
     kept.put(one.test, one);
     one.test.watch(one.crossed::append);
     number();
@@ -299,6 +334,7 @@ final class FilterCache {
   private void number() {
     places = HashMap.newHashMap(kept.size());
     kept.forEach((test, one) -> places.put(test, new Place(one, places.size())));
+    families = Multimaps.asMap(Multimaps.index(kept.values(), one -> one.test.columns())).values();
   }
 
   private void drop(Kept one) {

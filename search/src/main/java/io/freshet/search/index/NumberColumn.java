@@ -30,14 +30,9 @@ final class NumberColumn {
     return List.of(values, isLowest);
   }
 
-  /** For the writer, as {@link Numbers#get(int)} gives it. */
-  long latest(int ordinal) {
-    return values.get(ordinal) ^ Long.MIN_VALUE;
-  }
-
-  /** For the writer, whether the item has the lowest long as its value. */
-  boolean isLowest(int ordinal) {
-    return isLowest.get(ordinal) != 0;
+  /** For the writer, whether an item's value is in a range, given what the first column stores. */
+  boolean isWithin(int ordinal, long stored, long min, long max) {
+    return isWithin(stored, min, max) && (stored != 0 || isLowest.get(ordinal) != 0);
   }
 
   /** Whether a change in one of its columns may take an item into a range, or out of it. */

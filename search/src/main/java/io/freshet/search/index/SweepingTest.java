@@ -35,7 +35,7 @@ final class SweepingTest implements IntPredicate {
     return passing.get(ordinal);
   }
 
-  static FixedBitSet sweep(IntPredicate test, int items) {
+  private static FixedBitSet sweep(IntPredicate test, int items) {
     long[] words = new long[FixedBitSet.bits2words(items)];
     for (int ordinal = 0; ordinal < items; ordinal++) {
       words[ordinal >>> 6] |= (test.test(ordinal) ? 1L : 0L) << ordinal;

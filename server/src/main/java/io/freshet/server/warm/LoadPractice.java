@@ -1,6 +1,5 @@
 package io.freshet.server.warm;
 
-import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.search.replica.Loading;
 import io.freshet.server.routes.Backend;
@@ -9,12 +8,15 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Searches a node's own shards now and then while a long load fills them, and after any load while
  * the node is idle. A rehearsal on an empty cluster never meets a large index, so the code for one
- * would else be compiled under real searches.
+ * would else be compiled under real searches. These pass neither HTTP nor other nodes, so it also
+ * asks for one more rehearsal.
  */
 final class LoadPractice {
   /** In the life of the process. The JVM compiles a method fully after about half as many calls. */
@@ -23,7 +25,9 @@ final class LoadPractice {
   /** Too few for bulk rows to yield to. */
   private static final Duration BETWEEN_SEARCHES = Duration.ofMillis(60);
 
-  private static final int SEARCHES_A_SAMPLE = 500;
+  /** A search of an index that is being loaded can be dear, and that node sets the load's pace. */
+  private static final int REST_PER_SEARCH = 15;
+
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(15);
 
   private static final Duration BETWEEN_GLANCES = Duration.ofMillis(500);
@@ -38,12 +42,25 @@ final class LoadPractice {
 
   private static final double IDLE_CORES = 0.4;
 
-  private final Backend backend;
+  /** The heap that must be free, since a load may leave a rehearsal none. */
+  private static final long ROOM_TO_REHEARSE = 768 << 20;
 
+  private final Backend backend;
   private final Supplier<Loading> loading;
   private final BooleanSupplier isSearched;
+  private final Consumer<BooleanSupplier> rehearse;
+  private boolean needsRehearsal = true;
+  private volatile boolean isInALongLoad;
 
-  LoadPractice(Backend backend, Supplier<Loading> loading, BooleanSupplier isSearched) {
+  /**
+   * @param rehearse starts a rehearsal, and is told when that must end
+   */
+  LoadPractice(
+      Backend backend,
+      Supplier<Loading> loading,
+      BooleanSupplier isSearched,
+      Consumer<BooleanSupplier> rehearse) {
+    this.rehearse = rehearse;
     this.isSearched = isSearched;
     this.loading = loading;
     this.backend = backend;
@@ -54,19 +71,36 @@ final class LoadPractice {
     boolean isIdle = false;
     for (int searches = 0; searches < SEARCHES; ) {
       Optional<Integer> shard = ownShard();
-      shard
+      placedShards()
+          .findFirst()
           .flatMap(own -> backend.attempt(backend.staging().status(own)).join())
           .map(Staging.ShardStatus::items)
           .ifPresentOrElse(load::saw, load::sawNothing);
+      rehearseOnceInALongLoad(load);
       long began = System.nanoTime();
       long cpuBefore = Warming.cpuNanos();
-      if (mayPractise() && load.callsForPractice(isIdle)) {
-        search(Sample.of(backend, shard.get()));
-        searches += SEARCHES_A_SAMPLE;
+      if (shard.isPresent() && mayPractise() && load.callsForPractice(isIdle)) {
+        searches += searchUntilNextLook(Sample.of(backend, shard.get()));
       } else {
         awaitNextLook(load);
       }
       isIdle = Warming.cpuNanos() - cpuBefore < IDLE_CORES * (System.nanoTime() - began);
+    }
+  }
+
+  private void rehearseOnceInALongLoad(LoadWatch load) {
+    isInALongLoad = load.isInALongLoad();
+    // Its peers have time to spare, and will take more than their share at first.
+    boolean setsThePace =
+        backend.isBusyWithALoad().getAsBoolean() && loading.get().behind().isEmpty();
+    Runtime jvm = Runtime.getRuntime();
+    if (needsRehearsal
+        && isInALongLoad
+        && !setsThePace
+        && !isSearched.getAsBoolean()
+        && jvm.maxMemory() - jvm.totalMemory() + jvm.freeMemory() > ROOM_TO_REHEARSE) {
+      needsRehearsal = false;
+      rehearse.accept(() -> !isInALongLoad || isSearched.getAsBoolean());
     }
   }
 
@@ -102,9 +136,12 @@ final class LoadPractice {
     }
   }
 
-  private void search(Sample sample) throws InterruptedException {
+  private int searchUntilNextLook(Sample sample) throws InterruptedException {
     SampleSearches searches = new SampleSearches(sample, new SplittableRandom());
-    for (int i = 0; i < SEARCHES_A_SAMPLE && mayPractise(); i++) {
+    long end = System.nanoTime() + BETWEEN_LOOKS.toNanos();
+    int made = 0;
+    for (; System.nanoTime() - end < 0 && mayPractise(); made++) {
+      long began = System.nanoTime();
       backend
           .attempt(
               backend
@@ -112,8 +149,9 @@ final class LoadPractice {
                   .searchOwnShards(
                       searches.nextCheap(/* maySort= */ false), loading.get().behind()))
           .join();
-      Thread.sleep(BETWEEN_SEARCHES);
+      Thread.sleep(BETWEEN_SEARCHES.plusNanos(REST_PER_SEARCH * (System.nanoTime() - began)));
     }
+    return made;
   }
 
   private boolean mayPractise() {
@@ -122,14 +160,13 @@ final class LoadPractice {
 
   /** One that it can search. */
   private Optional<Integer> ownShard() {
-    ClusterMap map = backend.view().map();
-    if (map == null) {
-      return Optional.empty();
-    }
-    return map.shards().stream()
+    return placedShards().filter(shard -> !loading.get().behind().contains(shard)).findFirst();
+  }
+
+  private Stream<Integer> placedShards() {
+    return Stream.ofNullable(backend.view().map())
+        .flatMap(map -> map.shards().stream())
         .filter(shard -> shard.search().contains(backend.environment().self()))
-        .map(Placement::shard)
-        .filter(shard -> !loading.get().behind().contains(shard))
-        .findFirst();
+        .map(Placement::shard);
   }
 }

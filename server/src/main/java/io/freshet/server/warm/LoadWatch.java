@@ -32,7 +32,11 @@ final class LoadWatch {
     return has;
   }
 
+  boolean isInALongLoad() {
+    return growingLooks >= LOOKS_OF_A_LONG_LOAD;
+  }
+
   boolean callsForPractice(boolean nodeIsIdle) {
-    return growingLooks >= LOOKS_OF_A_LONG_LOAD || (wasLoaded && nodeIsIdle);
+    return isInALongLoad() || (wasLoaded && nodeIsIdle);
   }
 }

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -38,21 +40,38 @@ final class Rehearsal {
   /** The JVM compiles a method fully once it has run about so often. */
   private static final int LEAST_SEARCHES = 5000;
 
-  /** One write sets off a dozen commits, and a search only itself. */
-  private static final int SEARCHERS = 4;
+  /**
+   * Searches that come together travel in batches, as under real traffic, and cost less. The JVM
+   * keeps {@code http.maxConnections} open for them.
+   */
+  private static final int LARGEST_WAVE = 24;
+
+  /** How long each sender rests after a request, which leaves the compiler and real work time. */
+  enum Pace {
+    AT_THE_START(1),
+    BESIDE_A_LOAD(3);
+
+    private final int timesAsLong;
+
+    Pace(int timesAsLong) {
+      this.timesAsLong = timesAsLong;
+    }
+  }
 
   /** The requests that succeeded. */
   record Tally(long writes, long searches, long reads, long realSearches) {}
 
   private final Sample sample;
   private final Backend real;
+  private final Pace pace;
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
   private final AtomicLong realSearches = new AtomicLong();
   private final AtomicLong reads = new AtomicLong();
   private volatile boolean over;
 
-  Rehearsal(Sample sample, Backend real) {
+  Rehearsal(Sample sample, Backend real, Pace pace) {
+    this.pace = pace;
     this.sample = sample;
     this.real = real;
   }
@@ -65,7 +84,7 @@ final class Rehearsal {
         ExecutorService actors = newActors()) {
       try {
         startWrites(actors, door, understudy.services());
-        repeat(actors, reads, new SampleReads(door, new SplittableRandom())::next);
+        repeat(actors, counted(reads, new SampleReads(door, new SplittableRandom())::next));
         startSearches(actors, door);
         startRealSearches(actors);
         awaitQuietCompiler(mustEnd);
@@ -87,21 +106,27 @@ final class Rehearsal {
     // Most requests are small, since code that runs once a request is the last to become hot.
     repeat(
         actors,
-        writes,
-        () ->
-            door.post(
-                random.nextInt(16) == 0 ? "/v1/changes?bulk=rehearsal" : "/v1/changes",
-                changes.next(1 + random.nextInt(random.nextInt(8) == 0 ? 400 : 40))));
+        counted(
+            writes,
+            () ->
+                door.post(
+                    random.nextInt(16) == 0 ? "/v1/changes?bulk=rehearsal" : "/v1/changes",
+                    changes.next(1 + random.nextInt(random.nextInt(8) == 0 ? 400 : 40)))));
   }
 
   private void startSearches(ExecutorService actors, StageDoor door) {
-    for (int i = 0; i < SEARCHERS; i++) {
-      SampleSearches forStage = new SampleSearches(sample, new SplittableRandom());
-      repeat(
-          actors,
-          searches,
-          () -> door.post("/v1/search", Json.MAPPER.writeValueAsBytes(forStage.next())));
-    }
+    RandomGenerator random = new SplittableRandom();
+    SampleSearches forStage = new SampleSearches(sample, random);
+    repeat(
+        actors,
+        () -> {
+          List<Callable<Long>> wave = new ArrayList<>();
+          for (int left = 1 + random.nextInt(LARGEST_WAVE); left > 0; left--) {
+            byte[] search = Json.MAPPER.writeValueAsBytes(forStage.next());
+            wave.add(counted(searches, () -> door.post("/v1/search", search)));
+          }
+          return actors.invokeAll(wave).getFirst().get();
+        });
   }
 
   private void startRealSearches(ExecutorService actors) {
@@ -109,23 +134,30 @@ final class Rehearsal {
       return;
     }
     SampleSearches forOwn = new SampleSearches(sample, new SplittableRandom());
-    repeat(actors, realSearches, () -> real.queries().searchOwnShards(forOwn.next()).get());
+    repeat(
+        actors,
+        counted(
+            realSearches,
+            () -> real.queries().searchOwnShards(forOwn.nextCheap(/* maySort= */ true)).get()));
   }
 
-  /**
-   * Sends one request after another, and rests for as long as each took, which leaves the compiler
-   * and real work their time. Requests fail while either cluster is still starting.
-   */
-  private void repeat(ExecutorService actors, AtomicLong successes, Callable<?> request) {
+  private static Callable<Long> counted(AtomicLong successes, Callable<?> request) {
+    return () -> {
+      request.call();
+      return successes.incrementAndGet();
+    };
+  }
+
+  /** Sends one request after another. They fail while either cluster is still starting. */
+  private void repeat(ExecutorService actors, Callable<?> request) {
     var _ =
         actors.submit(() -> {
           while (!over) {
             try {
               long sent = System.nanoTime();
               request.call();
-              successes.incrementAndGet();
               TimeUnit.NANOSECONDS.sleep(
-                  Math.min(System.nanoTime() - sent, LONGEST_REST.toNanos()));
+                  pace.timesAsLong * Math.min(System.nanoTime() - sent, LONGEST_REST.toNanos()));
             } catch (Exception e) {
               LOG.debug("A made-up request failed", e);
               Thread.sleep(AFTER_FAILURE);

@@ -55,6 +55,8 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   private static final Duration CPU_IN_A_SMALL_CLUSTER = Duration.ofSeconds(30);
 
+  private static final Duration LONGEST_BESIDE_A_LOAD = Duration.ofSeconds(90);
+
   /**
    * How long a node rehearses, and with what.
    *
@@ -169,7 +171,7 @@ public final class Warming implements WarmUp, AutoCloseable {
         "This node takes requests now, {}",
         whole ? "and the cluster answers" : "although a part of the cluster does not answer");
     if (plan.longest().isPositive()) {
-      stayWarm();
+      stayWarm(plan);
     }
   }
 
@@ -186,14 +188,14 @@ public final class Warming implements WarmUp, AutoCloseable {
     isSearched = hasRealSearches;
   }
 
-  private void stayWarm() throws InterruptedException {
+  private void stayWarm(Plan plan) throws InterruptedException {
     ExecutorService beside =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("freshet-practice").daemon().factory());
     try {
       var _ =
           beside.submit(() -> {
-            new LoadPractice(backend, loading, isSearched).run();
+            new LoadPractice(backend, loading, isSearched, ends -> rehearseAgain(plan, ends)).run();
             return true;
           });
       new WordTableKeeper(backend).run();
@@ -215,17 +217,45 @@ public final class Warming implements WarmUp, AutoCloseable {
     Duration time =
         plan.leftAfter(Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
     Thread started =
-        Thread.ofPlatform()
-            .name("freshet-rehearsal")
-            .daemon()
-            .start(() -> tryToRehearse(plan, time));
-    rehearsal = started;
+        startRehearsal(() -> {
+          long mostCpuNanos =
+              isLarge() ? Long.MAX_VALUE : cpuNanos() + CPU_IN_A_SMALL_CLUSTER.toNanos();
+          tryToRehearse(
+              plan,
+              time,
+              () -> new Rehearsal(sample(), backend, Rehearsal.Pace.AT_THE_START),
+              () -> cpuNanos() > mostCpuNanos || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
+        });
     var _ = started.join(time.plus(CLEARING_UP));
   }
 
+  /**
+   * The first rehearsal was too short for the code that runs once a request, and a long load has
+   * the time. It takes no real rows, since an erasure might end before it does.
+   */
+  private void rehearseAgain(Plan plan, BooleanSupplier mustEnd) {
+    Thread first = rehearsal;
+    if (first == null || !first.isAlive()) {
+      Sample sample = new Sample(backend.configuration(), List.of());
+      var _ =
+          startRehearsal(() ->
+              tryToRehearse(
+                  plan,
+                  LONGEST_BESIDE_A_LOAD,
+                  () -> new Rehearsal(sample, backend, Rehearsal.Pace.BESIDE_A_LOAD),
+                  mustEnd));
+    }
+  }
+
+  private Thread startRehearsal(Runnable work) {
+    Thread started = Thread.ofPlatform().name("freshet-rehearsal").daemon().start(work);
+    rehearsal = started;
+    return started;
+  }
+
   /** A rehearsal that fails costs only speed. */
-  private void tryToRehearse(Plan plan, Duration time) {
-    long mostCpuNanos = isLarge() ? Long.MAX_VALUE : cpuNanos() + CPU_IN_A_SMALL_CLUSTER.toNanos();
+  private void tryToRehearse(
+      Plan plan, Duration time, Supplier<Rehearsal> made, BooleanSupplier mustEnd) {
     LOG.info("This node begins to rehearse, for up to {} s", time.toSeconds());
     long started = System.nanoTime();
     try {
@@ -233,15 +263,14 @@ public final class Warming implements WarmUp, AutoCloseable {
         throw new IOException("the disk has too little room");
       }
       Rehearsal.Tally tally =
-          new Rehearsal(sample(), backend)
+          made.get()
               .run(
                   plan.folder(),
                   plan.credentials(),
                   () ->
                       closed
                           || System.nanoTime() - started > time.toNanos()
-                          || cpuNanos() > mostCpuNanos
-                          || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
+                          || mustEnd.getAsBoolean());
       LOG.info(
           "This node has rehearsed for {} s: {} writes, {} searches, {} other requests, and {} searches of its own shards",
           Duration.ofNanos(System.nanoTime() - started).toSeconds(),
