@@ -30,6 +30,11 @@ A parent's row that does not hide, of a group that can, goes after the items, un
 
 In a transaction of over 100 rows, such a row waits until the items are durable.
 
-## What remains
+## Smaller transactions
 
-In a smaller one it is only sent after them, and another shard may apply it first.
+In a smaller one, or in the next transaction, the row was only sent after the items, and another shard could apply it first.
+To wait for staging there would cost a round trip in each transaction that also updates a creator's counter.
+So the `Sink` now puts such a row behind the takedowns and deletes that are in flight, if there are any, and reads on.
+`PostgresItemsTest.pardonWaitsForAnEarlierDeleteAndHoldsUpNoBan` shows it. The cost was not timed.
+
+A plain edit is still not awaited there, so an item can show its former title for a moment after the pardon.

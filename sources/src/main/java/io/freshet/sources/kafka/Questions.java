@@ -7,7 +7,6 @@ import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -66,11 +65,21 @@ record Questions(Context context, Activity activity, Gaps gaps, String group) {
     return doubt + ". To withdraw them, resume the source. To keep them, discard this letter";
   }
 
+  /** Before 0.4.0 a question had no prefix, so it neither marked replies nor held up a restore. */
+  void renewOldOne() throws InterruptedException {
+    DeadLetters letters = new DeadLetters(context, activity);
+    for (Letter old : letters.startingWith(RELOAD + group, 1)) {
+      if (old.position().equals(RELOAD + group)) {
+        gaps.report(old.position(), old.reason());
+        letters.remove(List.of(old));
+      }
+    }
+  }
+
   boolean areOpen() throws InterruptedException {
     DeadLetters letters = new DeadLetters(context, activity);
     return !letters.startingWith(ON_RELOADS, 1).isEmpty()
-        || !letters.startingWith(ON_TRUNCATIONS, 1).isEmpty()
-        || isOpen(group);
+        || !letters.startingWith(ON_TRUNCATIONS, 1).isEmpty();
   }
 
   /** The question about compacted topics has its group's name. */
@@ -85,18 +94,11 @@ record Questions(Context context, Activity activity, Gaps gaps, String group) {
   void closeThoseOnReloads() throws InterruptedException {
     DeadLetters letters = new DeadLetters(context, activity);
     letters.remove(letters.startingWith(ON_RELOADS, MAX_OPEN));
-    close(group);
   }
 
   private List<Letter> about(String reload) throws InterruptedException {
-    DeadLetters letters = new DeadLetters(context, activity);
-    List<Letter> open = new ArrayList<>();
-    // Before 0.4.0 they had no prefix.
-    for (String prefix : List.of(ON_RELOADS, RELOAD)) {
-      letters.startingWith(prefix, MAX_OPEN).stream()
-          .filter(letter -> letter.position().equals(prefix + reload))
-          .forEach(open::add);
-    }
-    return open;
+    return new DeadLetters(context, activity).startingWith(ON_RELOADS + reload, MAX_OPEN).stream()
+        .filter(letter -> letter.position().equals(ON_RELOADS + reload))
+        .toList();
   }
 }

@@ -145,6 +145,7 @@ final class Sweeper {
   }
 
   void run() throws InterruptedException {
+    questions.renewOldOne();
     // A backup holds the letters that ask, and not the question.
     if (questions.areOpen()) {
       approval.update(now -> now == null ? Questions.Approval.WANTED : now);

@@ -94,6 +94,8 @@ final class TopicTails implements AutoCloseable {
     tailsOf(source.name).forEach(tail -> newest.put(tail.partition(), tail));
     return ends.keySet().stream().map(TopicPartition::topic).toList().containsAll(source.topics)
         && !ends.containsValue(0L)
+        // Such a snapshot marks no last row.
+        && newest.values().stream().noneMatch(tail -> tail.mark().equals("incremental"))
         && newest.values().stream()
             .noneMatch(source.tables.size() > 1 ? Tail::isWithinSnapshot : Tail::isWithinItsTable);
   }

@@ -100,6 +100,10 @@ final class Batch {
   /** The ids whose events here are all amendments that leave the same fields unchanged. */
   private final Map<ItemId, Unchanged> onlyAmended = new HashMap<>();
 
+  /** The last wave with an item's takedown or delete; negative if there is none. */
+  private int lastHidingWave = -1;
+
+  private boolean hasPardon;
   private int events;
   private long bytes;
   private long eventBytes;
@@ -110,7 +114,26 @@ final class Batch {
 
   /** Adds one transaction's changes of one id, all to one wave. */
   void addTogether(List<Entry> entries) {
-    int wave = 0;
+    addTogether(entries, 0);
+  }
+
+  /** Adds a parent's changes behind all that hide an item, here and in earlier batches. */
+  void addPardon(List<Entry> entries) {
+    hasPardon = true;
+    addTogether(entries, lastHidingWave + 1);
+  }
+
+  /** Says that the item's newest change takes it out of search. */
+  void noteHiding(ItemId id) {
+    lastHidingWave = Math.max(lastHidingWave, requireNonNull(lastWave.get(id)));
+  }
+
+  boolean hidesAnItem() {
+    return lastHidingWave >= 0;
+  }
+
+  private void addTogether(List<Entry> entries, int firstWave) {
+    int wave = firstWave;
     for (Entry entry : entries) {
       wave = Math.max(wave, waveFor(entry.change(), entry.event()));
     }
@@ -185,6 +208,7 @@ final class Batch {
     return Stream.concat(ordered.stream(), earlier.ordered.stream())
             .anyMatch(id ->
                 names(id) && earlier.names(id) && !earlier.onlyAmends(id, onlyAmended.get(id)))
+        || (hasPardon && earlier.hidesAnItem())
         || statements.values().stream().anyMatch(earlier::contradicts)
         || !Collections.disjoint(logEntries, earlier.logEntries)
         || newest.keySet().stream().anyMatch(earlier::hasOtherGroupOf);

@@ -1,5 +1,8 @@
 package io.freshet.sources.stream;
 
+import io.freshet.staging.rules.Overtaking;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Configuration;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -53,6 +56,11 @@ public final class Sink implements AutoCloseable {
     }
   }
 
+  private final Configuration configuration;
+
+  /** Whether its events may be of both items and parents that can hide them. */
+  private final boolean ordersPardons;
+
   private final Delivery delivery;
   private final Semaphore room = new Semaphore(ROOM);
   private final List<Flight> flights = new ArrayList<>();
@@ -63,7 +71,8 @@ public final class Sink implements AutoCloseable {
   private Flight waiting;
 
   public Sink(Context context, Origin origin, Activity activity) {
-
+    configuration = context.configuration();
+    ordersPardons = origin.isAtomic() && configuration.groups().stream().anyMatch(Sink::canBan);
     delivery = new Delivery(context, origin, activity);
     open = new Flight(false);
     waiting = new Flight(true);
@@ -71,6 +80,10 @@ public final class Sink implements AutoCloseable {
 
   /** Adds a change to a group that its source numbers. A full batch is sent. */
   public void add(Change change, Event event) throws InterruptedException {
+    if (ordersPardons) {
+      addTogether(List.of(new Batch.Entry(change, event)));
+      return;
+    }
     batchFor(change.id(), earlier -> earlier.holdsUp(change, event)).add(change, event);
     sendIfFull();
   }
@@ -130,14 +143,45 @@ public final class Sink implements AutoCloseable {
   }
 
   private void addTogether(List<Batch.Entry> entries) throws InterruptedException {
-    if (!entries.isEmpty()) {
-      batchFor(
-              entries.getFirst().change().id(),
-              earlier ->
-                  entries.stream().anyMatch(one -> earlier.holdsUp(one.change(), one.event())))
-          .addTogether(entries);
-      sendIfFull();
+    if (entries.isEmpty()) {
+      return;
     }
+    Change last = entries.getLast().change();
+    if (ordersPardons && mayPardon(last) && isHidingAnItem()) {
+      // Its shard could apply it first, and so show that item for a moment.
+      waiting.batch.addPardon(entries);
+    } else {
+      Batch batch =
+          batchFor(
+              last.id(),
+              earlier ->
+                  entries.stream().anyMatch(one -> earlier.holdsUp(one.change(), one.event())));
+      batch.addTogether(entries);
+      if (ordersPardons && entries.stream().anyMatch(one -> hidesItsItem(one.change()))) {
+        batch.noteHiding(last.id());
+      }
+    }
+    sendIfFull();
+  }
+
+  private static boolean canBan(GroupSpec group) {
+    return group.link() != null && group.canHide();
+  }
+
+  private boolean mayPardon(Change change) {
+    GroupSpec group = requireNonNull(configuration.group(change.group()));
+    return canBan(group) && change instanceof Change.Valued row && !group.hides(row.fields());
+  }
+
+  private boolean hidesItsItem(Change change) {
+    return requireNonNull(configuration.group(change.group())).link() == null
+        && Overtaking.isUrgent(configuration, change);
+  }
+
+  private boolean isHidingAnItem() {
+    return open.batch.hidesAnItem()
+        || waiting.batch.hidesAnItem()
+        || flights.stream().anyMatch(one -> one.done.state() != Future.State.SUCCESS && one.batch.hidesAnItem());
   }
 
   /** Returns once everything added is durable, in staging or as a dead letter. */

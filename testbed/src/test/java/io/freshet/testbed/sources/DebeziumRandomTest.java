@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.testbed.sources.DebeziumTrial.Given;
+import java.util.Set;
 import com.google.common.io.Closer;
 import io.freshet.testbed.sources.DebeziumTrial.Fault;
 import java.nio.file.Path;
@@ -24,25 +26,30 @@ class DebeziumRandomTest {
 
   @Test
   void indexFollowsPostgres() throws Exception {
-    follow(CapturedPostgres::new, false);
+    follow(CapturedPostgres::new, Given.CONNECT);
   }
 
   @Test
   void indexFollowsMySql() throws Exception {
-    follow(CapturedMySql::new, false);
+    follow(CapturedMySql::new, Given.CONNECT);
   }
 
   @Test
   void itemThatNamesItsLifeNeverShowsAnEarlierItemsRow() throws Exception {
-    follow(CapturedPostgres::new, true);
+    follow(CapturedPostgres::new, Given.CONNECT, Given.LIVES);
   }
 
-  private void follow(Callable<CapturedDatabase> servers, boolean namesLives) throws Exception {
+  @Test
+  void indexFollowsPostgresWithoutConnectsAddress() throws Exception {
+    follow(CapturedPostgres::new);
+  }
+
+  private void follow(Callable<CapturedDatabase> servers, Given... given) throws Exception {
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
     faults.addAll(List.of(Fault.CRASH_OF_CONNECT, Fault.CRASH_OF_CONNECT, Fault.BLOCKING_SNAPSHOT));
     Collections.shuffle(faults, new Random(SEED));
     try (Closer closer = Closer.create()) {
-      new DebeziumTrial(SEED, namesLives, servers, folder, closer).run(faults);
+      new DebeziumTrial(SEED, Set.of(given), servers, folder, closer).run(faults);
     }
   }
 }

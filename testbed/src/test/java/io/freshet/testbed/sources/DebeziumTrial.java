@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static io.freshet.testbed.sources.RowHistories.ITEMS;
 import static io.freshet.testbed.sources.RowHistories.STATS;
 import static io.freshet.testbed.sources.RowHistories.TABLES;
@@ -43,6 +45,12 @@ final class DebeziumTrial {
     MOVE_TO_HIGHER_POSITIONS
   }
 
+  /** What the sources' settings name. */
+  enum Given {
+    CONNECT,
+    LIVES
+  }
+
   private interface Step {
     void run() throws Exception;
   }
@@ -57,6 +65,8 @@ final class DebeziumTrial {
   private final RandomTables tables;
   private final Callable<CapturedDatabase> servers;
   private final boolean namesLives;
+  private final boolean namesConnect;
+  private final Set<String> unmarkedOldStats = ConcurrentHashMap.newKeySet();
   private final Closer closer;
   private final KafkaBroker broker;
   private final KafkaConnect connect;
@@ -77,9 +87,10 @@ final class DebeziumTrial {
    * @param closer takes every process that the trial starts
    */
   DebeziumTrial(
-      long seed, boolean namesLives, Callable<CapturedDatabase> servers, Path folder, Closer closer)
+      long seed, Set<Given> given, Callable<CapturedDatabase> servers, Path folder, Closer closer)
       throws Exception {
-    this.namesLives = namesLives;
+    namesLives = given.contains(Given.LIVES);
+    namesConnect = given.contains(Given.CONNECT);
     this.servers = servers;
     this.closer = closer;
     searches = new JudgedReads(histories, namesLives);
@@ -130,6 +141,7 @@ final class DebeziumTrial {
         assertThat(reads.idsThatShowedOldStats()).isEmpty();
       }
     }
+    assertThat(unmarkedOldStats).isEmpty();
     if (!steps.idsThatShowedOldStats().isEmpty()) {
       assertThat(rig.gaps()).anyMatch(gap -> gap.cause().equals(Gap.REUSED_IDS));
     }
@@ -266,7 +278,13 @@ final class DebeziumTrial {
           .json()
           .path("hits")
           .forEach(hit -> served.put(hit.path("id").asString(), stampsOf(hit)));
-      served.forEach(searches::add);
+      boolean isMarked = reply.json().path("stale_sources").toString().contains(ITEMS);
+      served.forEach((id, stamps) -> {
+        searches.add(id, stamps);
+        if (!isMarked && searches.idsThatShowedOldStats().contains(id)) {
+          unmarkedOldStats.add(id);
+        }
+      });
     } else {
       assertThat(maySearchesFail).as("a search may fail: %s", reply).isTrue();
     }
@@ -302,16 +320,37 @@ final class DebeziumTrial {
   private void awaitEqual() {
     Rig.eventually(() -> {
       connect.assertAlive(connector());
+      sayYesTo("Debezium's snapshot is still on its way");
       Http.Reply reply = read();
       assertThat(reply.isOk()).as("%s", reply).isTrue();
       assertThat(searches.differences())
           .as(() -> http.get(0, "/v1/sources").json().toString())
           .isEmpty();
       assertThat(steps.differences()).as(() -> rig.sources.status().join().toString()).isEmpty();
+      sayYesTo("once Debezium's snapshot is done");
       assertThat(reply.json().path("stale_sources").valueStream().map(JsonNode::asString))
           .isEqualTo(!namesLives && onlyAsksForALife() ? List.of(ITEMS) : List.of());
     });
     maySearchesFail = false;
+  }
+
+  /** Answers what Connect would have answered, and no other question. */
+  private void sayYesTo(String question) {
+    if (namesConnect) {
+      return;
+    }
+    for (JsonNode source : http.get(0, "/v1/sources").json().path("sources")) {
+      String path = "/v1/sources/" + source.path("name").asString();
+      if ((source + " " + http.get(0, path + "/dead-letters").json()).contains(question)) {
+        var _ = http.post(0, path + "/resume", Json.MAPPER.createObjectNode());
+      }
+    }
+    for (String table : TABLES) {
+      if (rig.letters(table).toString().contains(question)) {
+        // A later change may have settled it meanwhile.
+        rig.sources.resume(table).exceptionally(_ -> null).join();
+      }
+    }
   }
 
   /** Whether the owner's source is current, but for a gap that a life would end. */
@@ -350,12 +389,12 @@ final class DebeziumTrial {
             """);
     for (String table : TABLES) {
       yaml.append(
-          "  %s: {type: kafka, brokers: \"%s\", topic: %s, group: %1$s, format: debezium, connect: {url: \"%s\"}%s}\n"
+          "  %s: {type: kafka, brokers: \"%s\", topic: %s, group: %1$s, format: debezium%s%s}\n"
               .formatted(
                   table,
                   broker.address(),
                   topicOf(table),
-                  connect.url(),
+                  namesConnect ? ", connect: {url: '" + connect.url() + "'}" : "",
                   namesLives ? ", paths: {life: after.born}" : ""));
     }
     return yaml.toString();

@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.model.json.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
@@ -34,6 +35,22 @@ class KafkaDoubtsTest extends KafkaFixture {
     restart(yaml(CATALOG + ", padded_ids: true"));
     replay();
     assertThat(rig.shown("new ", "catalog")).isEqualTo("{'title':'made'}");
+  }
+
+  @Test
+  void openQuestionOfRelease030NamesTheSourceAndHoldsUpARestore() throws InterruptedException {
+    start(CATALOG);
+    String letter =
+        """
+        {"position":"sweep-catalog","group":"catalog","reason":"most are gone","event":"{}",
+         "whole":true,"atMillis":1}
+        """;
+    rig.sources.backups().restoreLetters("events", List.of(Json.MAPPER.readTree(letter)));
+    restart(yaml(CATALOG));
+
+    rig.expectState("events", "paused", "most are gone");
+    assertThat(rig.sources.wholeAsOfNanos()).isEmpty();
+    assertThat(rig.sources.backups().doubt("events")).contains("most are gone");
   }
 
   @Test

@@ -237,6 +237,17 @@ class KafkaFirstReadTest extends KafkaFixture {
   }
 
   @Test
+  void rowOfAnIncrementalSnapshotShowsNoEnd() throws InterruptedException {
+    broker.createTopic(verdicts, 1);
+    row(verdicts, "z", "'state':'fine'", "incremental");
+    items("last");
+    startBoth("");
+    rig.expect("a", "catalog", "{'title':'A'}");
+
+    expectNamed();
+  }
+
+  @Test
   void topicThatAnEarlierReleaseHasReadIsNotNamed() throws InterruptedException {
     broker.createTopic(verdicts, 1);
     items("last");

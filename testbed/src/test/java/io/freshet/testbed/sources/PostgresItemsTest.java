@@ -457,8 +457,7 @@ class PostgresItemsTest extends PostgresFixture {
         () -> assertThat(groupsInOrderOfArrival("a")).containsExactly("catalog", "verdict"));
   }
 
-  @Test
-  void parentsBanPrecedesItsItemsAndItsPardonFollowsThem() {
+  private void startWithABannedCreator() {
     sql("create table creators (id text primary key, state text)");
     sql("insert into creators values ('pardoned', 'banned'), ('caught', 'fine')");
     sql("insert into videos values ('a', 'slur')");
@@ -473,6 +472,30 @@ class PostgresItemsTest extends PostgresFixture {
     rig = new Rig(yaml, folder);
     startWithoutAudit(yaml);
     rig.applied.clear();
+  }
+
+  @Test
+  void pardonWaitsForAnEarlierDeleteAndHoldsUpNoBan() {
+    startWithABannedCreator();
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    CompletableFuture<Void> gate =
+        rig.holdBack(change -> change.deletes() && reached.complete(null));
+    sql("delete from videos");
+    Rig.eventually(() -> assertThat(reached).isDone());
+    sql("update creators set state = 'fine' where id = 'pardoned'");
+    sql("update creators set state = 'banned' where id = 'caught'");
+    Rig.eventually(() -> assertThat(rig.appliedTo("caught")).isNotEmpty());
+    gate.complete(null);
+
+    Rig.eventually(() ->
+        assertThat(List.copyOf(rig.applied))
+            .extracting(change -> change.id().toString())
+            .containsExactly("caught", "a", "pardoned"));
+  }
+
+  @Test
+  void parentsBanPrecedesItsItemsAndItsPardonFollowsThem() {
+    startWithABannedCreator();
     sql(
         "begin; update videos set name = 'mended'; update creators set state = case state when 'fine' then 'banned' else 'fine' end; commit");
     Rig.eventually(() ->
