@@ -45,11 +45,11 @@ public record SourceStatus(
     this(name, kind, node, state, detail, changes, deadLetters, null, List.of());
   }
 
-  /** With what replies say of it, so that it is never running while they name it. */
+  /** With what replies say of it. It is running only if they know it to be current. */
   public SourceStatus with(SourceState known, @Nullable Long lagMillis, List<OpenGap> open) {
     if (known == SourceState.CURRENT || !isCurrent(this)) {
-      return new SourceStatus(
-          name, kind, node, state, detail, changes, deadLetters, lagMillis, open);
+      String said = isCurrent(this) && !open.isEmpty() ? open.getFirst().reason() : detail;
+      return new SourceStatus(name, kind, node, state, said, changes, deadLetters, lagMillis, open);
     }
     String why =
         open.isEmpty()

@@ -121,9 +121,12 @@ public record Staleness(ClusterMap map, Watermarks marks, long now, ClusterMap l
       return status;
     }
     List<SourceStatus.OpenGap> open = new ArrayList<>();
+    boolean isPaused = false;
     for (Gap gap : map.gaps()) {
       GroupSpec group = configuration.group(gap.group());
       if (group != null && gap.source().equals(status.name())) {
+        // A program may wait for a source to run before it fills the source's topic.
+        isPaused |= !gap.cause().equals(Gap.UNPROVEN_READ);
         Instant since = Instant.ofEpochMilli(gap.openedAtMillis());
         open.add(
             new SourceStatus.OpenGap(group.name(), gap.reason(), since, gap.closes(configuration)));
@@ -131,7 +134,6 @@ public record Staleness(ClusterMap map, Watermarks marks, long now, ClusterMap l
     }
     SourceState unlessGap =
         sources().contains(status.name()) ? SourceState.BEHIND : SourceState.CURRENT;
-    return status.with(
-        open.isEmpty() ? unlessGap : SourceState.GAP, lagMillis(status.name()), open);
+    return status.with(isPaused ? SourceState.GAP : unlessGap, lagMillis(status.name()), open);
   }
 }

@@ -68,7 +68,7 @@ record Questions(Context context, Activity activity, Gaps gaps, String group) {
   /** Before 0.4.0 a question had no prefix, so it neither marked replies nor held up a restore. */
   void renewOldOne() throws InterruptedException {
     DeadLetters letters = new DeadLetters(context, activity);
-    for (Letter old : letters.startingWith(RELOAD + group, 1)) {
+    for (Letter old : letters.startingWith(RELOAD, MAX_OPEN)) {
       if (old.position().equals(RELOAD + group)) {
         gaps.report(old.position(), old.reason());
         letters.remove(List.of(old));
@@ -97,8 +97,9 @@ record Questions(Context context, Activity activity, Gaps gaps, String group) {
   }
 
   private List<Letter> about(String reload) throws InterruptedException {
-    return new DeadLetters(context, activity).startingWith(ON_RELOADS + reload, MAX_OPEN).stream()
-        .filter(letter -> letter.position().equals(ON_RELOADS + reload))
-        .toList();
+    return new DeadLetters(context, activity)
+        .startingWith(ON_RELOADS, MAX_OPEN).stream()
+            .filter(letter -> letter.position().equals(ON_RELOADS + reload))
+            .toList();
   }
 }

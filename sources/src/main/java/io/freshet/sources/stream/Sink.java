@@ -1,17 +1,17 @@
 package io.freshet.sources.stream;
 
-import io.freshet.staging.rules.Overtaking;
-import io.freshet.model.config.GroupSpec;
-import io.freshet.model.config.Configuration;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
+import io.freshet.staging.rules.Overtaking;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -181,7 +181,8 @@ public final class Sink implements AutoCloseable {
   private boolean isHidingAnItem() {
     return open.batch.hidesAnItem()
         || waiting.batch.hidesAnItem()
-        || flights.stream().anyMatch(one -> one.done.state() != Future.State.SUCCESS && one.batch.hidesAnItem());
+        || flights.stream()
+            .anyMatch(one -> one.done.state() != Future.State.SUCCESS && one.batch.hidesAnItem());
   }
 
   /** Returns once everything added is durable, in staging or as a dead letter. */

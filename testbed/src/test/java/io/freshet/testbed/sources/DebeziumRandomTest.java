@@ -1,14 +1,14 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.testbed.sources.DebeziumTrial.Given;
-import java.util.Set;
 import com.google.common.io.Closer;
 import io.freshet.testbed.sources.DebeziumTrial.Fault;
+import io.freshet.testbed.sources.DebeziumTrial.Given;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;

@@ -1,7 +1,5 @@
 package io.freshet.testbed.sources;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static io.freshet.testbed.sources.RowHistories.ITEMS;
 import static io.freshet.testbed.sources.RowHistories.STATS;
 import static io.freshet.testbed.sources.RowHistories.TABLES;
@@ -22,9 +20,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

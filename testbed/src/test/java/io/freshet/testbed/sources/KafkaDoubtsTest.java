@@ -1,6 +1,5 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.model.json.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
@@ -8,6 +7,7 @@ import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.model.json.Json;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.reload.ImportSweep;
 import io.freshet.sources.reload.Sweep;
