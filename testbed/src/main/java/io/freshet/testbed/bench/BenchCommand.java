@@ -261,7 +261,7 @@ public final class BenchCommand implements Subcommand {
     driver.setPatience(Duration.ofSeconds(patience));
     if (remote.resume == null) {
       progress("loading %,d items with seed %d".formatted(load.items, load.seed));
-      rate = driver.load();
+      rate = driver.load(this::progress);
       Measurement.put(about, "loaded_items_per_second", rate);
       progress("loaded %,.0f items a second".formatted(rate));
     } else {

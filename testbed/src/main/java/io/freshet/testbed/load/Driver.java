@@ -26,7 +26,6 @@ public final class Driver {
   /** For a bulk load: as many rows as the phase has time for. */
   public static final long UNTIL_TIME_IS_UP = Long.MAX_VALUE;
 
-  private static final int ITEMS_IN_A_LOAD_BATCH = 500;
 
   private final Plan plan;
   private final Target target;
@@ -103,21 +102,15 @@ public final class Driver {
    * runs until every copy has them.
    */
   public double load() {
-    long began = System.nanoTime();
-    try (Tasks requests = new Tasks(Math.ceilDiv(plan.connections(), 2))) {
-      Iterators.partition(plan.owned(0, plan.items()).iterator(), ITEMS_IN_A_LOAD_BATCH)
-          .forEachRemaining(
-              items -> requests.start(() -> sender.send(wholeRecords(items), Lane.INITIAL)));
-    }
-    target.awaitCopies();
-    return plan.items() * 1e9 / plan.parts() / (System.nanoTime() - began);
+    return load(_ -> {});
   }
 
-  private static List<Write> wholeRecords(List<Integer> items) {
-    return items.stream()
-        .flatMap(item ->
-            Group.ALL.stream().map(group -> Write.put(item, group, ChangeStream.FIRST_VERSION)))
-        .toList();
+  /** The same, with a line of progress now and then. */
+  public double load(Consumer<String> listener) {
+    long began = System.nanoTime();
+    new InitialLoad(plan, sender).run(listener);
+    target.awaitCopies();
+    return plan.items() * 1e9 / plan.parts() / (System.nanoTime() - began);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.freshet.testbed.load;
 
+import io.freshet.model.ByteSearch;
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.client.rotation.Urgency;
 import io.freshet.model.Outcome;
 import io.freshet.runtime.rpc.Lane;
@@ -32,21 +35,39 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) implements Target {
   static final String SEARCH = "/v1/search";
+  private static final String STATUS = "/v1/status";
+  private static final int STATUS_ATTEMPTS = 20;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+  private static final byte[] APPLIED = "{\"outcome\":\"applied\",".getBytes(UTF_8);
   private static final double SAME_VECTOR = 0.99;
   private static final Map<String, Outcome> OUTCOMES =
       Stream.of(Outcome.values()).collect(Collectors.toMap(Outcome::label, outcome -> outcome));
 
   @Override
+  public int shards() {
+    Http.Reply status = http.get(Http.ANY, STATUS);
+    for (int left = STATUS_ATTEMPTS; left > 1 && status.isPassingFailure(); left--) {
+      Tasks.sleep(BETWEEN_LOOKS);
+      status = http.get(Http.ANY, STATUS);
+    }
+    return status.isOk() ? Math.max(1, status.json().path("shards").size()) : 1;
+  }
+
+  /** Each look asks every shard, so a fleet gets fewer. */
+  @Override
   public void awaitCopies() {
     long deadline = System.nanoTime() + Duration.ofMinutes(5).toNanos();
-    while (hasCopyBehind() && System.nanoTime() - deadline < 0) {
-      Tasks.sleep(Duration.ofMillis(500));
+    while (mayHaveCopyBehind() && System.nanoTime() - deadline < 0) {
+      Tasks.sleep(BETWEEN_LOOKS.plusMillis(5L * http.nodes()));
     }
   }
 
-  private boolean hasCopyBehind() {
-    Http.Reply status = http.get(Http.ANY, "/v1/status");
-    return status.isOk() && status.json().path("problems").toString().contains("s search copy on ");
+  private boolean mayHaveCopyBehind() {
+    Http.Reply status = http.get(Http.ANY, STATUS);
+    String problems = status.isOk() ? status.json().path("problems").toString() : "";
+    return status.isPassingFailure()
+        || problems.contains("s search copy on ")
+        || problems.contains("the copies cannot be read");
   }
 
   @Override
@@ -59,7 +80,10 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
     String path = lane == Lane.LIVE ? "/v1/changes" : "/v1/changes?bulk=bench";
     Urgency urgency = lane == Lane.LIVE ? Urgency.WRITE : Urgency.PATIENT;
     Http.Reply reply =
-        http.call(node, urgency, "POST", path, JsonLines.of(writes, this::writeLine));
+        http.call(node, urgency, "POST", path, ChangeLines.of(catalogue, writes));
+    if (reply.isOk() && areAllApplied(reply.body(), writes.size())) {
+      return Written.all(writes.size(), Outcome.APPLIED, "");
+    }
     Written written = reply.status() == 0 ? null : readOutcomes(reply.body());
     if (written != null && written.outcomes().size() == writes.size()) {
       return written;
@@ -73,22 +97,17 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
         reply.toString());
   }
 
-  private void writeLine(JsonGenerator out, Write write) {
-    out.writeStartObject().writeStringProperty("id", Items.id(write.item()));
-    switch (write.kind()) {
-      case DELETE ->
-          out.writeBooleanProperty("delete", true).writeNumberProperty("version", write.version());
-      case ANNOUNCE ->
-          out.writeStringProperty("group", write.group().label())
-              .writeNumberProperty("announce", write.version());
-      case PUT -> {
-        out.writeStringProperty("group", write.group().label());
-        out.writeNumberProperty("version", write.version()).writeObjectPropertyStart("fields");
-        catalogue.writeFields(out, write.item(), write.group(), write.version());
-        out.writeEndObject();
+  /** The usual reply to a load, which need not be parsed. */
+  private static boolean areAllApplied(byte[] lines, int count) {
+    int at = 0;
+    for (int line = 0; line < count; line++) {
+      int end = ByteSearch.firstOf('\n', '\n', lines, at + APPLIED.length, lines.length);
+      if (end < 0 || !Arrays.equals(lines, at, at + APPLIED.length, APPLIED, 0, APPLIED.length)) {
+        return false;
       }
+      at = end + 1;
     }
-    out.writeEndObject();
+    return at == lines.length;
   }
 
   private static Written readOutcomes(byte[] lines) {

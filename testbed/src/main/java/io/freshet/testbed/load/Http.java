@@ -254,11 +254,12 @@ public final class Http implements AutoCloseable {
       options.putHeader("Authorization", "Bearer " + key);
     }
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    context.runOnContext(_ -> send(options, body, reply));
+    Buffer copied = Buffer.buffer(body);
+    context.runOnContext(_ -> send(options, copied, reply));
     return reply;
   }
 
-  private void send(RequestOptions options, byte[] body, CompletableFuture<Reply> reply) {
+  private void send(RequestOptions options, Buffer body, CompletableFuture<Reply> reply) {
     client
         .request(options)
         .compose(request -> {
@@ -272,7 +273,7 @@ public final class Http implements AutoCloseable {
                   context.runOnContext(_ -> request.reset());
                 }
               });
-          return request.send(Buffer.buffer(body));
+          return request.send(body);
         })
         .compose(head ->
             head.body()

@@ -32,7 +32,7 @@ record Sender(Target target, Ledger ledger, Findings findings) {
     List<Write> open = batch;
     while (true) {
       Target.Written written = target.write(Http.ANY, open, lane);
-      List<Write> again = settle(open, written);
+      List<Write> again = settle(open, written, lane);
       if (again.isEmpty()) {
         return;
       }
@@ -64,7 +64,7 @@ record Sender(Target target, Ledger ledger, Findings findings) {
     }
   }
 
-  private List<Write> settle(List<Write> sent, Target.Written written) {
+  private List<Write> settle(List<Write> sent, Target.Written written, Lane lane) {
     List<Write> again = new ArrayList<>();
     for (int line = 0; line < sent.size(); line++) {
       Write write = sent.get(line);
@@ -80,7 +80,7 @@ record Sender(Target target, Ledger ledger, Findings findings) {
                     Items.id(write.item()),
                     outcome.label(),
                     written.reason()));
-      } else {
+      } else if (lane != Lane.INITIAL) { // The ledger assumes a first load.
         ledger.acknowledged(write);
       }
     }

@@ -47,6 +47,11 @@ public interface Target {
   /** Whether a read that goes backwards breaks a promise of this system. */
   boolean promisesMonotonicReads();
 
+  /** Into how many even ranges of their hashes a first load deals the ids. */
+  default int shards() {
+    return 1;
+  }
+
   Written write(int node, List<Write> writes, Lane lane);
 
   /** Returns once every copy holds what a first load has written, if its answers do not say so. */

@@ -1,5 +1,6 @@
 package io.freshet.testbed.workload;
 
+import java.util.ArrayList;
 import io.freshet.model.Fields;
 import java.time.Instant;
 import java.util.List;
@@ -84,16 +85,25 @@ public record Catalogue(long seed, Content content) {
 
   /** The group's values by field id, in the Java types of {@link Fields}. */
   public List<Object> values(int item, Group group, long version) {
+    List<Object> values = new ArrayList<>(unspelled(item, group, version));
+    values.replaceAll(value -> value instanceof Words words ? words.toValue() : value);
+    return values;
+  }
+
+  /** The same, with {@link Words} in place of what comes from the vocabulary. */
+  public List<Object> unspelled(int item, Group group, long version) {
+    String marker = item < 0 ? marker(item, version) : null;
     Dice dice = new Dice(seed, item, group.id(), version);
     Dice traits = new Dice(seed, item, ITEM_TRAITS);
     return switch (group) {
       case CATALOG -> {
         Listing listing = listing(item);
         yield List.of(
-            text(marked(title(dice), item, version)),
-            text(
-                Vocabulary.words(
-                    dice, content.longTexts() ? wordsUpToKb(dice, 5) : dice.nextInt(20, 41))),
+            Words.text(title(dice), marker),
+            Words.text(
+                Vocabulary.ranks(
+                    dice, content.longTexts() ? wordsUpToKb(dice, 5) : dice.nextInt(20, 41)),
+                null),
             "c" + listing.creator(),
             listing.category(),
             listing.seconds(),
@@ -103,22 +113,16 @@ public record Catalogue(long seed, Content content) {
         long views = item < 0 ? version : heavyTailed(traits) + version / 100;
         yield List.of(views, dice.nextLong(100 + views / 10));
       }
-      case TOKENS -> {
-        List<String> title = title(new Dice(seed, item, Group.CATALOG.id(), version));
-        yield List.of(marked(title.stream().distinct().toList(), item, version));
-      }
+      case TOKENS ->
+          List.of(Words.keywords(title(new Dice(seed, item, Group.CATALOG.id(), version)), marker));
       case QUALITY -> List.of(dice.nextInt(1, 1_000_000) / 1e6);
       case MODERATION -> List.of(state(item, version));
       case EMBEDDING -> List.of(embedding(item, version));
-      case CREATOR ->
-          List.of(text(marked(Vocabulary.words(dice, 2), item, version)), heavyTailed(dice));
-      case TAGS -> {
-        List<String> tags = Vocabulary.words(dice, dice.nextInt(2, 7));
-        yield List.of(marked(tags.stream().distinct().toList(), item, version));
-      }
+      case CREATOR -> List.of(Words.text(Vocabulary.ranks(dice, 2), marker), heavyTailed(dice));
+      case TAGS -> List.of(Words.keywords(Vocabulary.ranks(dice, dice.nextInt(2, 7)), marker));
       case TRANSCRIPT -> {
         int words = content.longTexts() ? wordsUpToKb(dice, 60) : dice.nextInt(15, 26);
-        yield List.of(text(marked(Vocabulary.words(dice, words), item, version)));
+        yield List.of(Words.text(Vocabulary.ranks(dice, words), marker));
       }
       case RIGHTS -> {
         int first = dice.nextInt(REGIONS.size() - 4);
@@ -217,18 +221,14 @@ public record Catalogue(long seed, Content content) {
     return (int) (WORDS_IN_A_KB * StrictMath.pow(most, dice.nextDouble()));
   }
 
-  private static List<String> title(Dice dice) {
-    return Vocabulary.words(dice, dice.nextInt(5, 12));
+  private static int[] title(Dice dice) {
+    return Vocabulary.ranks(dice, dice.nextInt(5, 12));
   }
 
   private static List<String> marked(List<String> words, int item, long version) {
     return item >= 0
         ? words
         : Stream.concat(words.stream(), Stream.of(marker(item, version))).toList();
-  }
-
-  private static String text(List<String> words) {
-    return String.join(" ", words);
   }
 
   private static long heavyTailed(Dice dice) {

@@ -1,5 +1,8 @@
 package io.freshet.testbed.workload;
 
+import io.freshet.model.ByteWriter;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -34,6 +37,11 @@ public final class Vocabulary {
   private static final List<String> WORDS = invent();
   private static final SharedStateDiscreteSampler RANKS = zipf();
 
+  private static final int SLOT_BYTES = 25;
+
+  /** By rank, a slot with the length of the word's UTF-8, and then those bytes. */
+  private static final byte[] SPELLINGS = spellings();
+
   private Vocabulary() {}
 
   /** The word of a rank, where 0 is the commonest. */
@@ -42,10 +50,44 @@ public final class Vocabulary {
   }
 
   public static List<String> words(Dice dice, int count) {
-    SharedStateDiscreteSampler ranks = RANKS.withUniformRandomProvider(dice);
-    String[] words = new String[count];
-    Arrays.setAll(words, _ -> WORDS.get(ranks.sample()));
-    return Arrays.asList(words);
+    return Arrays.asList(
+        Arrays.stream(ranks(dice, count)).mapToObj(WORDS::get).toArray(String[]::new));
+  }
+
+  static int[] ranks(Dice dice, int count) {
+    SharedStateDiscreteSampler sampler = RANKS.withUniformRandomProvider(dice);
+    int[] ranks = new int[count];
+    for (int i = 0; i < count; i++) {
+      ranks[i] = sampler.sample();
+    }
+    return ranks;
+  }
+
+  /** Whole slots are copied, so no branch depends on a word and the cache misses overlap. */
+  static void spell(int[] ranks, byte[] between, ByteWriter out) {
+    int length = 0;
+    for (int rank : ranks) {
+      length += SPELLINGS[rank * SLOT_BYTES] + between.length;
+    }
+    byte[] text = new byte[length + SLOT_BYTES];
+    int used = 0;
+    for (int rank : ranks) {
+      System.arraycopy(SPELLINGS, rank * SLOT_BYTES + 1, text, used, SLOT_BYTES - 1);
+      used += SPELLINGS[rank * SLOT_BYTES];
+      for (byte separator : between) {
+        text[used++] = separator;
+      }
+    }
+    out.raw(text, 0, length - between.length);
+  }
+
+  private static byte[] spellings() {
+    ByteBuffer slots = ByteBuffer.allocate(SIZE * SLOT_BYTES);
+    for (int rank = 0; rank < SIZE; rank++) {
+      byte[] utf8 = WORDS.get(rank).getBytes(UTF_8);
+      slots.slice(rank * SLOT_BYTES, SLOT_BYTES).put((byte) utf8.length).put(utf8);
+    }
+    return slots.array();
   }
 
   private static List<String> invent() {
