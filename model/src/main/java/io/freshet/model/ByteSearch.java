@@ -4,6 +4,9 @@ package io.freshet.model;
 public final class ByteSearch {
   private static final long ONES = 0x0101010101010101L;
 
+  /** The bits that no control character has. */
+  private static final int ABOVE_CONTROLS = 0xE0;
+
   private ByteSearch() {}
 
   /** The first place in [from, to) that holds either of two ASCII characters, or -1. */
@@ -20,6 +23,25 @@ public final class ByteSearch {
       at++;
     }
     return at < to ? at : -1;
+  }
+
+  /** The first place in [from, to) with a quote, a backslash or a control character; else to. */
+  public static int endOfPlainString(byte[] bytes, int from, int to) {
+    int at = from;
+    for (; at <= to - Long.BYTES; at += Long.BYTES) {
+      long word = (long) ByteReader.LONGS.get(bytes, at);
+      long marks =
+          markZeros(word ^ (ONES * '"'))
+              | markZeros(word ^ (ONES * '\\'))
+              | markZeros(word & (ONES * ABOVE_CONTROLS));
+      if (marks != 0) {
+        return at + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
+      }
+    }
+    while (at < to && bytes[at] != '"' && bytes[at] != '\\' && (bytes[at] & ABOVE_CONTROLS) != 0) {
+      at++;
+    }
+    return at;
   }
 
   /** The lowest byte that it marks is the first that is zero. Higher marks may be wrong. */

@@ -50,6 +50,7 @@ final class ChangeLine {
     }
   }
 
+  private static final EnumSet<Key> KEYS_OF_A_PUT = EnumSet.range(Key.ID, Key.FIELDS);
   private static final Map<String, Key> KEYS = new LinkedHashMap<>();
 
   static {
@@ -71,6 +72,16 @@ final class ChangeLine {
   boolean isComplete;
   boolean creates;
   boolean fromBackup;
+
+  static ChangeLine ofPut(ItemId id, GroupSpec group, Version version, Fields fields) {
+    ChangeLine line = new ChangeLine();
+    line.unused.addAll(KEYS_OF_A_PUT);
+    line.id = id;
+    line.group = group;
+    line.version = version;
+    line.fields = fields;
+    return line;
+  }
 
   /** Notes that the line has this key. */
   Key claim(String name) {

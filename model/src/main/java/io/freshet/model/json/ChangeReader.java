@@ -27,6 +27,9 @@ public final class ChangeReader {
   private final @Nullable ToLongFunction<ItemId> asOf;
   private final boolean fromBackup;
 
+  /** An item's lines often follow one another. Threads may race for it. */
+  private @Nullable ItemId lastId;
+
   public ChangeReader(Configuration configuration) {
     this(configuration, null);
   }
@@ -56,6 +59,16 @@ public final class ChangeReader {
       throw new InvalidInputException(
           "a line may have at most " + MAX_LINE_BYTES + " bytes, but this one has " + length);
     }
+    ChangeLine plain =
+        fromBackup ? null : PlainLine.read(configuration, lastId, utf8, offset, length);
+    if (plain == null) {
+      return parse(utf8, offset, length);
+    }
+    lastId = plain.id;
+    return plain.toChange(configuration, asOf);
+  }
+
+  Change parse(byte[] utf8, int offset, int length) {
     try (JsonParser in = parser(utf8, offset, length)) {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw Json.expected("a JSON object", in);
