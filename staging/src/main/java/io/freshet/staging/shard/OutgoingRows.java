@@ -38,7 +38,7 @@ final class OutgoingRows {
   private final StoredValues storedValues;
   private final @Nullable ListedChanges listed;
   private final int[] hashes;
-  private final Consumer<int[]> onSorted;
+  private final Consumer<List<ItemId>> onPage;
   private boolean sorted;
   private int next;
 
@@ -51,7 +51,7 @@ final class OutgoingRows {
   /**
    * @param listed null if the changes are too many to be worth listing
    * @param hashes of the changed rows' ids, in any order
-   * @param onSorted is given those on the worker, before the store has any of the rows
+   * @param onPage is given the ids of each page on the worker, before the store has any of the rows
    */
   OutgoingRows(
       RowCache cache,
@@ -60,8 +60,8 @@ final class OutgoingRows {
       @Nullable ListedChanges listed,
       long after,
       int[] hashes,
-      Consumer<int[]> onSorted) {
-    this.onSorted = onSorted;
+      Consumer<List<ItemId>> onPage) {
+    this.onPage = onPage;
     this.listed = listed;
     this.cache = cache;
     this.changes = log.after(after);
@@ -88,7 +88,6 @@ final class OutgoingRows {
       sorted = true;
       return () -> {
         UnsignedInts.sort(hashes);
-        onSorted.accept(hashes);
         return listed == null ? Stream.empty() : listed.add(changes, after, through);
       };
     }
@@ -131,15 +130,18 @@ final class OutgoingRows {
   /** The rows, then their new large values, which are read only when their turn comes. */
   private Stream<KeyValueStore.Write> writesOf(ByteReader in) {
     List<KeyValueStore.Write> rows = new ArrayList<>();
+    List<ItemId> ids = new ArrayList<>();
     OutgoingValues values = new OutgoingValues(storedValues);
     while (in.hasMore()) {
       ItemId id = ItemId.fromUtf8(in.sized());
       Row row = Row.wrap(in.sized());
+      ids.add(id);
       rows.add(new KeyValueStore.Write(RowKeys.row(id), row.bytes()));
       for (Cell cell : row.cellsLeftOutAfter(after)) {
         values.add(id, cell.group(), changes.entry(cell.changedAt()));
       }
     }
+    onPage.accept(ids);
     return Stream.concat(rows.stream(), Streams.stream(values));
   }
 }

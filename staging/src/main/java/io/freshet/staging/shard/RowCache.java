@@ -94,11 +94,6 @@ final class RowCache {
     return place;
   }
 
-  /** It goes by the hash alone, and so is wrong for at most one absent id in some thousands. */
-  boolean seemsToHold(ItemId id) {
-    return positions.find(id.hash()) != ABSENT;
-  }
-
   Row row(int place) {
     byte[] page = pageOf(place);
     int slot = slotOf(place);
@@ -111,18 +106,18 @@ final class RowCache {
     warm(hashes, hashes.length);
   }
 
-  /** The same for so many of the first. Of the others it only finds the places. */
+  /** The same for so many of the first. Of the others it reads only the ids. */
   void warm(int[] hashes, int rows) {
     int[] places = new int[hashes.length];
     for (int i = 0; i < hashes.length; i++) {
       places[i] = positions.find(hashes[i]);
     }
     int sum = 0;
-    for (int i = 0; i < rows; i++) {
+    for (int i = 0; i < places.length; i++) {
       int place = places[i];
       if (place != ABSENT) {
         byte[] page = pageOf(place);
-        int end = Math.min(page.length, slotOf(place) + USUAL_SLOT_BYTES);
+        int end = Math.min(page.length, slotOf(place) + (i < rows ? USUAL_SLOT_BYTES : 1));
         for (int at = slotOf(place); at < end; at += CACHE_LINE) {
           sum += page[at];
         }

@@ -154,12 +154,9 @@ public final class Rows {
 
   /** Whether any of it would have to be read. */
   boolean lacks(Need need) {
-    if (!looksAtRow(need)) {
-      return !cache.seemsToHold(need.id());
-    }
     int place = cache.find(need.id());
-    if (place == RowCache.ABSENT) {
-      return true;
+    if (place == RowCache.ABSENT || !looksAtRow(need)) {
+      return place == RowCache.ABSENT;
     }
     for (Cell cell : need.leftOutOf(cache.row(place))) {
       if (cell.changedAt() <= log.tail() && values.get(cell) == null) {
@@ -327,7 +324,7 @@ public final class Rows {
             lists ? listed : null,
             takenThrough,
             changedHashes.build().toArray(),
-            hashes -> storedIds.addAll(hashes, budgetBytes));
+            ids -> storedIds.addAll(ids, budgetBytes));
     outgoing = taken;
     takenThrough = log.head();
     logBytesWhenTaken = log.appendedBytes();

@@ -3,6 +3,8 @@ package io.freshet.staging.shard;
 import io.freshet.model.ItemId;
 import io.freshet.model.RowKeys;
 import io.freshet.runtime.KeyValueStore;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +15,15 @@ import org.jspecify.annotations.Nullable;
  * that are not, so it never depends on a bit that is being set.
  */
 final class StoredIds {
-  private static final int BUDGET_BYTES_PER_WORD = 32 * Long.BYTES;
+  private static final int BUDGET_BYTES_PER_WORD = 16 * Long.BYTES;
   private static final int MOST_WORDS = 1 << 21;
 
-  /** With more, it would be wrong for about one new id in six. */
+  /** With more, it would be wrong for about one new id in five. */
   private static final int MOST_IDS_PER_WORD = 16;
 
   private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
-  /** An id sets three bits of one word. Null if the store may hold any id. */
+  /** An id sets four bits of one word. Null if the store may hold any id. */
   private volatile long @Nullable [] words = {};
 
   private long added;
@@ -39,15 +41,15 @@ final class StoredIds {
   boolean mayHold(ItemId id) {
     long[] held = words;
     return held == null
-        || (held.length > 0 && (bitsOf(id.hash()) & ~held[id.hash() & (held.length - 1)]) == 0);
+        || (held.length > 0 && (bitsOf(id) & ~held[id.hash() & (held.length - 1)]) == 0);
   }
 
   /**
    * @param budgetBytes the shard's share of the heap for rows
    */
-  void addAll(int[] hashes, long budgetBytes) {
+  void addAll(List<ItemId> ids, long budgetBytes) {
     long[] held = words;
-    if (held == null || hashes.length == 0) {
+    if (held == null || ids.isEmpty()) {
       return;
     }
     if (held.length == 0) {
@@ -55,16 +57,21 @@ final class StoredIds {
           new long
               [Math.clamp(Long.highestOneBit(budgetBytes / BUDGET_BYTES_PER_WORD), 1, MOST_WORDS)];
     }
-    for (int hash : hashes) {
-      int at = hash & (held.length - 1);
-      added += (bitsOf(hash) & ~held[at]) == 0 ? 0 : 1;
-      held[at] |= bitsOf(hash);
+    long[] bits = ids.stream().mapToLong(StoredIds::bitsOf).toArray();
+    for (int i = 0; i < bits.length; i++) {
+      int at = ids.get(i).hash() & (held.length - 1);
+      added += (bits[i] & ~held[at]) == 0 ? 0 : 1;
+      held[at] |= bits[i];
     }
     words = added > (long) MOST_IDS_PER_WORD * held.length ? null : held;
   }
 
-  private static long bitsOf(int hash) {
-    long mixed = hash * SPREAD;
-    return 1L << (mixed >>> 58) | 1L << (mixed >>> 52) | 1L << (mixed >>> 46);
+  /** The id's hash is not enough: among 900 million ids, a fifth share theirs. */
+  private static long bitsOf(ItemId id) {
+    long mixed = (id.hash() * SPREAD + Arrays.hashCode(id.utf8())) * SPREAD;
+    return 1L << (mixed >>> 58)
+        | 1L << (mixed >>> 52)
+        | 1L << (mixed >>> 46)
+        | 1L << (mixed >>> 40);
   }
 }

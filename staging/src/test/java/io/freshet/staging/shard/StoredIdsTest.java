@@ -7,7 +7,11 @@ import io.freshet.model.Row;
 import io.freshet.model.RowKeys;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.simulation.World;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +33,25 @@ class StoredIdsTest {
   }
 
   @Test
+  void newIdIsToldFromAStoredOneWithItsHash() {
+    Map<Integer, ItemId> byHash = new HashMap<>();
+    List<ItemId> stored = new ArrayList<>();
+    List<ItemId> twins = new ArrayList<>();
+    for (long name : new Random(1).longs(300_000).toArray()) {
+      ItemId id = ItemId.of(Long.toString(name));
+      ItemId first = byHash.putIfAbsent(id.hash(), id);
+      if (first != null) {
+        stored.add(first);
+        twins.add(id);
+      }
+    }
+    StoredIds filter = new StoredIds(store);
+    filter.addAll(stored, BUDGET);
+
+    assertThat(twins).isNotEmpty().noneMatch(filter::mayHold);
+  }
+
+  @Test
   void storeThatOpensWithARowMayHoldAnyId() {
     store.write(List.of(new KeyValueStore.Write(RowKeys.row(ItemId.of("a")), Row.EMPTY.bytes())));
     StoredIds filter = new StoredIds(store);
@@ -37,7 +60,7 @@ class StoredIdsTest {
   }
 
   private static void add(StoredIds filter, int from, int to) {
-    filter.addAll(ids(from, to).stream().mapToInt(ItemId::hash).toArray(), BUDGET);
+    filter.addAll(ids(from, to), BUDGET);
   }
 
   private static List<ItemId> ids(int from, int to) {

@@ -1,12 +1,12 @@
 package io.freshet.testbed.load;
 
-import io.freshet.testbed.workload.Words;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.model.ByteWriter;
 import io.freshet.testbed.workload.Catalogue;
 import io.freshet.testbed.workload.Group;
 import io.freshet.testbed.workload.Items;
+import io.freshet.testbed.workload.Words;
 import io.freshet.testbed.workload.Write;
 import java.util.Arrays;
 import java.util.List;
@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.BitUtil;
 
 /**
- * Spells writes as the lines of {@code /v1/changes}, far more cheaply than a JSON generator. No text
- * of the workload needs an escape.
+ * Spells writes as the lines of {@code /v1/changes}, far more cheaply than a JSON generator. No
+ * text of the workload needs an escape.
  */
 final class ChangeLines {
   private static final int USUAL_LINE_BYTES = 220;

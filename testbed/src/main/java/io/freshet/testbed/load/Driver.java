@@ -26,7 +26,6 @@ public final class Driver {
   /** For a bulk load: as many rows as the phase has time for. */
   public static final long UNTIL_TIME_IS_UP = Long.MAX_VALUE;
 
-
   private final Plan plan;
   private final Target target;
   private final Supplier<List<Usage>> usage;

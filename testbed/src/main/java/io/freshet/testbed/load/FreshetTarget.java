@@ -1,9 +1,9 @@
 package io.freshet.testbed.load;
 
-import io.freshet.model.ByteSearch;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.freshet.client.rotation.Urgency;
+import io.freshet.model.ByteSearch;
 import io.freshet.model.Outcome;
 import io.freshet.runtime.rpc.Lane;
 import io.freshet.testbed.workload.Catalogue;
@@ -13,6 +13,7 @@ import io.freshet.testbed.workload.Search;
 import io.freshet.testbed.workload.Write;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
@@ -79,8 +79,7 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
   public Written write(int node, List<Write> writes, Lane lane) {
     String path = lane == Lane.LIVE ? "/v1/changes" : "/v1/changes?bulk=bench";
     Urgency urgency = lane == Lane.LIVE ? Urgency.WRITE : Urgency.PATIENT;
-    Http.Reply reply =
-        http.call(node, urgency, "POST", path, ChangeLines.of(catalogue, writes));
+    Http.Reply reply = http.call(node, urgency, "POST", path, ChangeLines.of(catalogue, writes));
     if (reply.isOk() && areAllApplied(reply.body(), writes.size())) {
       return Written.all(writes.size(), Outcome.APPLIED, "");
     }

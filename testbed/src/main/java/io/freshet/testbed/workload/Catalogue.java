@@ -1,8 +1,8 @@
 package io.freshet.testbed.workload;
 
-import java.util.ArrayList;
 import io.freshet.model.Fields;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -1,7 +1,8 @@
 package io.freshet.testbed.workload;
 
-import io.freshet.model.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.model.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package io.freshet.testbed.workload;
 
-import com.google.common.primitives.Ints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import io.freshet.model.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
