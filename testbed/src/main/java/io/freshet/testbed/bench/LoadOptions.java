@@ -32,7 +32,8 @@ final class LoadOptions {
   @Option(
       names = "--mix",
       description =
-          "quillmarket (the default), text for catalog edits alone, or long for texts of 1 to 60 KB.")
+          "quillmarket (the default), text for catalog edits alone, long for texts of 1 to 60 KB,"
+ + " or prose for those in sentences.")
   Mix mix = Mix.QUILLMARKET;
 
   @Option(
@@ -109,7 +110,7 @@ final class LoadOptions {
 
   Plan plan() {
     return new Plan(
-        seed, items, part, parts, connections, viewers, new Content(mix == Mix.LONG, fullVectors));
+        seed, items, part, parts, connections, viewers, Content.of(mix, fullVectors));
   }
 
   boolean hasBulk() {

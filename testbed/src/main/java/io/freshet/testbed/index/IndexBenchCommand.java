@@ -106,7 +106,7 @@ public final class IndexBenchCommand implements Subcommand {
   }
 
   private DataInputStream record(Path file, Configuration configuration) throws IOException {
-    Catalogue catalogue = new Catalogue(seed, new Content(mix == Mix.LONG, false));
+    Catalogue catalogue = new Catalogue(seed, Content.of(mix, false));
     try (Recording recording = new Recording(file, configuration, catalogue, shardCount)) {
       for (int from = 0; from < items; from += ITEMS_PER_LOAD_ROUND) {
         recording.addLoad(from, Math.min(items, from + ITEMS_PER_LOAD_ROUND));

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
@@ -100,10 +101,7 @@ public record Catalogue(long seed, Content content) {
         Listing listing = listing(item);
         yield List.of(
             Words.text(title(dice), marker),
-            Words.text(
-                Vocabulary.ranks(
-                    dice, content.longTexts() ? wordsUpToKb(dice, 5) : dice.nextInt(20, 41)),
-                null),
+            passage(dice, content.longTexts() ? wordsUpToKb(dice, 5) : dice.nextInt(20, 41), null),
             "c" + listing.creator(),
             listing.category(),
             listing.seconds(),
@@ -122,7 +120,7 @@ public record Catalogue(long seed, Content content) {
       case TAGS -> List.of(Words.keywords(Vocabulary.ranks(dice, dice.nextInt(2, 7)), marker));
       case TRANSCRIPT -> {
         int words = content.longTexts() ? wordsUpToKb(dice, 60) : dice.nextInt(15, 26);
-        yield List.of(Words.text(Vocabulary.ranks(dice, words), marker));
+        yield List.of(passage(dice, words, marker));
       }
       case RIGHTS -> {
         int first = dice.nextInt(REGIONS.size() - 4);
@@ -214,6 +212,13 @@ public record Catalogue(long seed, Content content) {
     }
     int roll = new Dice(seed, item, Group.MODERATION.id(), version).nextInt(100);
     return roll < 3 ? TAKEN_DOWN : roll < 12 ? "limited" : ALLOWED;
+  }
+
+  private Object passage(Dice dice, int count, @Nullable String marker) {
+    if (!content.prose()) {
+      return Words.text(Vocabulary.ranks(dice, count), marker);
+    }
+    return Prose.of(Vocabulary.words(dice, count), dice) + (marker == null ? "" : " " + marker);
   }
 
   /** From 1 KB up, with each doubling as likely as the next. */

@@ -7,5 +7,7 @@ public enum Mix {
   /** Only the catalog's text, spread evenly: nothing to merge, and every change is reindexed. */
   TEXT,
   /** All 12 groups in their shares, spread evenly over items that have long texts. */
-  LONG
+  LONG,
+  /** The same, with the texts written as {@link Prose}. */
+  PROSE
 }

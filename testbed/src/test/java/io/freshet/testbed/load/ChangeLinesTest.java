@@ -19,7 +19,7 @@ class ChangeLinesTest {
   @ParameterizedTest
   @CsvSource({"false,false,20000", "true,true,500"})
   void linesAreThoseOfAJsonGenerator(boolean longTexts, boolean fullVectors, int count) {
-    Catalogue catalogue = new Catalogue(count, new Content(longTexts, fullVectors));
+    Catalogue catalogue = new Catalogue(count, new Content(longTexts, false, fullVectors));
     Dice dice = new Dice(count);
     List<Write> writes = new ArrayList<>();
     for (int item = 0; writes.size() < count; ) {

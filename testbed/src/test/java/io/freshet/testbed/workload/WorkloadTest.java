@@ -104,7 +104,7 @@ class WorkloadTest {
 
   @Test
   void longTranscriptsSpanOneToSixtyKilobytes() {
-    Catalogue wordy = new Catalogue(7, new Content(true, false));
+    Catalogue wordy = new Catalogue(7, Content.of(Mix.LONG, false));
     IntSummaryStatistics bytes =
         IntStream.range(0, 300)
             .mapToObj(item -> (String) wordy.values(item, Group.TRANSCRIPT, 1).getFirst())
