@@ -1,5 +1,7 @@
 package io.freshet.search.index.terms;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -7,7 +9,7 @@ import java.util.TreeMap;
 
 /** The lengths of the text fields, in an even sample of some segments' docs. */
 public final class FieldLengths {
-  /** For each field that is not empty, its samples and the sum of their lengths. */
+  /** For each field that is not empty, its samples, their lengths and those squared. */
   private final Map<Integer, long[]> sums = new TreeMap<>();
 
   public static FieldLengths sample(List<SegmentView> segments, int docs) {
@@ -27,9 +29,10 @@ public final class FieldLengths {
 
   public void add(int field, long samples, long words) {
     if (words > 0) {
-      long[] sum = sums.computeIfAbsent(field, _ -> new long[2]);
+      long[] sum = sums.computeIfAbsent(field, _ -> new long[3]);
       sum[0] += samples;
       sum[1] += words;
+      sum[2] += words / Math.max(1, samples) * words;
     }
   }
 
@@ -43,6 +46,13 @@ public final class FieldLengths {
 
   public long words(int field) {
     return sums.getOrDefault(field, new long[2])[1];
+  }
+
+  /** The standard error of a sampled field's {@link #mean}. */
+  float error(int field) {
+    long[] sum = requireNonNull(sums.get(field));
+    double variance = (double) sum[2] / (double) sum[0] - Math.pow(mean(field), 2);
+    return (float) Math.sqrt(Math.max(0, variance) / (double) sum[0]);
   }
 
   public float mean(int field) {

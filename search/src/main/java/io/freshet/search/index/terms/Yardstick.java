@@ -42,6 +42,7 @@ public final class Yardstick {
   private static final float LEAST_FITTING_MEAN = 0.88f;
   private static final float MOST_FITTING_MEAN = 1.02f;
   private static final int LEAST_SAMPLES = 100;
+  private static final int ERRORS_OF_DOUBT = 3;
 
   public record Field(float weight, float meanLength) {
     double earned(int occurrences, int length) {
@@ -106,10 +107,8 @@ public final class Yardstick {
     float sum = 0;
     for (int i = 0; i < weighed.length; i++) {
       float length = of(weighed[i]).meanLength;
-      float mean = seen.mean(weighed[i]);
-      if (seen.samples(weighed[i]) >= LEAST_SAMPLES
-          && (mean < LEAST_FITTING_MEAN * length || mean > MOST_FITTING_MEAN * length)) {
-        length = mean * LENGTH_MARGIN;
+      if (seen.samples(weighed[i]) >= LEAST_SAMPLES && !fits(length, seen, weighed[i])) {
+        length = seen.mean(weighed[i]) * LENGTH_MARGIN;
       }
       float weight =
           Math.max(weights.getOrDefault(weighed[i], 0f), top * LEAST_SHARE_OF_TOP_WEIGHT);
@@ -118,6 +117,13 @@ public final class Yardstick {
     }
     return SHARED.intern(
         new Yardstick(weighed, revised, Math.min(sum, FIELDS_THAT_CODES_COVER * top) / CODES));
+  }
+
+  /** Lengths of transcripts vary so much that two samples' means often differ by a twentieth. */
+  private static boolean fits(float length, FieldLengths seen, int field) {
+    float doubt = ERRORS_OF_DOUBT * seen.error(field);
+    return seen.mean(field) + doubt >= LEAST_FITTING_MEAN * length
+        && seen.mean(field) - doubt <= MOST_FITTING_MEAN * length;
   }
 
   /** The code of a term at these positions of a doc. */
