@@ -33,7 +33,7 @@ final class LoadOptions {
       names = "--mix",
       description =
           "quillmarket (the default), text for catalog edits alone, long for texts of 1 to 60 KB,"
- + " or prose for those in sentences.")
+              + " or prose for those in sentences.")
   Mix mix = Mix.QUILLMARKET;
 
   @Option(
@@ -109,8 +109,7 @@ final class LoadOptions {
   }
 
   Plan plan() {
-    return new Plan(
-        seed, items, part, parts, connections, viewers, Content.of(mix, fullVectors));
+    return new Plan(seed, items, part, parts, connections, viewers, Content.of(mix, fullVectors));
   }
 
   boolean hasBulk() {

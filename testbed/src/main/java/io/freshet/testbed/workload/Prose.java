@@ -3,8 +3,8 @@ package io.freshet.testbed.workload;
 import java.util.List;
 
 /**
- * Writes words as sentences, with capitals, punctuation and paragraphs. What lies between two spaces
- * then repeats far less often than the words do, and in a script without spaces never.
+ * Writes words as sentences, with capitals, punctuation and paragraphs. What lies between two
+ * spaces then repeats far less often than the words do, and in a script without spaces never.
  */
 final class Prose {
   private static final int UNSPACED_PERCENT = 15;

@@ -17,12 +17,7 @@ final class KeywordIntake extends Intake {
 
   @Override
   NumberLists finish() {
-    lexicon.ids.findMost(waiting, answers);
-    for (int i = 0; i < waiting.count; i++) {
-      if (answers[i] == KeyTable.ABSENT) {
-        answers[i] = lexicon.idOf(waiting.keys, waiting.starts[i], waiting.hashes[i]);
-      }
-    }
+    lexicon.idsOf(waiting, answers);
     postings.prepare(answers, waiting.count, lexicon.size());
     for (int i = 0; i < waiting.count; i++) {
       postings.addKeyword(answers[i], waiting.tags[i]);

@@ -42,6 +42,16 @@ final class Lexicon {
     return size++;
   }
 
+  /** The same for several terms. */
+  void idsOf(KeyBatch terms, int[] into) {
+    ids.findMost(terms, into);
+    for (int i = 0; i < terms.count; i++) {
+      if (into[i] == KeyTable.ABSENT) {
+        into[i] = idOf(terms.keys, terms.starts[i], terms.hashes[i]);
+      }
+    }
+  }
+
   /** What the analysis has said of the runs of text so far. */
   Runs runs(Analysis analysis) {
     return runs.computeIfAbsent(analysis, _ -> new Runs(analysis, this));

@@ -27,6 +27,10 @@ final class Runs {
   private final IntsRefBuilder lists = new IntsRefBuilder();
   private int rememberedInts;
 
+  // Terms of the run that is being analyzed, each with its step.
+  private final KeyBatch waiting = new KeyBatch();
+  private final int[] ids = new int[KeyBatch.SIZE];
+
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
   private int touched;
@@ -89,16 +93,27 @@ final class Runs {
     analysis.analyze(
         ByteBuffer.wrap(run),
         (term, from, to, step) -> {
-          long[] key = Keys.of(new BytesRef(term, from, to - from));
-          int id = lexicon.idOf(key, 0, Keys.hash(key, 0));
-          if (step > 0 || !isAtLastPosition(id, list)) {
-            lists.append(id);
-            lists.append(step);
+          if (waiting.add(term, from, to, step)) {
+            appendWaiting(list);
           }
         });
+    appendWaiting(list);
     int terms = (lists.length() - list) / 2;
     lists.setIntAt(list, terms);
     return terms == 1 && lists.intAt(list + 2) == 1 ? lists.intAt(list + 1) + 1 : ~list;
+  }
+
+  /** A sentence without spaces has many terms, whose cache misses overlap so. */
+  private void appendWaiting(int list) {
+    lexicon.idsOf(waiting, ids);
+    for (int i = 0; i < waiting.count; i++) {
+      int step = waiting.tags[i];
+      if (step > 0 || !isAtLastPosition(ids[i], list)) {
+        lists.append(ids[i]);
+        lists.append(step);
+      }
+    }
+    waiting.clear();
   }
 
   /** Two forms of a word may be one term, which must not count as two occurrences. */

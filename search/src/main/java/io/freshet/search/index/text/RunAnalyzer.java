@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
@@ -54,6 +55,12 @@ final class RunAnalyzer {
               words, new CJKBigramFilter(words, scripts, /* outputUnigrams= */ true));
         }
       };
+
+  /** ICU never parts the letters of one of these. */
+  private static final List<UnicodeSet> ALPHABETS =
+      Stream.of("[a-zA-ZÀ-ÖØ-öø-ɏḀ-ỿ]", "[Ѐ-ҁҊ-ӿ]", "[ΆΈ-ΊΌΎ-ΡΣ-ώ]")
+          .map(letters -> new UnicodeSet(letters).freeze())
+          .toList();
 
   private static final Splitter RUNS = Splitter.on(CharMatcher.anyOf(" " + TextLists.BREAK));
   private static final CharMatcher APOSTROPHE = CharMatcher.anyOf("'’‘ʼ");
@@ -113,6 +120,16 @@ final class RunAnalyzer {
   }
 
   private List<Term> analyze() {
+    if (ALPHABETS.stream().anyMatch(letters -> letters.containsAll(run))) {
+      addToChain(0, run.length());
+    } else {
+      addTokens();
+    }
+    endChain();
+    return terms;
+  }
+
+  private void addTokens() {
     try (TokenStream tokens = ICU.tokenStream("", run)) {
       CharTermAttribute text = tokens.getAttribute(CharTermAttribute.class);
       OffsetAttribute place = tokens.getAttribute(OffsetAttribute.class);
@@ -137,8 +154,6 @@ final class RunAnalyzer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    endChain();
-    return terms;
   }
 
   /** Whether a word's term begins or ends with one of the symbols that {@link #addWord} keeps. */
@@ -220,8 +235,7 @@ final class RunAnalyzer {
 
   private void addWord(Word word) {
     int start = word.start() - (hasLeadingSymbol(word.start()) ? 1 : 0);
-    Matcher trailing = TRAILING_SYMBOL.matcher(run).region(word.end(), run.length());
-    int end = trailing.lookingAt() ? trailing.end() : word.end();
+    int end = endOfTrailingSymbol(word.end());
     String marked = end - start == word.end() - word.start() ? word.text() : marked(start, end);
     if (marked.equals(word.text()) || marked.length() > MAX_WORD_CHARS) {
       add(word.text(), TermKind.WORD, word.start(), word.end());
@@ -233,13 +247,23 @@ final class RunAnalyzer {
     add(Numerals.ungrouped(word.text()), TermKind.BARE, start, end);
     String letters = APOSTROPHE.removeFrom(run.substring(word.start(), word.end()));
     add(Folding.accented(letters, word.text()), TermKind.ACCENTED, start, end);
-    addMarked(word, start, end);
+    if (word.end() - word.start() < run.length()) {
+      addMarked(word, start, end);
+    }
     addPieces(word);
     int endOfCode = Numerals.endOfCode(run, word.start());
     if (endOfCode >= 0) {
       String code = Numerals.HYPHEN.removeFrom(folded(word.start(), endOfCode));
       add(code, TermKind.JOINED, word.start(), endOfCode);
     }
+  }
+
+  private int endOfTrailingSymbol(int wordEnd) {
+    if (wordEnd == run.length()) {
+      return wordEnd;
+    }
+    Matcher trailing = TRAILING_SYMBOL.matcher(run).region(wordEnd, run.length());
+    return trailing.lookingAt() ? trailing.end() : wordEnd;
   }
 
   /** Those beside signs that read as letters, and those between points that make no number. */

@@ -12,8 +12,7 @@ import java.util.Arrays;
  * Finds the terms of a text, for one thread.
  *
  * <p>{@link RunAnalyzer} decides, but it is asked about one run of text between spaces at a time,
- * so that its answers can be remembered. A run of ASCII letters and digits needs only to be put in
- * lower case.
+ * so that its answers can be remembered, and only about those {@link RunParts} that need it.
  */
 public final class WordSplitter {
   private static final int MAX_REMEMBERED_BYTES = 48;
@@ -21,8 +20,7 @@ public final class WordSplitter {
   private static final int BATCH = 64;
   private static final int LOWER_CASE = 0x20;
 
-  /** The slot of a run that needs no answer. */
-  private static final int PLAIN = 1 << SLOT_BITS;
+  private static final int CHARACTER_BYTES = 3;
 
   private static final TermKind[] KINDS = TermKind.values();
 
@@ -44,7 +42,7 @@ public final class WordSplitter {
   private record Answer(byte[] run, byte[] terms) {}
 
   /** Shared without locks: an answer is immutable, and a newer one just takes its slot. */
-  private static final Answer[] ANSWERS = new Answer[PLAIN + 1];
+  private static final Answer[] ANSWERS = new Answer[1 << SLOT_BITS];
 
   static {
     Arrays.fill(ANSWERS, new Answer(new byte[0], new byte[0]));
@@ -52,9 +50,12 @@ public final class WordSplitter {
 
   private final byte[] word = new byte[2 * MAX_WORD_CHARS];
 
-  // The runs that have been found and not yet given to the sink.
+  private final RunParts parts = new RunParts();
+
+  // The parts that have been found and not yet given to the sink.
   private final int[] starts = new int[BATCH];
   private final int[] ends = new int[BATCH];
+  private final RunParts.Kind[] kinds = new RunParts.Kind[BATCH];
   private final int[] slots = new int[BATCH];
 
   /** What to add to the index of the next run's first byte to get its place in the text. */
@@ -69,56 +70,96 @@ public final class WordSplitter {
     byte[] text = utf8.array();
     int limit = utf8.limit();
     charsLessBytes = -utf8.position();
-    int runs = 0;
+    int count = 0;
     for (int start = utf8.position(), end; start < limit; start = end + 1) {
-      int hash = 0;
-      boolean isPlain = true;
-      for (end = start; end < limit && !isSpace(text[end]); end++) {
-        hash = (hash + text[end]) * 0x9E3779B1;
-        isPlain &= isLetterOrDigit(text[end]);
+      end = start;
+      while (end < limit && !isSpace(text[end])) {
+        end++;
       }
-      if (end > start) {
-        starts[runs] = start;
-        ends[runs] = end;
-        slots[runs++] =
-            isPlain && end - start <= MAX_WORD_CHARS ? PLAIN : hash >>> (Integer.SIZE - SLOT_BITS);
-      }
-      if (runs == BATCH) {
-        emit(text, runs, sink);
-        runs = 0;
+      for (int from = start, to; from < end; from = to) {
+        to = parts.endOfPart(text, start, from, end);
+        starts[count] = from;
+        ends[count] = to;
+        kinds[count] = parts.kind();
+        slots[count++] = parts.kind() == RunParts.Kind.OTHER ? slotOf(text, from, to) : 0;
+        if (count == BATCH) {
+          emit(text, count, sink);
+          count = 0;
+        }
       }
     }
-    emit(text, runs, sink);
+    emit(text, count, sink);
   }
 
-  private void emit(byte[] text, int runs, Sink sink) {
+  private static int slotOf(byte[] text, int from, int to) {
+    int hash = 0;
+    for (int at = from; at < to; at++) {
+      hash = (hash + text[at]) * 0x9E3779B1;
+    }
+    return hash >>> (Integer.SIZE - SLOT_BITS);
+  }
+
+  private void emit(byte[] text, int count, Sink sink) {
     // Read in one loop, the answers' cache misses overlap.
     int sum = 0;
-    for (int run = 0; run < runs; run++) {
-      Answer answer = ANSWERS[slots[run]];
+    for (int part = 0; part < count; part++) {
+      Answer answer = ANSWERS[slots[part]];
       sum += answer.run.length + answer.terms.length;
     }
     touched = sum;
-    for (int run = 0; run < runs; run++) {
-      int start = starts[run];
-      int end = ends[run];
-      if (slots[run] == PLAIN) {
-        for (int at = start; at < end; at++) {
-          word[at - start] = (byte) (text[at] | LOWER_CASE);
-        }
-        int length = end - start;
-        System.arraycopy(text, start, word, length, length);
-        int first = start + charsLessBytes;
-        sink.accept(word, 0, length, 2 * length, TermKind.WORD, first, first + length);
-      } else {
-        int length = replay(termsOf(text, start, end, slots[run]), start + charsLessBytes, sink);
-        charsLessBytes += length - (end - start);
-      }
+    for (int part = 0; part < count; part++) {
+      int start = starts[part];
+      int end = ends[part];
+      int first = start + charsLessBytes;
+      int chars =
+          switch (kinds[part]) {
+            case PLAIN -> emitPlain(text, start, end, first, sink);
+            case SILENT -> countChars(text, start, end);
+            case CHARACTERS -> emitCharacters(text, start, end, first, sink);
+            case OTHER -> replay(termsOf(text, start, end, slots[part]), first, sink);
+          };
+      charsLessBytes += chars - (end - start);
     }
   }
 
-  private static boolean isLetterOrDigit(byte next) {
-    return (char) ((next | LOWER_CASE) - 'a') < 26 || (char) (next - '0') < 10;
+  /** Returns the word's length. */
+  private int emitPlain(byte[] text, int start, int end, int first, Sink sink) {
+    int length = end - start;
+    for (int at = 0; at < length; at++) {
+      word[at] = (byte) (text[start + at] | LOWER_CASE);
+    }
+    System.arraycopy(text, start, word, length, length);
+    sink.accept(word, 0, length, 2 * length, TermKind.WORD, first, first + length);
+    return length;
+  }
+
+  /** Gives each character, and each with the next. It returns how many there are. */
+  private int emitCharacters(byte[] text, int start, int end, int first, Sink sink) {
+    int count = (end - start) / CHARACTER_BYTES;
+    for (int i = 0; i < count; i++) {
+      emitAsWritten(text, start + i * CHARACTER_BYTES, 1, first + i, sink);
+      if (i + 1 < count) {
+        emitAsWritten(text, start + i * CHARACTER_BYTES, 2, first + i, sink);
+      }
+    }
+    return count;
+  }
+
+  private void emitAsWritten(byte[] text, int start, int chars, int first, Sink sink) {
+    int length = chars * CHARACTER_BYTES;
+    System.arraycopy(text, start, word, 0, length);
+    System.arraycopy(text, start, word, length, length);
+    TermKind kind = chars == 1 ? TermKind.WORD : TermKind.PAIR;
+    sink.accept(word, 0, length, 2 * length, kind, first, first + chars);
+  }
+
+  /** For text in which each character is one char. */
+  private static int countChars(byte[] text, int start, int end) {
+    int chars = 0;
+    for (int at = start; at < end; at += RunParts.lengthAt(text, at)) {
+      chars++;
+    }
+    return chars;
   }
 
   private static boolean isSpace(byte next) {
