@@ -60,6 +60,14 @@ public final class IndexFiles {
      */
     void install();
 
+    /**
+     * The copy that was installed last, if it is of this origin. The source fails once another has
+     * been installed, or this has been closed.
+     */
+    default @Nullable Source passOn(long origin) {
+      return null;
+    }
+
     @Override
     void close();
   }

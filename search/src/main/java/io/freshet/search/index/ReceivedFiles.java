@@ -7,6 +7,8 @@ import com.google.common.base.Suppliers;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
+import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,8 +20,10 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -54,6 +58,7 @@ final class ReceivedFiles implements IndexFiles.Target {
   // Of the copy that was installed last.
   private long installedOrigin;
   private Map<String, Stamp> installed = Map.of();
+  private AtomicBoolean isUntouched = new AtomicBoolean();
 
   // Of the copy that is under way.
   private long origin;
@@ -169,6 +174,7 @@ final class ReceivedFiles implements IndexFiles.Target {
 
   @Override
   public void install() {
+    isUntouched.set(false);
     unchecked(() -> {
       finishFile();
       try (Stream<Path> all = Files.walk(incoming)) {
@@ -188,6 +194,31 @@ final class ReceivedFiles implements IndexFiles.Target {
     });
     installedOrigin = origin;
     installed = Map.copyOf(gathered);
+    isUntouched = new AtomicBoolean(true);
+  }
+
+  @Override
+  public IndexFiles.@Nullable Source passOn(long wanted) {
+    Map<String, Long> held = holdings().sizes();
+    if (!isUntouched.get() || wanted != installedOrigin || held.size() < installed.size()) {
+      return null;
+    }
+    NamedFiles named = new NamedFiles();
+    held.forEach((path, size) -> {
+      if (!path.equals(CheckpointFile.NAME)) {
+        named.add(folder.resolve(path), size);
+      }
+    });
+    Job<byte[]> own =
+        Job.start(Runnable::run, () -> Files.readAllBytes(folder.resolve(CheckpointFile.NAME)));
+    return new OfferedFiles(
+        folder,
+        new OfferedFiles.Checkpoint(0, named, own),
+        new IndexFiles.Start(installedOrigin, List.of(), heldBytes),
+        // The next copy drops the records from the page cache.
+        /* cachedBytes= */ Long.MAX_VALUE,
+        isUntouched::get,
+        () -> {});
   }
 
   private static Path replacedFor(Path folder) {
@@ -214,6 +245,7 @@ final class ReceivedFiles implements IndexFiles.Target {
 
   @Override
   public void close() {
+    isUntouched.set(false);
     account(0);
     discard();
   }

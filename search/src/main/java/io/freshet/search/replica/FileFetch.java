@@ -61,6 +61,12 @@ final class FileFetch {
     return this;
   }
 
+  /** The peer rests too, and is asked only for what it has got from the target's own origin. */
+  FileFetch passedOn(boolean isSo) {
+    request.setPassedOn(isSo);
+    return this;
+  }
+
   /** Completes with the number of bytes that were sent, once the target has them all. */
   CompletableFuture<Long> run(int shard, long index) {
     request.setShard(shard).setIndex(index).setCopy(loop.random().nextLong());

@@ -2,17 +2,22 @@ package io.freshet.search.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Placement;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.replica.wire.Publication;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +69,13 @@ final class Rest {
   /** It remembers the last rest's files, so the next one with that builder starts from them. */
   private IndexFiles.@Nullable Target files;
 
+  /** The replica that passes the builder's files on to this one, if there is one. */
+  private @Nullable NodeId relay;
+
+  /** How many other replicas are reading this one's files. */
+  private final AtomicInteger readers = new AtomicInteger();
+
+  private CompletableFuture<?> work = CompletableFuture.completedFuture(true);
   private @Nullable NodeId builderOfFiles;
   private boolean isClosed;
   private boolean isBusy;
@@ -101,7 +113,7 @@ final class Rest {
   }
 
   /** Gives the builder if the replica rests, and so must not get the publication. */
-  @Nullable NodeId hear(Publication publication, Configuration present) {
+  @Nullable NodeId hear(Publication publication, Configuration present, ClusterMap map) {
     configuration = present;
     heardAtNanos = loop.nanoTime();
     if (publication.getCut() > cut) {
@@ -112,6 +124,7 @@ final class Rest {
     if (!address.isEmpty() && !address.equals(env.self().address())) {
       namedAtNanos = heardAtNanos;
       lastRounds = 0;
+      relay = relayOf(new NodeId(address), map);
       if (builder != null) {
         builder = new NodeId(address);
       } else if (!isBusy && heardAtNanos - dueAtNanos >= 0) {
@@ -120,6 +133,61 @@ final class Rest {
     }
     step();
     return builder;
+  }
+
+  /** The builder sets the load's pace, so it sends its files only to the least busy of the rest. */
+  private @Nullable NodeId relayOf(NodeId named, ClusterMap map) {
+    Placement placement = map.placement(shard);
+    return placement.search().stream()
+        .filter(node -> !node.equals(named) && map.isAlive(node))
+        .min(
+            Comparator.comparing((NodeId node) -> requireNonNull(map.nodes().get(node)).slow())
+                .thenComparing(node -> placement.staging().indexOf(node) == 0))
+        .filter(node -> !node.equals(env.self()))
+        .orElse(null);
+  }
+
+  /** The files of the last round, or of the one under way, for another replica that rests. */
+  CompletableFuture<IndexFiles.Source> passOn(long origin) {
+    return work.thenCompose(_ -> {
+      IndexFiles.Target held = isClosed ? files : null;
+      return Futures.supply(
+          loop,
+          worker,
+          () -> {
+            IndexFiles.Source source = held == null ? null : held.passOn(origin);
+            if (source == null) {
+              throw new UnavailableException("it has no such files to pass on");
+            }
+            return new Reading(source);
+          });
+    });
+  }
+
+  /** Holds the next round back until it is closed, since that would replace its files. */
+  private final class Reading implements IndexFiles.Source {
+    private final IndexFiles.Source source;
+
+    Reading(IndexFiles.Source source) {
+      this.source = source;
+      readers.incrementAndGet();
+    }
+
+    @Override
+    public IndexFiles.Start begin(IndexFiles.Holdings held) {
+      return source.begin(held);
+    }
+
+    @Override
+    public IndexFiles.@Nullable Piece next() {
+      return source.next();
+    }
+
+    @Override
+    public void close() {
+      readers.decrementAndGet();
+      source.close();
+    }
   }
 
   /** A {@link HeadStart} must not begin meanwhile, since both gather files in one place. */
@@ -147,15 +215,14 @@ final class Rest {
     long now = loop.nanoTime();
     boolean isOver =
         heardAtNanos - namedAtNanos > UNNAMED.toNanos() || now - namedAtNanos > SILENCE.toNanos();
-    boolean isDue =
-        now - dueAtNanos >= 0
-            || (cut > cutOfLastRound && now - cutMovedAtNanos > STANDSTILL.toNanos());
+    boolean stands = cut > cutOfLastRound && now - cutMovedAtNanos > STANDSTILL.toNanos();
+    boolean isDue = now - dueAtNanos >= 0 && readers.get() == 0;
     if (isOver && !isClosed) {
       builder = null;
     } else if (isOver && lastRounds >= MOST_LAST_ROUNDS) {
       whileBusy(open());
-    } else if (isOver || isDue) {
-      whileBusy(isClosed ? copy(from, isOver) : close(from));
+    } else if (isOver || stands || isDue) {
+      whileBusy(isClosed ? copy(from, isOver || stands ? null : relay, isOver) : close(from));
     }
   }
 
@@ -172,33 +239,44 @@ final class Rest {
         });
   }
 
-  private CompletableFuture<?> copy(NodeId from, boolean isLast) {
-    cutOfLastRound = cut;
+  private CompletableFuture<?> copy(NodeId from, @Nullable NodeId through, boolean isLast) {
+    // Without a later cut, the builder's last files are the newest that there are.
+    CompletableFuture<Long> round =
+        through == null || cut <= cutOfLastRound
+            ? fetch(from, /* isPassedOn= */ false)
+            : fetch(through, /* isPassedOn= */ true)
+                .exceptionallyCompose(_ -> fetch(from, /* isPassedOn= */ false));
+    return round.whenComplete((sent, failure) -> {
+      dueAtNanos = loop.nanoTime() + BETWEEN_ROUNDS.toNanos();
+      if (failure != null) {
+        LOG.info(
+            "The search replica of shard {} got no files of {}: {}",
+            shard,
+            from,
+            Futures.cause(failure).getMessage());
+      } else {
+        builderOfFiles = from;
+        bytes += sent;
+      }
+      if (isLast) {
+        boolean isEnough = failure != null || sent < BYTES_OF_A_SHORT_ROUND;
+        lastRounds = isEnough ? MOST_LAST_ROUNDS : lastRounds + 1;
+      }
+    });
+  }
+
+  private CompletableFuture<Long> fetch(NodeId from, boolean isPassedOn) {
+    // What is passed on may be a round old, so a standstill still calls for the builder's own.
+    cutOfLastRound = isPassedOn ? 0 : cut;
     long index = configuration.index();
     return target(index)
         .thenCompose(target -> {
           files = target;
           return new FileFetch(env, from, worker, target, wanted)
               .whileResting()
+              .passedOn(isPassedOn)
               .run(shard, index)
               .thenCompose(sent -> Futures.run(loop, worker, target::install).thenApply(_ -> sent));
-        })
-        .whenComplete((sent, failure) -> {
-          dueAtNanos = loop.nanoTime() + BETWEEN_ROUNDS.toNanos();
-          if (failure != null) {
-            LOG.info(
-                "The search replica of shard {} got no files of {}: {}",
-                shard,
-                from,
-                Futures.cause(failure).getMessage());
-          } else {
-            builderOfFiles = from;
-            bytes += sent;
-          }
-          if (isLast) {
-            boolean isEnough = failure != null || sent < BYTES_OF_A_SHORT_ROUND;
-            lastRounds = isEnough ? MOST_LAST_ROUNDS : lastRounds + 1;
-          }
         });
   }
 
@@ -238,14 +316,14 @@ final class Rest {
     }
   }
 
-  private void whileBusy(CompletableFuture<?> work) {
+  private void whileBusy(CompletableFuture<?> begun) {
     isBusy = true;
-    Futures.guard(
-        loop,
-        work.handle((_, _) -> {
+    work =
+        begun.handle((_, _) -> {
           isBusy = false;
           loop.execute(this::step);
           return true;
-        }));
+        });
+    Futures.guard(loop, work);
   }
 }

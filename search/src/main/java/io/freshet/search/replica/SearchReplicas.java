@@ -295,7 +295,7 @@ public final class SearchReplicas implements Views {
     }
     noteBuilder(publication.getBuilder(), map);
     Rest rest = requireNonNull(rests.get(key));
-    NodeId builder = rest.hear(publication, configuration);
+    NodeId builder = rest.hear(publication, configuration, map);
     if (builder != null) {
       loading = loading.withBehind(shard, true);
       report(shard, false);
@@ -389,9 +389,13 @@ public final class SearchReplicas implements Views {
   }
 
   private CompletableFuture<IndexFiles.Source> offerFiles(FilesRequest request) {
-    SearchReplica replica = replicas.get(new Key(request.getShard(), request.getIndex()));
-    return closed || replica == null
-        ? failedFuture(new UnavailableException("it has no such replica"))
+    Key key = new Key(request.getShard(), request.getIndex());
+    SearchReplica replica = replicas.get(key);
+    if (closed || replica == null) {
+      return failedFuture(new UnavailableException("it has no such replica"));
+    }
+    return request.getPassedOn()
+        ? requireNonNull(rests.get(key)).passOn(request.getOrigin())
         : replica.offerFiles();
   }
 

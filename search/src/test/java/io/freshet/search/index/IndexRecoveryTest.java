@@ -152,6 +152,56 @@ class IndexRecoveryTest {
   }
 
   @Test
+  void filesThatArePassedOnAreTheOriginsOwnUntilTheRelayReplacesThem() throws IOException {
+    Random random = new Random(34);
+    ModelShard shard = new ModelShard(random, 1000);
+    Map<Long, ModelShard.State> history = new HashMap<>();
+    SteppedNode node = new SteppedNode(random, TINY_HEAP);
+    try (ShardIndex index = node.open(root.resolve("source"));
+        IndexFiles.Target relay = new ReceivedFiles(root.resolve("relay"));
+        IndexFiles.Target last = new ReceivedFiles(root.resolve("last"))) {
+      assertThat(relay.passOn(last.holdings().origin())).isNull();
+      for (int round = 0; round < 5; round++) {
+        for (int generation = round == 0 ? -20 : 0; generation < 3; generation++) {
+          ModelShard.State state = shard.change(50);
+          history.put(state.sequence(), state);
+          advance(index, state).view().release();
+          node.step();
+        }
+        copy(index.offerFiles(), relay);
+        IndexFiles.Source source =
+            round % 3 == 0 ? index.offerFiles() : relay.passOn(last.holdings().origin());
+        assertThat(copy(source, last).kept().isEmpty()).isEqualTo(round == 0);
+        Path image = SteppedNode.crashImage(root.resolve("last"), root.resolve("image" + round));
+        try (ShardIndex opened = new SteppedNode(random, TINY_HEAP).open(image)) {
+          SearchView view = (SearchView) opened.openView();
+          new ViewCheck(view, history.get(opened.progress().newest())).run(shard);
+          view.release();
+        }
+      }
+      long origin = last.holdings().origin();
+      assertThat(relay.passOn(origin + 1)).isNull();
+      IndexFiles.Source replaced = relay.passOn(origin);
+      copy(index.offerFiles(), relay);
+      assertThatThrownBy(replaced::next).hasMessageContaining("closed");
+      IndexFiles.Source closed = relay.passOn(origin);
+      relay.close();
+      assertThatThrownBy(closed::next).hasMessageContaining("closed");
+      assertThat(relay.passOn(origin)).isNull();
+    }
+  }
+
+  private static IndexFiles.Start copy(IndexFiles.Source source, IndexFiles.Target target) {
+    try (source) {
+      IndexFiles.Start start = source.begin(target.holdings());
+      target.begin(start);
+      Stream.generate(source::next).takeWhile(Objects::nonNull).forEach(target::write);
+      target.install();
+      return start;
+    }
+  }
+
+  @Test
   void aCopyFailsOnceItsSourceHasBeenClosed() throws IOException {
     Random random = new Random(24);
     ShardIndex index = new SteppedNode(random, TINY_HEAP).open(root);

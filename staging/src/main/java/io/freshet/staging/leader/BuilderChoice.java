@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class BuilderChoice {
   // What each part of a shard's load costs a machine, in proportion.
   private static final int STAGING = 45;
-  private static final int LEADING = 20;
+  private static final int LEADING = 25;
   private static final int BUILDING = 75;
 
   private BuilderChoice() {}

@@ -9,13 +9,17 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.NodeId;
 import io.freshet.search.query.ItemLookup;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import io.freshet.staging.Origin;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +46,8 @@ class BuildOnceTest {
     BUILDER_CRASHES(test -> test.builder().crash()),
     BUILDER_IS_WIPED(test -> test.builder().disk().wipe()),
     BUILDER_FREEZES(test -> test.builder().pause()),
+    RELAY_CRASHES(test -> test.relay().crash()),
+    RELAY_FREEZES(test -> test.relay().pause()),
     LEADER_CRASHES(test -> test.simulation.health.shardLeader(0).orElseThrow().crash()),
     ALL_CRASH(test -> test.cluster.machines().forEach(SimulatedNode::crash));
 
@@ -85,6 +91,33 @@ class BuildOnceTest {
     assertThat(loaded).isGreaterThan(item);
     endTheLoad();
     assertThat(servedVersion(item)).isEqualTo(Version.of(2));
+  }
+
+  @Test
+  void builderSendsItsFilesToOneCopyWhichPassesThemOn() {
+    loadUntilTwoCopiesRest();
+    world.runFor(Duration.ofSeconds(8));
+    Set<Set<NodeId>> pairs = new HashSet<>();
+    world
+        .network()
+        .observe(message -> {
+          if (message.header().name().equals("search.files")) {
+            pairs.add(Set.of(message.from(), message.to()));
+          }
+        });
+    world.runFor(Duration.ofSeconds(35));
+
+    NodeId leader = simulation.health.shardLeader(0).orElseThrow().id();
+    assertThat(pairs)
+        .isEqualTo(Set.of(Set.of(builder().id(), relay().id()), Set.of(relay().id(), leader)));
+    endTheLoad();
+  }
+
+  private SimulatedNode relay() {
+    List<SimulatedNode> others = new ArrayList<>(cluster.machines());
+    others.removeAll(List.of(builder(), simulation.health.shardLeader(0).orElseThrow()));
+    cluster.avoid(others.getFirst());
+    return others.getFirst();
   }
 
   private void loadUntilTwoCopiesRest() {
