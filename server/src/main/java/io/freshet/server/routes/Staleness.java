@@ -133,7 +133,9 @@ public record Staleness(ClusterMap map, Watermarks marks, long now, ClusterMap l
       }
     }
     SourceState unlessGap =
-        sources().contains(status.name()) ? SourceState.BEHIND : SourceState.CURRENT;
+        marks.isSourcePast(status.name(), PROMISED_MILLIS, now)
+            ? SourceState.BEHIND
+            : SourceState.CURRENT;
     return status.with(isPaused ? SourceState.GAP : unlessGap, lagMillis(status.name()), open);
   }
 }

@@ -63,7 +63,7 @@ class EmptyTakedownsTest {
               .atMost(Duration.ofMinutes(1))
               .untilAsserted(() ->
                   assertThat(node.get("/v1/status").json().path("problems").toString())
-                      .contains("freshet sources resume " + source));
+                      .contains(source + " is running", "freshet sources resume " + source));
           assertThat(node.command("sources", "resume", source).exitCode()).isZero();
         }
         expectTheItem(node);
