@@ -43,7 +43,9 @@ import org.rocksdb.WriteOptions;
 final class RocksStore implements KeyValueStore {
   private static final long LEAST_BYTES_OF_A_TABLE = 16 << 20;
 
-  /** So much would fill a memtable and be flushed alone, so its table brings no compaction closer. */
+  /**
+   * So much would fill a memtable and be flushed alone, so its table brings no compaction closer.
+   */
   private static final long LEAST_BYTES_OF_A_TABLE_OF_ANY_KEYS = 64 << 20;
 
   private final Path folder;
@@ -127,7 +129,9 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public Batch newBatchOfNewKeys(long expectedBytes) {
-    return expectedBytes < LEAST_BYTES_OF_A_TABLE ? newBatch(expectedBytes) : new TableBatch(tables::noteLoaded);
+    return expectedBytes < LEAST_BYTES_OF_A_TABLE
+        ? newBatch(expectedBytes)
+        : new TableBatch(tables::noteLoaded);
   }
 
   @Override

@@ -111,9 +111,7 @@ final class LogCleaner {
     return file;
   }
 
-  /**
-   * Returns the bytes scanned.
-   */
+  /** Returns the bytes scanned. */
   private int moveSome(LogFile from) throws IOException {
     if (emptiedUpTo >= from.size) {
       throw from.damaged(emptiedUpTo);
@@ -129,7 +127,8 @@ final class LogCleaner {
     log.touchAddresses(slots, ordinals, count);
     int live = 0;
     for (int i = 0; i < count; i++) {
-      if (log.addressOf(slots[i], ordinals[i]) == RecordLog.address(from, offsets[i], offsets[i + 1] - offsets[i])) {
+      if (log.addressOf(slots[i], ordinals[i])
+          == RecordLog.address(from, offsets[i], offsets[i + 1] - offsets[i])) {
         slots[live] = slots[i];
         ordinals[live++] = ordinals[i];
       }
