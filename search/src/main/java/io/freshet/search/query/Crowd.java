@@ -10,12 +10,16 @@ import java.time.Duration;
 final class Crowd {
   private static final long GATHERING_NANOS = Duration.ofMillis(5).toNanos();
   private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long READS_WORTH_WAITING = Integer.getInteger("rw", 20);
+  private static final int LEAST_ENOUGH = Integer.getInteger("le", 4);
 
   private final int batchesAtOnce;
   private long sinceNanos;
   private int came;
   private int mostOpen;
   private int worthAwaiting;
+  private long quickestReadNanos = PERIOD_NANOS;
+  private long enough = Integer.MAX_VALUE;
 
   Crowd(int batchesAtOnce, long nowNanos) {
     this.batchesAtOnce = batchesAtOnce;
@@ -26,12 +30,22 @@ final class Crowd {
     long passed = nowNanos - sinceNanos;
     if (passed >= PERIOD_NANOS) {
       worthAwaiting = (int) Math.min(mostOpen / batchesAtOnce, came * GATHERING_NANOS / passed);
+      enough = Math.max(LEAST_ENOUGH, came * READS_WORTH_WAITING * quickestReadNanos / passed);
+      quickestReadNanos = PERIOD_NANOS;
       sinceNanos = nowNanos;
       came = 0;
       mostOpen = 0;
     }
     came++;
     mostOpen = Math.max(mostOpen, open);
+  }
+
+  void readTook(long nanos) {
+    quickestReadNanos = Math.min(quickestReadNanos, nanos);
+  }
+
+  int enough() {
+    return (int) enough;
   }
 
   int worthAwaiting() {

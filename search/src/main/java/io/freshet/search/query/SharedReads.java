@@ -79,7 +79,8 @@ final class SharedReads {
     if (waiting == 0) {
       return;
     }
-    int lacking = Math.max(ranking / (batchesAtOnce - 1), crowd.worthAwaiting()) - waiting;
+    int wanted = Math.max(ranking / (batchesAtOnce - 1), crowd.worthAwaiting());
+    int lacking = Math.min(wanted, crowd.enough()) - waiting;
     if (reading == 0 && lacking <= 0) {
       begin();
       return;
@@ -116,8 +117,10 @@ final class SharedReads {
       patience.cancel();
       patience = null;
     }
+    long began = loop.nanoTime();
     cuts.read()
         .whenComplete((cut, failure) -> {
+          crowd.readTook(loop.nanoTime() - began);
           var _ =
               failure == null
                   ? read.complete(cut)
