@@ -1,5 +1,7 @@
 package io.freshet.search.query.route;
 
+import java.util.Comparator;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -114,7 +116,9 @@ final class HubOrder {
   }
 
   private List<NodeId> plan(ClusterMap map) {
-    int seat = Math.max(0, Lists.transform(Hubs.gateways(map), NodeInfo::id).indexOf(self));
+    // Each hub has gateways of every zone, so the loss of one leaves the hubs' loads even.
+    List<NodeId> seats = Hubs.gateways(map).stream().sorted(Comparator.comparing(NodeInfo::zone)).map(NodeInfo::id).toList();
+    int seat = Math.max(0, seats.indexOf(self));
     List<NodeId> left = new ArrayList<>(Hubs.of(map));
     List<NodeId> ordered = new ArrayList<>();
     if (left.remove(self)) {

@@ -1,5 +1,8 @@
 package io.freshet.search.query.route;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.control.ClusterMap;
@@ -77,9 +80,9 @@ class HubsTest {
         .doesNotContain(dead);
 
     world.runFor(Duration.ofSeconds(7));
-    assertThat(ownHubs().filter(hub -> !before.contains(hub))).hasSizeBetween(1, NODES / 6 - 1);
+    assertThat(ownHubs().filter(hub -> !before.contains(hub))).hasSizeBetween(1, NODES / 6 - 3);
     world.runFor(Duration.ofSeconds(5));
-    assertThat(ownHubs().filter(hub -> !before.contains(hub))).hasSize(NODES / 6);
+    assertThat(ownHubs().filter(hub -> !before.contains(hub))).hasSizeBetween(NODES / 6 - 2, NODES / 6 + 1);
   }
 
   @Test
@@ -89,6 +92,14 @@ class HubsTest {
     world.runFor(Duration.ofMinutes(1));
     assertThat(ownHubs().distinct()).hasSize(4).isSubsetOf(before);
     assertThat(follow(_ -> false)).isEqualTo(before);
+  }
+
+  @Test
+  void eachZonesGatewaysAreSpreadOverAllHubs() {
+    follow(_ -> false);
+    Multiset<NodeId> hubs = HashMultiset.create();
+    IntStream.range(0, NODES).filter(node -> zone(node) == 0).forEach(node -> hubs.add(gateways.get(node).hubs().getFirst()));
+    assertThat(hubs.entrySet()).extracting(Multiset.Entry::getCount).hasSize(6).allMatch(count -> count <= 7);
   }
 
   /** Gives the hubs that are then in use. */
