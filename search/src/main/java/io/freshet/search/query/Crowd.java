@@ -10,8 +10,11 @@ import java.time.Duration;
 final class Crowd {
   private static final long GATHERING_NANOS = Duration.ofMillis(5).toNanos();
   private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long READS_WORTH_WAITING = Integer.getInteger("rw", 20);
-  private static final int LEAST_ENOUGH = Integer.getInteger("le", 4);
+
+  /** Between machines so many reads outlast any gathering, but a lone node's cost next to nothing. */
+  private static final long READS_WORTH_WAITING = 20;
+
+  private static final int LEAST_ENOUGH = 2;
 
   private final int batchesAtOnce;
   private long sinceNanos;
@@ -44,6 +47,7 @@ final class Crowd {
     quickestReadNanos = Math.min(quickestReadNanos, nanos);
   }
 
+  /** Waiting for more than so many would save less than it leaves idle. */
   int enough() {
     return (int) enough;
   }

@@ -114,7 +114,7 @@ public final class Kind {
             && expectedWait > WAIT_IN_A_FLOOD_NANOS
             && line.size() > ended.perSecond(nowNanos) + FEW;
     boolean full =
-        nowNanos - overloadedUntilNanos < 0
+        isOverloaded(nowNanos)
             ? expectedWait > WAIT_IN_OVERLOAD_NANOS
             : flooded || first.age() > WAIT_IN_A_FLOOD_NANOS;
     if (full) {
@@ -123,11 +123,16 @@ public final class Kind {
     return full;
   }
 
+  /** Whether it has lately refused a search. */
+  boolean isOverloaded(long nowNanos) {
+    return nowNanos - overloadedUntilNanos < 0;
+  }
+
   /** The first in line, if it has waited too long. */
   @Nullable Ticket takeLate(long nowNanos) {
     Ticket first = firstWanted();
     long longest =
-        nowNanos - overloadedUntilNanos < 0 ? LONGEST_WAIT_IN_OVERLOAD_NANOS : LONGEST_WAIT_NANOS;
+        isOverloaded(nowNanos) ? LONGEST_WAIT_IN_OVERLOAD_NANOS : LONGEST_WAIT_NANOS;
     return first != null && first.age() > longest ? line.remove() : null;
   }
 

@@ -25,6 +25,12 @@ public final class SearchAdmission {
   /** A refusal is quick, so without this a flood would keep a hub busy with refusing. */
   private static final Duration REST_WHEN_TURNED_DOWN = Duration.ofMillis(200);
 
+  /**
+   * A fault leaves a hub such a line for a few seconds. There all wait alike, whereas gateways that
+   * held back would each make a few wait far longer.
+   */
+  private static final Duration LINE_OF_A_BACKLOG = Duration.ofMillis(400);
+
   /** A kind is light if another has so many times its load. */
   private static final int TIMES_AS_HEAVY = 4;
 
@@ -65,9 +71,12 @@ public final class SearchAdmission {
       return isBrief;
     }
 
-    /** How long it stood in line. */
+    /** How long it stood in line, beyond what a passing backlog excuses. */
     public long waitedNanos() {
-      return startedNanos - arrivedNanos;
+      synchronized (SearchAdmission.this) {
+        long excused = kind.isOverloaded(loop.nanoTime()) ? 0 : LINE_OF_A_BACKLOG.toNanos();
+        return Math.max(0, startedNanos - arrivedNanos - excused);
+      }
     }
 
     /**
