@@ -11,7 +11,9 @@ final class Crowd {
   private static final long GATHERING_NANOS = Duration.ofMillis(5).toNanos();
   private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Between machines so many reads outlast any gathering, but a lone node's cost next to nothing. */
+  /**
+   * Between machines so many reads outlast any gathering, but a lone node's cost next to nothing.
+   */
   private static final long READS_WORTH_WAITING = 20;
 
   private static final int LEAST_ENOUGH = 2;

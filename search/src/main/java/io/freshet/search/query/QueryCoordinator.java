@@ -351,6 +351,8 @@ public final class QueryCoordinator {
       worked += page.getWorkedMicros();
     }
     boolean isGatewaysOwn = atOwnHub != null && !atOwnHub.equals(ticket);
+    ticket.wentThroughAHub(
+        isGatewaysOwn || (answers.size() == 1 && answers.getFirst().page().hasHubLineMicros()));
     ticket.answered(
         isGatewaysOwn ? atOwnHub.waitedNanos() : TimeUnit.MICROSECONDS.toNanos(waited),
         TimeUnit.MICROSECONDS.toNanos(worked));

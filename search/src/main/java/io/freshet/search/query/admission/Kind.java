@@ -37,6 +37,9 @@ public final class Kind {
   int open;
   long promptAnswerNanos;
 
+  /** Whether its last answer came through a hub. */
+  boolean usesHubs;
+
   /** Short, or a new flood would shut out the usual searches until it had caught up with them. */
   private final RecentRate work = new RecentRate(Duration.ofMillis(500));
 
@@ -131,8 +134,7 @@ public final class Kind {
   /** The first in line, if it has waited too long. */
   @Nullable Ticket takeLate(long nowNanos) {
     Ticket first = firstWanted();
-    long longest =
-        isOverloaded(nowNanos) ? LONGEST_WAIT_IN_OVERLOAD_NANOS : LONGEST_WAIT_NANOS;
+    long longest = isOverloaded(nowNanos) ? LONGEST_WAIT_IN_OVERLOAD_NANOS : LONGEST_WAIT_NANOS;
     return first != null && first.age() > longest ? line.remove() : null;
   }
 

@@ -36,6 +36,12 @@ public final class SearchAdmission {
 
   private static final int LEAST_LIGHT_TURNS = 8;
 
+  /**
+   * For all gateways together: about what a fleet gets in the half second for which a lost zone
+   * holds searches up. Each gateway sees too few answers for its limit to grow in that time.
+   */
+  private static final double FURTHER_TURNS_BEFORE_HUBS = 2560;
+
   /** One search, from its arrival until it has ended. */
   public final class Ticket {
     private final Kind kind;
@@ -90,6 +96,13 @@ public final class SearchAdmission {
           kind.promptAnswerNanos = loop.nanoTime();
         }
         met(waitedNanos);
+      }
+    }
+
+    /** Says whether a hub guarded the nodes against it. */
+    public void wentThroughAHub(boolean did) {
+      synchronized (SearchAdmission.this) {
+        kind.usesHubs = did;
       }
     }
 
@@ -186,6 +199,7 @@ public final class SearchAdmission {
   private final Set<Kind> waiting = new LinkedHashSet<>();
   private int open;
   private int openLight;
+  private double furtherTurns;
 
   /** For all of a gateway's searches. */
   public static SearchAdmission ofGateway(Environment environment) {
@@ -211,6 +225,7 @@ public final class SearchAdmission {
   /** Says how many like this one send searches to the same nodes. */
   public synchronized void shareAmong(int peers) {
     limit.shareAmong(peers);
+    furtherTurns = limit.isOneOfMany() ? FURTHER_TURNS_BEFORE_HUBS / peers : 0;
   }
 
   /**
@@ -277,9 +292,10 @@ public final class SearchAdmission {
       }
     }
     boolean light = least * TIMES_AS_HEAVY < most;
+    double further = lightest.usesHubs && !lightest.isOverloaded(now) ? furtherTurns : 0;
     if (light
         ? openLight >= Math.max(LEAST_LIGHT_TURNS, limit.value())
-        : open - openLight >= limit.value()) {
+        : open - openLight >= limit.value() + further) {
       return null;
     }
     Ticket next = lightest.line.remove();

@@ -18,9 +18,9 @@ final class SearchLimit {
    */
   private static final long TIME_OF_AN_OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
 
-  // At rest, all gateways together allow about what a fleet gets in the half second for which a lost
-  // zone holds searches up. Each sees too few answers to grow in that time. Hubs guard the nodes.
-  private static final double AT_REST_IN_ALL = 3072;
+  // At rest, all gateways together allow about what a fleet answers in a tenth of a second, so a
+  // sudden flood builds no long queue on the nodes before the limits have come down.
+  private static final double AT_REST_IN_ALL = 512;
   private static final double LEAST_AT_REST = 2;
   private static final double MOST_AT_REST = 32;
 
@@ -33,13 +33,11 @@ final class SearchLimit {
   private static final double LEAST_FOR_FEW = 8;
 
   private static final double MOST = 1024;
-  private static final int FEW_PEERS = 16;
 
   private final long targetNanos;
   private double atRest = MOST_AT_REST;
   private double least = LEAST_FOR_FEW;
   private double limit = MOST_AT_REST;
-  private boolean isOneOfMany;
   private int longWaits;
   private long firstLongWaitNanos;
   private long lastLongWaitNanos;
@@ -56,16 +54,15 @@ final class SearchLimit {
   }
 
   void shareAmong(int peers) {
-    isOneOfMany = peers > FEW_PEERS;
     boolean unproved = limit == atRest;
     atRest = Math.clamp(AT_REST_IN_ALL / Math.max(1, peers), LEAST_AT_REST, MOST_AT_REST);
     least = Math.clamp(LEAST_IN_ALL / Math.max(1, peers), 1, LEAST_FOR_FEW);
     limit = unproved ? atRest : limit;
   }
 
-  /** Whether it shares the nodes with so many that together they could bury them. */
+  /** Whether it shares the nodes with so many that it rests lower than a lone one. */
   boolean isOneOfMany() {
-    return isOneOfMany;
+    return atRest < MOST_AT_REST;
   }
 
   /** Whether the nodes seem to have a queue. */

@@ -1,16 +1,14 @@
 package io.freshet.search.query.route;
 
-import java.util.Comparator;
-
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -117,7 +115,11 @@ final class HubOrder {
 
   private List<NodeId> plan(ClusterMap map) {
     // Each hub has gateways of every zone, so the loss of one leaves the hubs' loads even.
-    List<NodeId> seats = Hubs.gateways(map).stream().sorted(Comparator.comparing(NodeInfo::zone)).map(NodeInfo::id).toList();
+    List<NodeId> seats =
+        Hubs.gateways(map).stream()
+            .sorted(Comparator.comparing(NodeInfo::zone))
+            .map(NodeInfo::id)
+            .toList();
     int seat = Math.max(0, seats.indexOf(self));
     List<NodeId> left = new ArrayList<>(Hubs.of(map));
     List<NodeId> ordered = new ArrayList<>();

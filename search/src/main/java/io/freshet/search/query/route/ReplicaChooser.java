@@ -183,7 +183,8 @@ public final class ReplicaChooser {
   Optional<SearchNode> relayFor(ClusterMap map, int firstShard, int shards) {
     return IntStream.range(0, shards)
         .mapToObj(step -> map.placement(firstShard + Math.floorMod(seat() + step, shards)))
-        .map(at -> at.search().stream().map(id -> map.nodes().get(id)).filter(Objects::nonNull).toList())
+        .map(at ->
+            at.search().stream().map(id -> map.nodes().get(id)).filter(Objects::nonNull).toList())
         .sorted(Comparator.comparingLong(copies -> copies.stream().filter(this::isWeak).count()))
         .flatMap(copies -> fittestRelay(copies).stream())
         .findFirst();

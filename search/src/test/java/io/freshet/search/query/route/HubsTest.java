@@ -1,10 +1,9 @@
 package io.freshet.search.query.route;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.HashMultiset;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
@@ -82,7 +81,8 @@ class HubsTest {
     world.runFor(Duration.ofSeconds(7));
     assertThat(ownHubs().filter(hub -> !before.contains(hub))).hasSizeBetween(1, NODES / 6 - 3);
     world.runFor(Duration.ofSeconds(5));
-    assertThat(ownHubs().filter(hub -> !before.contains(hub))).hasSizeBetween(NODES / 6 - 2, NODES / 6 + 1);
+    assertThat(ownHubs().filter(hub -> !before.contains(hub)))
+        .hasSizeBetween(NODES / 6 - 2, NODES / 6 + 1);
   }
 
   @Test
@@ -98,8 +98,13 @@ class HubsTest {
   void eachZonesGatewaysAreSpreadOverAllHubs() {
     follow(_ -> false);
     Multiset<NodeId> hubs = HashMultiset.create();
-    IntStream.range(0, NODES).filter(node -> zone(node) == 0).forEach(node -> hubs.add(gateways.get(node).hubs().getFirst()));
-    assertThat(hubs.entrySet()).extracting(Multiset.Entry::getCount).hasSize(6).allMatch(count -> count <= 7);
+    IntStream.range(0, NODES)
+        .filter(node -> zone(node) == 0)
+        .forEach(node -> hubs.add(gateways.get(node).hubs().getFirst()));
+    assertThat(hubs.entrySet())
+        .extracting(Multiset.Entry::getCount)
+        .hasSize(6)
+        .allMatch(count -> count <= 7);
   }
 
   /** Gives the hubs that are then in use. */
