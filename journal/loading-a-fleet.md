@@ -52,4 +52,4 @@ Most of what is left is cache misses, in drawing words and finding their bytes.
 | Build vectors on another machine than text | They are 5 to 12% of the builder, and would need ordinals that both share |
 | Let the builder's staging replica rest too, and copy the store | It is a third of the builder's work. But the shard would hold its rows on two stores for the whole load |
 | Let the builder assemble from its own staging replica | It would save about as much in the network as fetching and building cost |
-| Trust published speeds more in choosing the builder | A machine of speed 4,067 wrote back no faster than two of 3,050 |
+| Trust published speeds more in choosing the builder | Two machines published about 3,050 at one start, and about 4,000 nine minutes later |
