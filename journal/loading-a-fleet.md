@@ -39,6 +39,15 @@ The builder. At 5.7 million items and 15,000 a second, a real one had 10% of a c
 `PlainLine` is a second way to the same change, so it gives up at anything unusual or invalid, and the rules for a line's keys are shared. `PlainLineTest` holds it against the parser on 300,000 lines, two thirds of them damaged.
 A copy that gets its files second hand may be two rounds behind. The first is as near as before, so losing the builder costs no more.
 
+## Which machine builds
+
+A fleet's load ends with its slowest shard, and the planner lets each column's fastest machine lead. A leader built only if it was 1.47 times as fast as the others, which left most columns to their middling machine.
+By the profiles, building costs 75 where staging costs 45, and not 49, and a leader that builds has 14% more to do than a follower would. So in a fleet a leader now builds from 1.14 times on.
+
+A lone column asks for 1.3, since published speeds are often too low. A machine that published 2,551 wrote back as fast as one of 3,802, and two others published 3,050 at one start and 4,000 at the next.
+Probably the other thread of the core was busy in each of their samples, which came 15 s apart. They now come every second.
+A machine below four fifths of the median also asks clients to spare it. None of this was timed on a fleet beside the earlier rule.
+
 ## The sender
 
 `ChangeLines` spells lines without a JSON generator, takes a vector's components from a table, and copies words as bytes. A reply in which all was applied is not parsed. The items and the bytes are the same.
@@ -52,4 +61,5 @@ Most of what is left is cache misses, in drawing words and finding their bytes.
 | Build vectors on another machine than text | They are 5 to 12% of the builder, and would need ordinals that both share |
 | Let the builder's staging replica rest too, and copy the store | It is a third of the builder's work. But the shard would hold its rows on two stores for the whole load |
 | Let the builder assemble from its own staging replica | It would save about as much in the network as fetching and building cost |
-| Trust published speeds more in choosing the builder | Two machines published about 3,050 at one start, and about 4,000 nine minutes later |
+| Let the fastest machine build, and move the leadership to the next | A tenth by estimate, but the planner would move it back |
+| Keep fewer loaded rows in the cache, since marking is 4 to 6% of a real builder | It would free about 90 MB of a live gigabyte |

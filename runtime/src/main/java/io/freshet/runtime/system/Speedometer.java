@@ -13,16 +13,19 @@ import java.util.zip.Deflater;
  * would chase the idle machines round the fleet.
  */
 final class Speedometer {
-  static final Duration PERIOD = Duration.ofSeconds(15);
+  /** Short, so that some sample falls in the idle moments between a start and a load. */
+  static final Duration PERIOD = Duration.ofSeconds(1);
 
   private static final int TASK_BYTES = 32 << 10;
   private static final int FIRST_TASKS = 100;
-  private static final int TASKS_A_PERIOD = 5;
+  private static final int TASKS_A_PERIOD = 2;
+  private static final int PERIODS_A_LOOK_AT_THE_HOST = 15;
 
   private final byte[] text = new byte[TASK_BYTES];
   private final byte[] packed = new byte[TASK_BYTES];
   private final StolenTime stolen = new StolenTime();
   private long bestNanos = Long.MAX_VALUE;
+  private long periods;
   private volatile int speed;
 
   /** Measures for some tens of milliseconds. */
@@ -48,7 +51,9 @@ final class Speedometer {
     for (int i = 0; i < tasks; i++) {
       bestNanos = Math.min(bestNanos, timeTask());
     }
-    stolen.sample();
+    if (periods++ % PERIODS_A_LOOK_AT_THE_HOST == 0) {
+      stolen.sample();
+    }
     speed = (int) Math.max(1, stolen.shareGiven() * 1e9 / bestNanos);
   }
 

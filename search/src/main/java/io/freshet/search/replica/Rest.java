@@ -54,6 +54,9 @@ final class Rest {
 
   private static final int MOST_LAST_ROUNDS = 3;
 
+  /** In a load, against that of a follower. */
+  private static final double WORK_OF_A_LEADER = 1.3;
+
   private final Environment env;
   private final Loop loop;
   private final int shard;
@@ -141,8 +144,9 @@ final class Rest {
     return placement.search().stream()
         .filter(node -> !node.equals(named) && map.isAlive(node))
         .min(
-            Comparator.comparing((NodeId node) -> requireNonNull(map.nodes().get(node)).slow())
-                .thenComparing(node -> placement.staging().indexOf(node) == 0))
+            Comparator.comparingDouble(node ->
+                (placement.staging().indexOf(node) == 0 ? WORK_OF_A_LEADER : 1)
+                    / Math.max(1, requireNonNull(map.nodes().get(node)).speed())))
         .filter(node -> !node.equals(env.self()))
         .orElse(null);
   }

@@ -341,9 +341,16 @@ public final class SearchReplicas implements Views {
 
   private void noteBuilder(String builder, ClusterMap map) {
     NodeInfo self = builder.isEmpty() ? null : map.nodes().get(env.self());
-    if (self != null && (self.slow() || builder.equals(env.self().address()))) {
+    if (self != null && (builder.equals(env.self().address()) || isWeak(self, map))) {
       busyUntilNanos = env.loop().nanoTime() + BUSY_MEMORY.toNanos();
     }
+  }
+
+  /** Such a machine needs all its time to keep up with a usual builder. */
+  private static boolean isWeak(NodeInfo self, ClusterMap map) {
+    long faster =
+        map.nodes().values().stream().filter(node -> 4 * node.speed() > 5 * self.speed()).count();
+    return self.slow() || 2 * faster > map.nodes().size();
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.freshet.search.vector;
 
+import java.util.stream.IntStream;
+
 /**
  * Finds a near centre for a vector, and usually the nearest. It compares 128 signs with every
  * centre's, and the code of the one that agrees best in each stretch of them. A worse choice costs
@@ -22,11 +24,15 @@ final class CentreFinder {
   private final long[] firstSigns;
   private final long[] lastSigns;
 
+  /** Each is its own index. A loop that reads them is compiled better than one that counts. */
+  private final int[] numbers;
+
   CentreFinder(Centre origin, Centre[] centres) {
     directions = new Code[centres.length];
     this.origin = origin.point();
     firstSigns = new long[centres.length];
     lastSigns = new long[centres.length];
+    numbers = IntStream.range(0, centres.length).toArray();
 
     for (int i = 0; i < centres.length; i++) {
       directions[i] = centres[i].direction();
@@ -65,7 +71,7 @@ final class CentreFinder {
     int best = Integer.MAX_VALUE;
     for (int i = from; i < to; i++) {
       int disagreeing = Long.bitCount(firstSigns[i] ^ first) + Long.bitCount(lastSigns[i] ^ last);
-      best = Math.min(best, disagreeing << CLUSTER_BITS | i);
+      best = Math.min(best, disagreeing << CLUSTER_BITS | numbers[i]);
     }
     return best;
   }

@@ -19,6 +19,11 @@ final class BuilderChoice {
   private static final int LEADING = 25;
   private static final int BUILDING = 75;
 
+  /**
+   * What a leader saves if it builds, since its replica gets the generations without the network.
+   */
+  private static final int PUBLISHING = 8;
+
   private BuilderChoice() {}
 
   static @Nullable NodeId of(int shard, ClusterMap map) {
@@ -28,19 +33,18 @@ final class BuilderChoice {
         work.merge(node, STAGING + (leads(node, placement) ? LEADING : 0), Integer::sum);
       }
     }
+    // Published speeds may be too low, so a difference counts half. But in a fleet only the slowest
+    // shard counts, and a machine that is known to be fast will not be that.
+    boolean isFleet = work.size() > map.placement(shard).staging().size();
+    double trust = isFleet && work.size() > map.shards().size() ? 1 : 0.5;
     NodeId builder = null;
     for (Placement placement : map.shards().subList(0, shard + 1)) {
       boolean knowsSpeeds = placement.search().stream().allMatch(node -> speed(node, map) > 0);
-      // Published speeds are rough, so a difference counts half.
       Comparator<NodeId> byTime =
           Comparator.comparingDouble(node ->
-              (work.getOrDefault(node, 0) + BUILDING)
-                  / (knowsSpeeds ? Math.sqrt(speed(node, map)) : 1));
-      // The leader's replica gets its generations without the network.
-      builder =
-          placement.search().stream()
-              .min(byTime.thenComparing(node -> !leads(node, placement)))
-              .orElse(null);
+              (work.getOrDefault(node, 0) + BUILDING - (leads(node, placement) ? PUBLISHING : 0))
+                  / (knowsSpeeds ? StrictMath.pow(speed(node, map), trust) : 1));
+      builder = placement.search().stream().min(byTime).orElse(null);
       if (builder != null) {
         work.merge(builder, BUILDING, Integer::sum);
       }
