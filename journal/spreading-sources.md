@@ -67,6 +67,10 @@ A second round at `f3b7dd4e` had nodes of three cores, no profiler, and a first 
 
 At 135 µs a row, a snapshot's must of 250,000 a second needs 34 busy cores, which that machine does not have.
 
+A third look, at `718ead01`, was one run of 2 million rows on three unpinned nodes with a profiler, at a load of about 60: 58,800 a second, and 116 µs a row.
+In its second half the connector took 13% of all nodes' CPU, the workers that index and pack 33%, the compilers 21%, the loops 16% and the collector 9%.
+The largest waste in the connector was `Batch.mustFollow`, at 2%. Nothing there comes near the missing factor of two, so nothing was changed.
+
 ## Freshness through the connectors
 
 `bench-sources --rate 4444 --queries 300 --items 20000`, on three nodes of three cores, for 40 to 45 seconds. Both runs ended with the index equal to the sources.
