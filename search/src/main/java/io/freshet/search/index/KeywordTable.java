@@ -88,7 +88,9 @@ final class KeywordTable {
       terms = segment.dictionary().terms();
       for (BytesRef term = terms.next(); term != null; term = terms.next()) {
         int number = add(term);
-        terms.postings().docsInBatches(batch, (docs, count) -> prepend(number, docs, count, edges, filled));
+        terms
+            .postings()
+            .docsInBatches(batch, (docs, count) -> prepend(number, docs, count, edges, filled));
       }
       markEnds(edges, segment.maxDoc(), filled);
       numbers = filled;

@@ -31,7 +31,10 @@ public final class ReadAhead {
     }
     for (int i = 0; i < count; i++) {
       // The test spares the common kind a call.
-      sum += lists[i] instanceof StoredLists stored ? stored.touch(indexes[i], 2) : lists[i].touch(indexes[i], 2);
+      sum +=
+          lists[i] instanceof StoredLists stored
+              ? stored.touch(indexes[i], 2)
+              : lists[i].touch(indexes[i], 2);
     }
     touched = sum;
     count = 0;

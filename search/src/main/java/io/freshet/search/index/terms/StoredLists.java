@@ -5,7 +5,6 @@ import static io.freshet.search.index.terms.DiskSegment.LONG;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /**

@@ -49,7 +49,8 @@ final class Contenders {
 
   Contenders(TopHits top, int depth) {
     this.top = top;
-    this.enoughForAFirstBar = Math.min(MOST_PUT_OFF, WAITING_PER_FURTHER_HIT * (depth - USUALLY_TOUCHED));
+    this.enoughForAFirstBar =
+        Math.min(MOST_PUT_OFF, WAITING_PER_FURTHER_HIT * (depth - USUALLY_TOUCHED));
     this.enough = LEAST_WAITING + Math.max(2 * depth, enoughForAFirstBar);
     this.touchedAtOnce = Math.min(Math.clamp(depth / 3, USUALLY_TOUCHED, MOST_TOUCHED), depth + 1);
   }

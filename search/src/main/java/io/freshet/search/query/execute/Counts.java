@@ -53,7 +53,7 @@ public final class Counts {
       Tally tally =
           facet.getEdgesCount() == 0
               ? keywordTally(facet)
-              : new RangeTally(facet, shards.deadline());
+              : new RangeTally(facet, cache, shards.deadline());
       facets.add(new Pending(tally, new ArrayList<>()));
     }
   }

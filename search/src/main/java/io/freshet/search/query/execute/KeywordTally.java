@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import org.apache.lucene.util.IntsRefBuilder;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.KeywordReader;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
 
@@ -220,7 +220,10 @@ final class KeywordTally implements Counts.Tally {
     ShardCounts shard = shardOf(segment);
     return shard == null
         ? null
-        : BitTally.of(shard.countsOfFew, place -> shard.keywords.docsOfFew(place, segment.leaf()));
+        : BitTally.of(
+            shard.countsOfFew,
+            new BitTally.Shelf(cache, segment, facet),
+            place -> shard.keywords.docsOfFew(place, segment.leaf()));
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.docs.DocBits;
 import static io.freshet.search.index.docs.DocSet.WINDOW_LONGS;
 
+import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import java.util.ArrayList;

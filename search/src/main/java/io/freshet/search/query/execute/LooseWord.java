@@ -1,8 +1,5 @@
 package io.freshet.search.query.execute;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -13,8 +10,11 @@ import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.TermCursor;
 import io.freshet.search.index.terms.TermList;
 import io.freshet.search.query.wire.Clause;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;

@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.terms.ReadAhead;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.ImmutableIntArray;
@@ -13,6 +12,7 @@ import io.freshet.search.index.terms.FieldSpans;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.Places;
 import io.freshet.search.index.terms.Postings;
+import io.freshet.search.index.terms.ReadAhead;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.WeightedDocs;
 import io.freshet.search.query.wire.Clause;

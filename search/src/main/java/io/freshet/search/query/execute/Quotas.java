@@ -1,9 +1,7 @@
 package io.freshet.search.query.execute;
 
-import org.apache.lucene.util.BytesRef;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -15,14 +13,10 @@ import io.freshet.search.index.StoredKeywords;
 import io.freshet.search.query.wire.Collapse;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.IntFunction;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The values by which a search's hits are collapsed, and how many more hits each may have. */

@@ -22,12 +22,16 @@ final class RangeTally implements Counts.Tally {
   private final long[] counts;
   private final List<ItemFilter> buckets = new ArrayList<>();
   private final Map<Integer, List<DocSet[]>> inBucketsByShard = new HashMap<>();
+  private final Facet facet;
+  private final SegmentCache cache;
   private final Deadline deadline;
   private final int[] ordinals = new int[MatchCollector.BATCH];
   private final long[] numbers = new long[MatchCollector.BATCH];
   private int waiting;
 
-  RangeTally(Facet facet, Deadline deadline) {
+  RangeTally(Facet facet, SegmentCache cache, Deadline deadline) {
+    this.facet = facet;
+    this.cache = cache;
     this.deadline = deadline;
     field = Segment.ref(facet.getField());
     edges = Longs.toArray(facet.getEdgesList());
@@ -45,7 +49,10 @@ final class RangeTally implements Counts.Tally {
 
   @Override
   public @Nullable BitTally byBits(Segment segment) {
-    return BitTally.of(counts, bucket -> inBuckets(segment).get(bucket)[segment.leaf()]);
+    return BitTally.of(
+        counts,
+        new BitTally.Shelf(cache, segment, facet),
+        bucket -> inBuckets(segment).get(bucket)[segment.leaf()]);
   }
 
   private List<DocSet[]> inBuckets(Segment segment) {

@@ -1,9 +1,9 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.terms.ReadAhead;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.ListPostings;
+import io.freshet.search.index.terms.ReadAhead;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

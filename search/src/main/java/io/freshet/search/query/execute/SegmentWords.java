@@ -1,13 +1,12 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.terms.ReadAhead;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
-import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.index.terms.Postings;
+import io.freshet.search.index.terms.ReadAhead;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.query.wire.Explanation;
 import java.util.ArrayList;

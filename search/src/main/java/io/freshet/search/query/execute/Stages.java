@@ -19,10 +19,11 @@ final class Stages {
   /**
    * @param stages each ranks by the depth and the cursor of the search that it is given
    */
-  static List<RankedItem> rank(Search search, List<IOFunction<Search, List<RankedItem.Builder>>> stages)
-      throws IOException {
+  static List<RankedItem> rank(
+      Search search, List<IOFunction<Search, List<RankedItem.Builder>>> stages) throws IOException {
     if (stages.size() == 1) {
-      return List.copyOf(Lists.transform(stages.getFirst().apply(search), RankedItem.Builder::build));
+      return List.copyOf(
+          Lists.transform(stages.getFirst().apply(search), RankedItem.Builder::build));
     }
     ByteString after = search.getAfter().getKey();
     int first = after.isEmpty() ? 0 : Byte.toUnsignedInt(after.byteAt(0));

@@ -1,10 +1,7 @@
 package io.freshet.search.query.execute;
 
 import static java.util.Objects.requireNonNull;
-import java.util.HashMap;
-import java.util.Map;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -15,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,14 @@ final class TopHits {
       };
 
   /** The key ends with the id's hash, so the id itself is hardly ever needed to break a tie. */
-  record Candidate(long lead, byte[] key, float score, int shard, SearchView view, int ordinal, @Nullable ByteString collapseValue) {
+  record Candidate(
+      long lead,
+      byte[] key,
+      float score,
+      int shard,
+      SearchView view,
+      int ordinal,
+      @Nullable ByteString collapseValue) {
     Candidate(long lead, byte[] key, float score, int shard, SearchView view, int ordinal) {
       this(lead, key, score, shard, view, ordinal, null);
     }
@@ -62,7 +68,8 @@ final class TopHits {
   private final int depth;
   private final byte[] afterKey;
   private final byte[] afterId;
-  private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>((one, other) -> ORDER.compare(other, one));
+  private final PriorityQueue<Candidate> worstFirst =
+      new PriorityQueue<>((one, other) -> ORDER.compare(other, one));
   private final SearchMemory.Claim memory;
   private final Map<ByteString, List<Candidate>> byValue = new HashMap<>();
   private @Nullable Quotas quotas;
@@ -160,7 +167,8 @@ final class TopHits {
     ByteString value = hit.collapseValue();
     if (value != null) {
       keyBytes -= value.size();
-      byValue.computeIfPresent(value, (_, alike) -> alike.remove(hit) && alike.isEmpty() ? null : alike);
+      byValue.computeIfPresent(
+          value, (_, alike) -> alike.remove(hit) && alike.isEmpty() ? null : alike);
     }
   }
 

@@ -1,10 +1,10 @@
 package io.freshet.search.query.execute;
 
-import java.util.Arrays;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.terms.Layout;
+import java.util.Arrays;
 
 /**
  * The lengths that some fields have in nearly all docs of a stored segment, for any thread. The few

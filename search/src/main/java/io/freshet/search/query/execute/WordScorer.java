@@ -1,10 +1,10 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.terms.ReadAhead;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.joining;
 
 import io.freshet.search.index.terms.Layout;
+import io.freshet.search.index.terms.ReadAhead;
 import io.freshet.search.index.text.Token;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.Explanation;
@@ -39,7 +39,7 @@ final class WordScorer {
     this.reader = reader;
     this.overlap = reader.query.overlap;
     this.clauses = new Occurrences[clauses.size()][];
- Arrays.setAll(this.clauses, i -> clauses.get(i).toArray(new Occurrences[0]));
+    Arrays.setAll(this.clauses, i -> clauses.get(i).toArray(new Occurrences[0]));
     best = new Occurrences[clauses.size()];
     weights = new long[clauses.size()][];
     Arrays.fill(weights, LongsRef.EMPTY_LONGS);
