@@ -47,6 +47,9 @@ final class FilterCache {
   /** So many tests of one column are found in one pass over the docs, which holds the writer. */
   private static final int MOST_TESTS_A_PASS = 32;
 
+  /** So many items show which of a field's keywords are usual. */
+  private static final int SAMPLES = 256;
+
   private static final Duration MOST_PAUSE_SAVED = Duration.ofMillis(300);
   private static final Duration UNUSED_UNTIL_REPLACED = Duration.ofSeconds(5);
   private static final Duration UNUSED_UNTIL_DROPPED = Duration.ofMinutes(10);
@@ -269,7 +272,30 @@ final class FilterCache {
         }
       }
     }
+    for (ColumnTest test : family.isEmpty() ? List.<ColumnTest>of() : likelyNext(shared)) {
+      if (family.size() < MOST_TESTS_A_PASS && kept.size() < MAX_TESTS / 2 && !kept.containsKey(test)) {
+        family.add(new Kept(test, nowNanos));
+        keep(family.getLast());
+      }
+    }
     return family;
+  }
+
+  /** Where searches have asked for several of a field's keywords, they will ask for the others. */
+  private List<ColumnTest> likelyNext(List<Column> shared) {
+    long asked =
+        uses.asMap().keySet().stream()
+            .filter(test -> test instanceof ColumnTest.AnyBit && test.columns().equals(shared))
+            .count();
+    long usual = 0;
+    for (long i = 0; asked >= USES_BEFORE_KEEPING && columns.items() > 0 && i < SAMPLES; i++) {
+      usual |= shared.getFirst().get((int) (columns.items() * i / SAMPLES));
+    }
+    List<ColumnTest> tests = new ArrayList<>();
+    for (usual &= ~KeywordIndex.HAS_RARE; usual != 0; usual &= usual - 1) {
+      tests.add(new ColumnTest.AnyBit(shared.getFirst(), Long.lowestOneBit(usual)));
+    }
+    return tests;
   }
 
   private boolean makeRoom(long nowNanos) {

@@ -33,7 +33,7 @@ final class SampleSearches {
   private final List<String> groups;
   private final List<Value> sharedKeywords;
 
-  /** The shared ones of the field that has the most, which is likely to be a category. */
+  /** The single shared ones of the field that has the most, which is likely to be a category. */
   private final List<Value> categories;
 
   private final RandomGenerator random;
@@ -56,8 +56,12 @@ final class SampleSearches {
         keywords.elementSet().stream()
             .filter(keyword -> keywords.count(keyword) >= TIMES_SHARED)
             .toList();
+    List<Value> single =
+        sharedKeywords.stream()
+            .filter(keyword -> !(keyword.value() instanceof List<?> list) || list.size() == 1)
+            .toList();
     categories =
-        Multimaps.asMap(Multimaps.index(sharedKeywords, Value::field)).values().stream()
+        Multimaps.asMap(Multimaps.index(single, Value::field)).values().stream()
             .max(Comparator.comparingInt(List::size))
             .orElse(List.of());
   }
