@@ -273,7 +273,9 @@ final class FilterCache {
       }
     }
     for (ColumnTest test : family.isEmpty() ? List.<ColumnTest>of() : likelyNext(shared)) {
-      if (family.size() < MOST_TESTS_A_PASS && kept.size() < MAX_TESTS / 2 && !kept.containsKey(test)) {
+      if (family.size() < MOST_TESTS_A_PASS
+          && kept.size() < MAX_TESTS / 2
+          && !kept.containsKey(test)) {
         family.add(new Kept(test, nowNanos));
         keep(family.getLast());
       }

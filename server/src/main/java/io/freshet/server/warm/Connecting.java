@@ -67,12 +67,15 @@ final class Connecting {
             : isLarge(map)
                 ? backend.queries().get(anyItem(backend), Fence.NONE)
                 : backend.queries().search(Json.MAPPER.createObjectNode().put("limit", 1));
-    return CompletableFuture.allOf(search, probeStaging(backend), backend.metadata().count("warm-up/"));
+    return CompletableFuture.allOf(
+        search, probeStaging(backend), backend.metadata().count("warm-up/"));
   }
 
   private static CompletableFuture<?> probeStaging(Backend backend) {
     ClusterMap map = backend.view().map();
-    return map != null && isLarge(map) ? backend.staging().read(anyItem(backend)) : backend.staging().fence();
+    return map != null && isLarge(map)
+        ? backend.staging().read(anyItem(backend))
+        : backend.staging().fence();
   }
 
   private static boolean isLarge(ClusterMap map) {

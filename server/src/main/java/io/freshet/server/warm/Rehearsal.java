@@ -49,10 +49,13 @@ final class Rehearsal {
    * Searches that come together travel in batches, as under real traffic, and cost less. The JVM
    * keeps {@code http.maxConnections} open for them.
    */
-  private static final int LARGEST_WAVE = 24;
+  private static final int WAVE = 28;
 
   /** These cost far more, and bulk rows yield to a node whose searches wait. */
-  private static final int LARGEST_REAL_WAVE = 6;
+  private static final int REAL_WAVE = 6;
+
+  /** Each reads the cut, and a whole fleet may start at once. */
+  private static final Duration BETWEEN_REAL_WAVES = Duration.ofMillis(15);
 
   /** How long each sender rests after a request, which leaves the compiler and real work time. */
   enum Pace {
@@ -131,7 +134,7 @@ final class Rehearsal {
           byte[] search = Json.MAPPER.writeValueAsBytes(forStage.next());
           return counted(searches, () -> door.post("/v1/search", search));
         };
-    repeat(actors, () -> sendWave(actors, LARGEST_WAVE, next));
+    repeat(actors, () -> sendWave(actors, WAVE, next));
   }
 
   private void startRealSearches(ExecutorService actors) {
@@ -150,14 +153,15 @@ final class Rehearsal {
           if (!loading.get().behind().isEmpty()) {
             throw new UnavailableException("other nodes would have to answer");
           }
-          return sendWave(actors, LARGEST_REAL_WAVE, next);
+          Thread.sleep(BETWEEN_REAL_WAVES);
+          return sendWave(actors, REAL_WAVE, next);
         });
   }
 
   /** Sends some requests at once, and fails if the first does. */
-  private static long sendWave(ExecutorService actors, int most, Supplier<Callable<Long>> next)
+  private static long sendWave(ExecutorService actors, int usualSize, Supplier<Callable<Long>> next)
       throws ExecutionException, InterruptedException {
-    int size = 1 + ThreadLocalRandom.current().nextInt(most);
+    int size = ThreadLocalRandom.current().nextInt(8) == 0 ? 1 : usualSize;
     return actors.invokeAll(Stream.generate(next).limit(size).toList()).getFirst().get();
   }
 

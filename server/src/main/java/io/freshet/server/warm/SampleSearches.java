@@ -112,7 +112,8 @@ final class SampleSearches {
 
   /**
    * The same without what costs a step for each match or each item of a large index. All ranges of
-   * a field are alike, and all keywords are of one field: the index keeps the items of every filter that comes again, and real ones need that room.
+   * a field are alike, and all keywords are of one field: the index keeps the items of every filter
+   * that comes again, and real ones need that room.
    */
   JsonNode nextCheap(boolean maySort) {
     ObjectNode search =

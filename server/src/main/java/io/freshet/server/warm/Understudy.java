@@ -149,14 +149,12 @@ final class Understudy implements Closeable {
     }
   }
 
-  private Environment startRuntime(Path folder, @Nullable PeerTls tls)
-      throws IOException {
+  private Environment startRuntime(Path folder, @Nullable PeerTls tls) throws IOException {
     InetSocketAddress address = freePort();
     NodeId id = new NodeId(address.getHostString() + ":" + address.getPort());
     SystemRuntime runtime =
         SystemRuntime.start(
-            new RuntimeSettings(
-                id, address, folder, tls),
+            new RuntimeSettings(id, address, folder, tls),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             EnumSet.allOf(Defence.class),
             failure -> {

@@ -56,7 +56,7 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   private static final Duration CPU_IN_A_SMALL_CLUSTER = Duration.ofSeconds(30);
 
-  private static final Duration LONGEST_BESIDE_A_LOAD = Duration.ofSeconds(90);
+  private static final Duration LONGEST_BESIDE_A_LOAD = Duration.ofMinutes(2);
 
   /**
    * How long a node rehearses, and with what.
@@ -153,7 +153,8 @@ public final class Warming implements WarmUp, AutoCloseable {
     boolean whole;
     try {
       removeLeftovers(plan);
-      whole = plan.longest().isPositive() ? warmUp(plan, enter) : new Connecting(backend).awaitAll();
+      whole =
+          plan.longest().isPositive() ? warmUp(plan, enter) : new Connecting(backend).awaitAll();
     } finally {
       enter.accept(Warmth.READY);
     }
@@ -265,7 +266,8 @@ public final class Warming implements WarmUp, AutoCloseable {
   }
 
   /** A rehearsal that fails costs only speed. */
-  private void tryToRehearse(Plan plan, Supplier<Sample> sample, Rehearsal.Pace pace, BooleanSupplier mustEnd) {
+  private void tryToRehearse(
+      Plan plan, Supplier<Sample> sample, Rehearsal.Pace pace, BooleanSupplier mustEnd) {
     LOG.info("This node begins to rehearse");
     long started = System.nanoTime();
     try {
@@ -274,13 +276,8 @@ public final class Warming implements WarmUp, AutoCloseable {
       }
       Rehearsal.Tally tally =
           new Rehearsal(sample.get(), backend, loading, pace)
-              .run(
-                  plan.folder(),
-                  plan.credentials(),
-                  () ->
-                      closed
-                          
-                          || mustEnd.getAsBoolean());
+              .run(plan.folder(), plan.credentials(), () -> closed || mustEnd.getAsBoolean());
+
       LOG.info(
           "This node has rehearsed for {} s: {} writes, {} searches, {} other requests, and {} searches of its own shards",
           Duration.ofNanos(System.nanoTime() - started).toSeconds(),
