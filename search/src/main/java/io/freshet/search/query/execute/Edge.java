@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import org.jspecify.annotations.Nullable;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.Numbers;
@@ -8,8 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A value of a number field that only a few items are beyond. It stays the same for minutes, so
- * that the filter for those items becomes a bit set.
+ * A value of a number field that only a few items are beyond. It stays the same while it
+ * roughly fits, since the filter for those items becomes a bit set, which takes a pass over all.
  *
  * @param highest whether they lie above it
  */
@@ -23,10 +24,10 @@ record Edge(FieldRef field, boolean highest, long value) {
     SearchView view = shards.views().firstEntry().getValue();
     Question question =
         new Question(field, highest, rarity, Integer.highestOneBit(view.ordinalLimit()));
-    return new Edge(field, highest, cache.edge(question, () -> sample(view, question)));
+    return new Edge(field, highest, cache.edge(question, last -> choose(sample(view, question), highest, rarity, last)));
   }
 
-  private static long sample(SearchView view, Question asked) {
+  private static long[] sample(SearchView view, Question asked) {
     int items = view.ordinalLimit();
     Numbers values = view.numbers(asked.field);
     long[] sample = new long[SAMPLES];
@@ -37,7 +38,20 @@ record Edge(FieldRef field, boolean highest, long value) {
       sample[i] = values.isValue(ordinal, value) ? value : sample[i];
     }
     Arrays.sort(sample);
-    return sample[asked.highest ? SAMPLES - 1 - SAMPLES / asked.rarity : SAMPLES / asked.rarity];
+    return sample;
+  }
+
+  /** The last edge stays if half to twice as many of the sorted values are beyond it as should be. */
+  static long choose(long[] sorted, boolean highest, int rarity, @Nullable Long last) {
+    int wanted = sorted.length / rarity;
+    if (last != null) {
+      long kept = last;
+      long beyond = Arrays.stream(sorted).filter(value -> highest ? value > kept : value < kept).count();
+      if (2 * beyond >= wanted && beyond <= 2L * wanted) {
+        return kept;
+      }
+    }
+    return sorted[highest ? sorted.length - 1 - wanted : wanted];
   }
 
   /** The edge itself is left out, since any number of items may tie there. */

@@ -36,6 +36,9 @@ public final class SegmentCache {
           .executor(Runnable::run)
           .build();
 
+  private final Cache<Object, Long> lastEdges =
+      Caffeine.newBuilder().maximumSize(MOST_EDGES).executor(Runnable::run).build();
+
   /** Takes at most its share of this heap. */
   public SegmentCache(long heapBytes) {
     entries =
@@ -53,9 +56,11 @@ public final class SegmentCache {
 
   /**
    * A number that was sampled lately. It may be stale, so it may only decide what is tried first.
+   *
+   * @param sample is given the last answer, if there was one
    */
-  long edge(Object question, LongSupplier sample) {
-    return edges.get(question, _ -> sample.getAsLong());
+  long edge(Object question, ToLongFunction<@Nullable Long> sample) {
+    return edges.get(question, _ -> lastEdges.asMap().compute(question, (_, last) -> sample.applyAsLong(last)));
   }
 
   /**
