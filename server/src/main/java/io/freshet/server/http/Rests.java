@@ -14,9 +14,9 @@ final class Rests {
   private static final long LONGEST_TURN_NANOS = Duration.ofMillis(3).toNanos();
 
   /** So clients that each wait for an answer keep the cores busy during a rest. */
-  private static final int TURNS_A_SEARCH = 4;
+  private static final int TURNS_A_SEARCH = 8;
 
-  private static final int LEAST_SEARCHES_A_TURN = 2;
+  private static final int LEAST_SEARCHES_A_TURN = 3;
 
   private long sinceNanos;
   private long turnNanos;

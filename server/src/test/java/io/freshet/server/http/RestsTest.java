@@ -21,15 +21,15 @@ class RestsTest {
   }
 
   @Test
-  void aTurnIsAQuarterOfASearchsTimeUpToALimit() {
-    assertThat(turnAfterASecondOf(2000, _ -> 8 * MILLI)).isBetween(2 * MILLI - 10, 2 * MILLI);
+  void aTurnIsAnEighthOfASearchsTimeUpToALimit() {
+    assertThat(turnAfterASecondOf(2000, _ -> 16 * MILLI)).isBetween(2 * MILLI - 10, 2 * MILLI);
     assertThat(turnAfterASecondOf(2000, _ -> 500 * MILLI)).isEqualTo(3 * MILLI);
   }
 
   @Test
   void fewSearchesOrFewClientsGetNoRests() {
     assertThat(turnAfterASecondOf(300, _ -> 50 * MILLI)).isZero();
-    assertThat(turnAfterASecondOf(7000, _ -> MILLI)).isZero();
+    assertThat(turnAfterASecondOf(7000, _ -> 3 * MILLI)).isZero();
   }
 
   @Test
