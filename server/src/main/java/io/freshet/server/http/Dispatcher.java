@@ -1,6 +1,5 @@
 package io.freshet.server.http;
 
-import io.netty.channel.SingleThreadEventLoop;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,6 +11,7 @@ import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.netty.channel.SingleThreadEventLoop;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
@@ -88,7 +88,9 @@ final class Dispatcher {
     Context context = routing.vertx().getOrCreateContext();
     Executor eventLoop = task -> context.runOnContext(_ -> task.run());
     boolean isSearch = route.permissions().contains(Permission.SEARCH);
-    if (isSearch && Connections.channelOf(request.connection()).eventLoop() instanceof SingleThreadEventLoop loop) {
+    if (isSearch
+        && Connections.channelOf(request.connection()).eventLoop()
+            instanceof SingleThreadEventLoop loop) {
       rests.restAfterThisTurn(loop);
     }
     CompletableFuture<Grant> admitted = admit(route, request);

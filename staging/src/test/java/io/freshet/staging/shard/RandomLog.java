@@ -1,6 +1,5 @@
 package io.freshet.staging.shard;
 
-import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +27,7 @@ import io.freshet.staging.wire.WriterWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiFunction;
 
 /** Makes up log entries that reach the rules' corners: every kind of change, on a few rows. */
 final class RandomLog {

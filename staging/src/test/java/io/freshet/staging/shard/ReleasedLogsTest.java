@@ -74,7 +74,10 @@ class ReleasedLogsTest {
   void noMadeUpLogStopsAReplica() {
     for (int seed = 0; seed < 500; seed++) {
       Replica replica = new Replica(ShardFormat.stateOf(null));
-      RandomLog log = seed < 400 ? new RandomLog(seed, replica.shard) : RandomLog.withLaterKinds(seed, replica.shard);
+      RandomLog log =
+          seed < 400
+              ? new RandomLog(seed, replica.shard)
+              : RandomLog.withLaterKinds(seed, replica.shard);
       assertThatCode(
               () -> IntStream.range(0, 400).forEach(_ -> replica.apply(log.next().toByteString())))
           .as("seed %d", seed)
@@ -89,7 +92,10 @@ class ReleasedLogsTest {
     for (int seed = 0; seed < 60; seed++) {
       ShardState first = ShardFormat.stateOf(null);
       Replica replica = new Replica(first);
-      RandomLog log = seed % 2 == 0 ? new RandomLog(seed, replica.shard) : RandomLog.withLaterKinds(seed, replica.shard);
+      RandomLog log =
+          seed % 2 == 0
+              ? new RandomLog(seed, replica.shard)
+              : RandomLog.withLaterKinds(seed, replica.shard);
       out.sized(first.toByteArray());
       for (int step = 0; step < 25 * ENTRIES_BETWEEN_SCANS; step++) {
         ByteString entry = log.next().toByteString();

@@ -1,16 +1,16 @@
 package io.freshet.search.query.execute;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.Numbers;
 import io.freshet.search.index.SearchView;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A value of a number field that only a few items are beyond. It stays the same while it
- * roughly fits, since the filter for those items becomes a bit set, which takes a pass over all.
+ * A value of a number field that only a few items are beyond. It stays the same while it roughly
+ * fits, since the filter for those items becomes a bit set, which takes a pass over all.
  *
  * @param highest whether they lie above it
  */
@@ -24,7 +24,10 @@ record Edge(FieldRef field, boolean highest, long value) {
     SearchView view = shards.views().firstEntry().getValue();
     Question question =
         new Question(field, highest, rarity, Integer.highestOneBit(view.ordinalLimit()));
-    return new Edge(field, highest, cache.edge(question, last -> choose(sample(view, question), highest, rarity, last)));
+    return new Edge(
+        field,
+        highest,
+        cache.edge(question, last -> choose(sample(view, question), highest, rarity, last)));
   }
 
   private static long[] sample(SearchView view, Question asked) {
@@ -41,12 +44,15 @@ record Edge(FieldRef field, boolean highest, long value) {
     return sample;
   }
 
-  /** The last edge stays if half to twice as many of the sorted values are beyond it as should be. */
+  /**
+   * The last edge stays if half to twice as many of the sorted values are beyond it as should be.
+   */
   static long choose(long[] sorted, boolean highest, int rarity, @Nullable Long last) {
     int wanted = sorted.length / rarity;
     if (last != null) {
       long kept = last;
-      long beyond = Arrays.stream(sorted).filter(value -> highest ? value > kept : value < kept).count();
+      long beyond =
+          Arrays.stream(sorted).filter(value -> highest ? value > kept : value < kept).count();
       if (2 * beyond >= wanted && beyond <= 2L * wanted) {
         return kept;
       }

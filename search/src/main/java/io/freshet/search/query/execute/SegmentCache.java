@@ -6,7 +6,6 @@ import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.AtomicDouble;
 import io.freshet.runtime.memory.HeapShare;
 import java.time.Duration;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +59,8 @@ public final class SegmentCache {
    * @param sample is given the last answer, if there was one
    */
   long edge(Object question, ToLongFunction<@Nullable Long> sample) {
-    return edges.get(question, _ -> lastEdges.asMap().compute(question, (_, last) -> sample.applyAsLong(last)));
+    return edges.get(
+        question, _ -> lastEdges.asMap().compute(question, (_, last) -> sample.applyAsLong(last)));
   }
 
   /**
