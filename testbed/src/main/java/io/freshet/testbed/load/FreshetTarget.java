@@ -67,6 +67,7 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
     String problems = status.isOk() ? status.json().path("problems").toString() : "";
     return status.isPassingFailure()
         || problems.contains("s search copy on ")
+        || problems.contains("s staging copy on ")
         || problems.contains("the copies cannot be read");
   }
 

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Sends a batch until each of its writes has a final answer, and enters those in the ledger. */
 record Sender(Target target, Ledger ledger, Findings findings) {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** A first load cannot be resumed, and a shard that loses its builder may stand for minutes. */
+  private static final Duration PATIENCE_OF_A_LOAD = Duration.ofMinutes(6);
+
   private static final long FIRST_PAUSE_MILLIS = 10;
   private static final long LONGEST_PAUSE_MILLIS = 200;
 
@@ -27,6 +31,7 @@ record Sender(Target target, Ledger ledger, Findings findings) {
    * @param window counts the writes that had to be sent again, by their outcome
    */
   void send(List<Write> batch, Lane lane, @Nullable Window window) {
+    Duration patience = lane == Lane.INITIAL ? PATIENCE_OF_A_LOAD : PATIENCE;
     long pause = FIRST_PAUSE_MILLIS;
     long lastProgress = System.nanoTime();
     List<Write> open = batch;
@@ -41,10 +46,10 @@ record Sender(Target target, Ledger ledger, Findings findings) {
       }
       if (again.size() < open.size()) {
         lastProgress = System.nanoTime();
-      } else if (System.nanoTime() - lastProgress > PATIENCE.toNanos()) {
+      } else if (System.nanoTime() - lastProgress > patience.toNanos()) {
         throw new CommandException(
             "the cluster has refused a batch for "
-                + PATIENCE.toSeconds()
+                + patience.toSeconds()
                 + " s: "
                 + written.reason());
       }
