@@ -81,7 +81,12 @@ public final class Kind {
 
   void started(long nowNanos) {
     open++;
-    work.add(Math.max(LEAST_WORK_NANOS, workNanos), nowNanos);
+    work.add(workNanos(), nowNanos);
+  }
+
+  /** What one search is expected to cost the nodes. */
+  double workNanos() {
+    return Math.max(LEAST_WORK_NANOS, workNanos);
   }
 
   void charge(long nanos, long nowNanos) {
@@ -124,6 +129,11 @@ public final class Kind {
       overloadedUntilNanos = nowNanos + OVERLOAD_LASTS_NANOS;
     }
     return full;
+  }
+
+  /** How many have lately ended in so long a time. */
+  double endedIn(Duration time, long nowNanos) {
+    return ended.perSecond(nowNanos) * (double) time.toNanos() / 1e9;
   }
 
   /** Whether it has lately refused a search. */

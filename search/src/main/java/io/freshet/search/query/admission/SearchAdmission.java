@@ -31,6 +31,12 @@ public final class SearchAdmission {
    */
   private static final Duration LINE_OF_A_BACKLOG = Duration.ofMillis(400);
 
+  /**
+   * A hub may have open what it has lately answered in this time. When a fault slows all searches,
+   * the hub whose limit happened to be lowest would else get too small a share of the nodes.
+   */
+  private static final Duration PROVED_BY_A_HUB = Duration.ofMillis(300);
+
   /** A kind is light if another has so many times its load. */
   private static final int TIMES_AS_HEAVY = 4;
 
@@ -292,10 +298,9 @@ public final class SearchAdmission {
       }
     }
     boolean light = least * TIMES_AS_HEAVY < most;
-    double further = lightest.usesHubs && !lightest.isOverloaded(now) ? furtherTurns : 0;
     if (light
         ? openLight >= Math.max(LEAST_LIGHT_TURNS, limit.value())
-        : open - openLight >= limit.value() + further) {
+        : open - openLight >= turnsFor(lightest, now)) {
       return null;
     }
     Ticket next = lightest.line.remove();
@@ -304,6 +309,23 @@ public final class SearchAdmission {
     openLight += light ? 1 : 0;
     lightest.started(now);
     return next;
+  }
+
+  private double turnsFor(Kind kind, long now) {
+    if (kind.isOverloaded(now)) {
+      return limit.value();
+    }
+    if (!isHub) {
+      return limit.value() + (kind.usesHubs ? furtherTurns : 0);
+    }
+    // By the work, or a costly kind would get the turns that cheap ones have earned.
+    double work = 0;
+    double searches = 0;
+    for (Kind one : active) {
+      searches += one.endedIn(PROVED_BY_A_HUB, now);
+      work += one.endedIn(PROVED_BY_A_HUB, now) * one.workNanos();
+    }
+    return Math.max(limit.value(), Math.min(searches, TIMES_AS_HEAVY * work / kind.workNanos()));
   }
 
   private OverloadedException refusal() {

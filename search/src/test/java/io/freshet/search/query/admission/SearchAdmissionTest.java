@@ -186,6 +186,22 @@ class SearchAdmissionTest {
     assertThat(answered).hasValue(2000);
   }
 
+  /** As when a zone is lost. The nodes' waits are too long for the limit to grow quickly. */
+  @Test
+  void aHubKeepsItsRateWhenAllSearchesTakeLonger() {
+    gateways.add(SearchAdmission.ofHub(environment));
+    AtomicInteger answered = new AtomicInteger();
+    loop.execute(() -> {
+      for (int i = 0; i < 15_000; i++) {
+        boolean isSlow = i >= 10_000;
+        loop.schedule(
+            Duration.ofMillis(i), () -> arriveAt(Duration.ofMillis(isSlow ? 70 : 0), isSlow ? 200 : 50, COMMON, answered));
+      }
+    });
+    world.runFor(Duration.ofSeconds(16));
+    assertThat(answered).hasValue(15_000);
+  }
+
   private void start(int count) {
     for (int i = 0; i < count; i++) {
       gateways.add(SearchAdmission.ofGateway(environment));
