@@ -354,7 +354,9 @@ public final class QueryCoordinator {
     ticket.wentThroughAHub(
         isGatewaysOwn || (answers.size() == 1 && answers.getFirst().page().hasHubLineMicros()));
     ticket.answered(
-        isGatewaysOwn ? atOwnHub.waitedNanos() : TimeUnit.MICROSECONDS.toNanos(waited),
+        isGatewaysOwn
+            ? requireNonNull(atOwnHub).waitedNanos()
+            : TimeUnit.MICROSECONDS.toNanos(waited),
         TimeUnit.MICROSECONDS.toNanos(worked));
   }
 

@@ -195,7 +195,9 @@ class SearchAdmissionTest {
       for (int i = 0; i < 15_000; i++) {
         boolean isSlow = i >= 10_000;
         loop.schedule(
-            Duration.ofMillis(i), () -> arriveAt(Duration.ofMillis(isSlow ? 70 : 0), isSlow ? 200 : 50, COMMON, answered));
+            Duration.ofMillis(i),
+            () ->
+                arriveAt(Duration.ofMillis(isSlow ? 70 : 0), isSlow ? 200 : 50, COMMON, answered));
       }
     });
     world.runFor(Duration.ofSeconds(16));
