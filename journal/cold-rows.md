@@ -31,3 +31,16 @@ One store of 3 million rows, dropped from the page cache, on a busy machine. The
 | The same, 128 rows | 67; 133 | 28; 31 |
 
 So a worker now takes 128 rows before a second one helps. The advice, the call for many keys, and passing the block cache by were not timed apart. Large values are still read one by one.
+
+## One call for all blocks (`4f514a92`, not kept)
+
+On a real shard's leader, advising took 3.3% of the CPU, since each block told the disk by itself. One `io_submit` of buffered reads that may not wait tells it once.
+The two ways took turns on a store of 1.5 million rows, on a busy machine. Each cell is CPU; wall time for a row, in µs.
+
+| Rows | Advice for each | One call |
+|---|---|---|
+| 4 | 86; 366 | 86; 429 |
+| 16 | 40; 124 | 37; 141 |
+| 128 | 26; 42 | 27; 67 |
+
+It saved nothing here, and the disk began later. It was not tried on a small machine. There, three fifths of the reads' cost lay outside the kernel, much of it in the filters of a load's waiting tables.
