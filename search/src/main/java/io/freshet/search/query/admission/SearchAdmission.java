@@ -35,7 +35,7 @@ public final class SearchAdmission {
    * A hub may have open what it has lately answered in this time. When a fault slows all searches,
    * the hub whose limit happened to be lowest would else get too small a share of the nodes.
    */
-  private static final Duration PROVED_BY_A_HUB = Duration.ofMillis(300);
+  private static final Duration PROVED_BY_A_HUB = Duration.ofMillis(450);
 
   /** A kind is light if another has so many times its load. */
   private static final int TIMES_AS_HEAVY = 4;
