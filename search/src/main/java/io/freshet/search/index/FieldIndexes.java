@@ -498,7 +498,7 @@ final class FieldIndexes implements Closeable {
           nowNanos, text.indexes().contains(index) ? Overlays.RESTING_BUDGETS * overlayBudget : 0);
     }
     overlays.limitTo(overlayBudget);
-    filters.upkeep(nowNanos, text);
+    filters.upkeep(nowNanos, text, overlayBudget);
     vectors.divideBy(sections.filtered());
   }
 

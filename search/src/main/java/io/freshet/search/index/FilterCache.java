@@ -44,8 +44,14 @@ final class FilterCache {
   private static final int PAUSE_NANOS_PER_DOC = 30;
   private static final int PAUSE_NANOS_PER_TEST_OF_A_DOC = 2;
 
-  /** So many tests of one column are found in one pass over the docs, which holds the writer. */
+  /** So many tests of one column are found in one pass over the docs. */
   private static final int MOST_TESTS_A_PASS = 32;
+
+  /** A smaller node takes smaller steps. */
+  private static final int BUDGET_PER_DOC_OF_A_STEP = 48;
+
+  /** Changes wait for each step. This is a tenth of a second before the code is compiled. */
+  private static final int MOST_DOCS_A_STEP = 1 << 20;
 
   /** So many items show which of a field's keywords are usual. */
   private static final int SAMPLES = 256;
@@ -65,6 +71,12 @@ final class FilterCache {
 
   /** By segment id, how many of its docs have been tested. */
   private final Map<Integer, Integer> tested = new HashMap<>();
+
+  /** Those of {@link #kept} whose older docs are still being found, so that no view has them. */
+  private final List<Kept> coming = new ArrayList<>();
+
+  /** By segment id, the first doc that has not been put to those. */
+  private final Map<Integer, Integer> unfound = new HashMap<>();
 
   /** What views know of {@link #kept}. */
   private Map<ColumnTest, Place> places = Map.of();
@@ -155,7 +167,7 @@ final class FilterCache {
     return view;
   }
 
-  /** How many tests it has begun to keep. */
+  /** How many tests it has given to views. */
   long added() {
     return added;
   }
@@ -167,6 +179,7 @@ final class FilterCache {
     if (!Arrays.equals(ids, leaves) || tested.size() > ids.length) {
       leaves = ids;
       tested.keySet().retainAll(Ints.asList(ids));
+      unfound.keySet().retainAll(Ints.asList(ids));
       for (Kept one : kept.values()) {
         one.docs.keySet().retainAll(Ints.asList(ids));
         one.byLeaf = null;
@@ -194,17 +207,17 @@ final class FilterCache {
   private void testNewDocs(SegmentView segment) {
     int first = tested.getOrDefault(segment.id(), 0);
     if (first < segment.maxDoc()) {
-      families.forEach(family -> test(family, segment, first));
+      families.forEach(family -> test(family, segment, first, segment.maxDoc()));
       tested.put(segment.id(), segment.maxDoc());
     }
   }
 
-  private static void test(List<Kept> family, SegmentView segment, int firstDoc) {
+  private static void test(List<Kept> family, SegmentView segment, int firstDoc, int end) {
     WordOfValues values = new WordOfValues(family.getFirst().firstColumn, segment.ordinals());
     DocBits.Builder[] docs = new DocBits.Builder[family.size()];
     Arrays.setAll(docs, i -> family.get(i).in(segment.id()));
-    for (int from = firstDoc, to; from < segment.maxDoc(); from = to) {
-      to = Math.min(segment.maxDoc(), (from | (Long.SIZE - 1)) + 1);
+    for (int from = firstDoc, to; from < end; from = to) {
+      to = Math.min(end, (from | (Long.SIZE - 1)) + 1);
       values.read(from, to);
       for (int i = 0; i < docs.length; i++) {
         long earlier = docs[i].word(from) & ~(-1L << from);
@@ -224,6 +237,9 @@ final class FilterCache {
     }
     MovedBits.follow(order, moves);
     tested.put(id, order.size());
+    if (sources.stream().anyMatch(source -> unfound.containsKey(source.id()))) {
+      unfound.put(id, 0);
+    }
   }
 
   /** Whether it keeps a test of this column. */
@@ -231,7 +247,7 @@ final class FilterCache {
     return byColumn.containsKey(column);
   }
 
-  void upkeep(long nowNanos, TextIndex text) {
+  void upkeep(long nowNanos, TextIndex text, long overlayBudget) {
     if (kept.isEmpty() && wanted.isEmpty()) {
       nextTestNanos = nowNanos - MOST_PAUSE_SAVED.toNanos();
       return;
@@ -248,39 +264,66 @@ final class FilterCache {
       }
     }
     nextTestNanos = nowNanos + Math.max(nextTestNanos - nowNanos, -MOST_PAUSE_SAVED.toNanos());
-    while (nextTestNanos - nowNanos <= 0 && !wanted.isEmpty()) {
-      List<Kept> family = keepNextFamily(nowNanos);
-      if (!family.isEmpty()) {
-        segments.forEach(segment -> findDocs(family, segment, text.locations()));
+    for (int left = Math.clamp(overlayBudget / BUDGET_PER_DOC_OF_A_STEP, 1, MOST_DOCS_A_STEP);
+        left > 0; ) {
+      if (!coming.isEmpty()) {
+        left -= findSome(segments, text.locations(), left);
+      } else if (nextTestNanos - nowNanos <= 0 && !wanted.isEmpty()) {
+        keepNextFamily(nowNanos);
+        segments.forEach(segment -> unfound.put(segment.id(), 0));
         nextTestNanos +=
-            (long) columns.items()
-                * (PAUSE_NANOS_PER_DOC + PAUSE_NANOS_PER_TEST_OF_A_DOC * family.size());
+            coming.isEmpty()
+                ? 0
+                : (long) columns.items()
+                    * (PAUSE_NANOS_PER_DOC + PAUSE_NANOS_PER_TEST_OF_A_DOC * coming.size());
+      } else {
+        break;
       }
     }
   }
 
-  /** The first wanted test and others of its columns, whose docs are still to be found. */
-  private List<Kept> keepNextFamily(long nowNanos) {
+  /** Goes on with the pass for about so many docs, and says for how many. */
+  private int findSome(List<SegmentView> segments, Column locations, int most) {
+    int found = 0;
+    for (SegmentView segment : segments) {
+      Integer from = unfound.get(segment.id());
+      if (from != null) {
+        // A step ends with a whole word of bits.
+        int to =
+            Math.min(segment.maxDoc(), (from + Math.max(0, most - found) + Long.SIZE) & -Long.SIZE);
+        findDocs(segment, from, to, locations);
+        found += to - from;
+        if (to < segment.maxDoc()) {
+          unfound.put(segment.id(), to);
+          return found;
+        }
+        unfound.remove(segment.id());
+      }
+    }
+    added += coming.size();
+    coming.clear();
+    number();
+    return found;
+  }
+
+  /** The first wanted test and others of its columns become those that are coming. */
+  private void keepNextFamily(long nowNanos) {
     List<Column> shared = wanted.element().columns();
-    List<Kept> family = new ArrayList<>();
     for (ColumnTest test : List.copyOf(wanted)) {
-      if (family.size() < MOST_TESTS_A_PASS && test.columns().equals(shared)) {
+      if (coming.size() < MOST_TESTS_A_PASS && test.columns().equals(shared)) {
         wanted.remove(test);
         if (!kept.containsKey(test) && !test.isSpent() && makeRoom(nowNanos)) {
-          family.add(new Kept(test, nowNanos));
-          keep(family.getLast());
+          keep(new Kept(test, nowNanos));
         }
       }
     }
-    for (ColumnTest test : family.isEmpty() ? List.<ColumnTest>of() : likelyNext(shared)) {
-      if (family.size() < MOST_TESTS_A_PASS
+    for (ColumnTest test : coming.isEmpty() ? List.<ColumnTest>of() : likelyNext(shared)) {
+      if (coming.size() < MOST_TESTS_A_PASS
           && kept.size() < MAX_TESTS / 2
           && !kept.containsKey(test)) {
-        family.add(new Kept(test, nowNanos));
-        keep(family.getLast());
+        keep(new Kept(test, nowNanos));
       }
     }
-    return family;
   }
 
   /** Where searches have asked for several of a field's keywords, they will ask for the others. */
@@ -311,11 +354,11 @@ final class FilterCache {
     return kept.size() < MAX_TESTS;
   }
 
-  private static void findDocs(List<Kept> family, SegmentView segment, Column locations) {
-    test(family, segment, 0);
-    for (Kept one : family) {
+  private void findDocs(SegmentView segment, int from, int to, Column locations) {
+    test(coming, segment, from, to);
+    for (Kept one : coming) {
       DocBits.Builder docs = one.in(segment.id());
-      for (int base = 0; base < segment.maxDoc(); base += Long.SIZE) {
+      for (int base = from; base < to; base += Long.SIZE) {
         if (lacksOnlyReplaced(docs.word(base), base, segment, locations)) {
           docs.setWord(base, -1);
         }
@@ -325,6 +368,7 @@ final class FilterCache {
 
   private void keep(Kept one) {
     kept.put(one.test, one);
+    coming.add(one);
     one.test.watch(one.crossed::append);
     number();
     for (Column column : one.test.columns()) {
@@ -332,7 +376,6 @@ final class FilterCache {
       tests.add(one);
       column.watch((ordinal, before, after) -> noteCrossing(tests, column, ordinal, before, after));
     }
-    added++;
   }
 
   /** Their bits mean nothing, and a window whose bits are all set takes no memory. */
@@ -361,12 +404,17 @@ final class FilterCache {
 
   private void number() {
     places = HashMap.newHashMap(kept.size());
-    kept.forEach((test, one) -> places.put(test, new Place(one, places.size())));
+    for (Kept one : kept.values()) {
+      if (!coming.contains(one)) {
+        places.put(one.test, new Place(one, places.size()));
+      }
+    }
     families = Multimaps.asMap(Multimaps.index(kept.values(), one -> one.test.columns())).values();
   }
 
   private void drop(Kept one) {
     kept.remove(one.test);
+    coming.remove(one);
     one.test.watch(_ -> {});
     number();
     for (Column column : one.test.columns()) {

@@ -14,6 +14,9 @@ final class WordOfValues {
   private int first;
   private int count;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+  private long touched;
+
   /** As they are within a section, so that one doc can stand for all. */
   private boolean areAlike;
 
@@ -31,6 +34,12 @@ final class WordOfValues {
     first = from;
     count = to - from;
     if (column != null) {
+      // A loop of its own, so that its cache misses overlap.
+      long sum = 0;
+      for (int doc = from; doc < to; doc++) {
+        sum += column.touch(ordinals[doc]);
+      }
+      touched = sum;
       long differing = 0;
       for (int i = 0; i < count; i++) {
         values[i] = column.get(ordinals[from + i]);

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link SlotSections} of a shard's runs, on the heap. Only the writer calls it. */
 final class RunSections {
-  /** Some 20 ms of work. Until a run is filled, its filtered searches cost four times as much. */
-  private static final int SLOTS_AT_A_TIME = 1 << 20;
+  /** Up to 50 ms of work. Until a run is filled, its filtered searches cost four times as much. */
+  private static final int SLOTS_AT_A_TIME = 1 << 19;
 
   /**
    * @param masks the column that the sections come from

@@ -33,7 +33,11 @@ record Flood(Plan plan, Phase phase, Window window, Http http) {
       for (long count = 0; !window.isClosed(); Tasks.sleep(Duration.ofMillis(1))) {
         for (double due = (System.nanoTime() - began) * rate / 1e9; count < due; count++) {
           int pool = (int) (count % pools.size());
-          send(clients.get(pool % THREADS), pool / THREADS, pools.get(pool), bodies.get((int) (count % bodies.size())));
+          send(
+              clients.get(pool % THREADS),
+              pool / THREADS,
+              pools.get(pool),
+              bodies.get((int) (count % bodies.size())));
         }
       }
       pools.forEach(pool -> pool.acquireUninterruptibly(toEach));
@@ -43,9 +47,12 @@ record Flood(Plan plan, Phase phase, Window window, Http http) {
   }
 
   private byte[] body(int number) {
-    Search search = new QueryStream(plan.seed(), phase.vectors()).at(-1 - (long) number * plan.parts() - plan.part());
+    Search search =
+        new QueryStream(plan.seed(), phase.vectors())
+            .at(-1 - (long) number * plan.parts() - plan.part());
     return JsonMapper.shared()
-        .writeValueAsBytes(FreshetTarget.bodyOf(number % phase.fetchEvery() == 0 ? search : search.forIdsOnly()));
+        .writeValueAsBytes(
+            FreshetTarget.bodyOf(number % phase.fetchEvery() == 0 ? search : search.forIdsOnly()));
   }
 
   private void send(Http client, int node, Semaphore connections, byte[] body) {

@@ -125,7 +125,12 @@ public final class Http implements AutoCloseable {
     this(urls, authority, key, timeout, CONNECTIONS_TO_EACH_NODE);
   }
 
-  private Http(List<String> urls, @Nullable Path authority, @Nullable String key, Duration timeout, int toEachNode) {
+  private Http(
+      List<String> urls,
+      @Nullable Path authority,
+      @Nullable String key,
+      Duration timeout,
+      int toEachNode) {
     HttpClientOptions options = new HttpClientOptions().setMaxChunkSize(1 << 20);
     if (OpenSSLEngineOptions.isAvailable()) {
       options.setSslEngineOptions(new OpenSSLEngineOptions());

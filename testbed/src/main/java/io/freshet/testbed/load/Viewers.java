@@ -47,12 +47,15 @@ record Viewers(
    */
   void query(AtomicLong issued) {
     double rate = phase.queries() / plan.parts();
-    if (phase.queries() == Phase.FLAT_OUT || rate <= MOST_QUERIES || !(target instanceof FreshetTarget)) {
+    if (phase.queries() == Phase.FLAT_OUT
+        || rate <= MOST_QUERIES
+        || !(target instanceof FreshetTarget)) {
       query(issued, rate);
       return;
     }
     try (Tasks beside = new Tasks()) {
-      beside.start(() -> new Flood(plan, phase, window, target.http()).run(rate - QUERIES_IN_A_FLOOD));
+      beside.start(
+          () -> new Flood(plan, phase, window, target.http()).run(rate - QUERIES_IN_A_FLOOD));
       query(issued, QUERIES_IN_A_FLOOD);
     }
   }
@@ -65,10 +68,7 @@ record Viewers(
     try (Tasks open = new Tasks(flatOut ? plan.viewers() * target.http().nodes() : OPEN_QUERIES)) {
       for (long count = 0; !window.isClosed(); count++) {
         open.awaitRoom();
-        long due =
-            flatOut
-                ? System.nanoTime()
-                : window.start() + (long) (count * 1e9 / rate);
+        long due = flatOut ? System.nanoTime() : window.start() + (long) (count * 1e9 / rate);
         Tasks.sleepUntil(due);
         boolean check = due >= nextCheck;
         nextCheck = check ? due + 1_000_000_000 / CHECKS_A_SECOND : nextCheck;
