@@ -1,5 +1,6 @@
 package io.freshet.server.warm;
 
+import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.search.replica.Loading;
 import io.freshet.server.routes.Backend;
@@ -164,8 +165,11 @@ final class LoadPractice {
   }
 
   private Stream<Integer> placedShards() {
-    return Stream.ofNullable(backend.view().map())
-        .flatMap(map -> map.shards().stream())
+    ClusterMap map = backend.view().map();
+    if (map == null) {
+      return Stream.empty();
+    }
+    return map.shards().stream()
         .filter(shard -> shard.search().contains(backend.environment().self()))
         .map(Placement::shard);
   }
