@@ -117,3 +117,12 @@ The targets then stood as follows.
 | Worst source's freshness p99, during a bulk load | 200 ms | 100 ms | 157 ms on a quiet host; 210 and 203 on a busy one | **Missed in two runs of three** |
 | Bulk rows meanwhile, against 0.4.0 | 1.5× | 3× | 1.64× on the quiet host; 1.04 and 1.23× on the busy one | **Missed in two runs of three** |
 | Changes flat out, against 0.4.0 | 1.5× | 3× | 1.00, 0.96, 0.98× | **Missed** |
+
+## Tables after all
+
+The trial above found that compactions took back what tables saved. It lasted 40 s, so one compaction more or less may have decided it.
+A store alone then took 36 batches of 150,000 rows and 140,000 values, each with a checkpoint. With all compactions, a batch cost 602 ms of CPU through the memtable and 423 ms as a table, in one pair side by side.
+So a write-back of 64 MB or more is now a table. By arithmetic that saves 3% of a change flat out, which three pairs of short runs could not show: 59, 92 and 94 thousand changes a second before, and 89, 83 and 126 after, on an uneven host.
+The log's cleaner now also overlaps its cache misses. They were under 1% of the profile, and that was not timed.
+
+One node with one copy takes 14.6 µs a change, of which about 9.5 are repeated by each copy. No method has over 3.1% of that. **The aim of 1.5 times is still missed.**
