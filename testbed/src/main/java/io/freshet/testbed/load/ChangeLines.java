@@ -90,25 +90,25 @@ final class ChangeLines {
   }
 
   private void addValue(Object value) {
-    if (value instanceof Long number) {
-      addNumber(number);
-    } else if (value instanceof Double || value instanceof Boolean) {
-      add(utf8(value.toString()));
-    } else if (value instanceof Words words && words.isList()) {
-      words.spell(BETWEEN_KEYWORDS, add('[').add('"').out);
-      add('"').add(']');
-    } else if (value instanceof Words words) {
-      words.spell(BETWEEN_WORDS, add('"').out);
-      add('"');
-    } else if (value instanceof float[] vector) {
-      addVector(vector);
-    } else if (value instanceof List<?> keywords) {
-      for (int i = 0; i < keywords.size(); i++) {
-        add(i == 0 ? '[' : ',').addValue(keywords.get(i));
+    switch (value) {
+      case Long number -> addNumber(number);
+      case Double _, Boolean _ -> add(utf8(value.toString()));
+      case Words words when words.isList() -> {
+        words.spell(BETWEEN_KEYWORDS, add('[').add('"').out);
+        add('"').add(']');
       }
-      add(']');
-    } else {
-      add('"').add(utf8(value.toString().replace("\n", "\\n"))).add('"');
+      case Words words -> {
+        words.spell(BETWEEN_WORDS, add('"').out);
+        add('"');
+      }
+      case float[] vector -> addVector(vector);
+      case List<?> keywords -> {
+        for (int i = 0; i < keywords.size(); i++) {
+          add(i == 0 ? '[' : ',').addValue(keywords.get(i));
+        }
+        add(']');
+      }
+      default -> add('"').add(utf8(value.toString().replace("\n", "\\n"))).add('"');
     }
   }
 
