@@ -54,6 +54,18 @@ A machine below four fifths of the median also asks clients to spare it. None of
 Against a server that only answers, with TLS and 3 million items, the whole process took 38 µs an item where it had taken 58. Both ran at once on a machine with six threads for each core, and a sixth of the new figure is the compiler.
 Most of what is left is cache misses, in drawing words and finding their bytes.
 
+## On real machines
+
+One shard of 7.1 million items, one run each, until every search copy had caught up. **The aim of 20,000 is missed.**
+
+| Build | The builder's speed | Items a second |
+|---|---|---|
+| `12c682a6`, before these changes | 4,018 | 14,016 |
+| `28acea5e`: paced searches, `PlainLine`, the filter and the sender | 3,782 | 15,079 |
+
+These were different machines, and the second build had other changes too, so the gain is within what machines differ by. I had expected a fifth from the searches alone.
+Its sender took 0.27 of a core at 15,000 to 18,500 items a second. Passing files on and the choice of the builder came later.
+
 ## What was not built
 
 | Way | Why not |
