@@ -1,5 +1,7 @@
 package io.freshet.testbed.api;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -72,7 +74,7 @@ class KilledReleaseTest {
     try (Serving node = KeptFolders.serve(dir.resolve("new"), name, EveryKindOfWrite.YAML)) {
       succeed(node.caller().command("restore", kept.resolve(BACKUP)));
       assertThat(withoutRemadeVersions(answers(node.caller())))
-          .isEqualTo(withoutRemadeVersions(Files.readAllLines(kept.resolve(ANSWERS))));
+          .isEqualTo(withoutRemadeVersions(atParentsVersions(Files.readAllLines(kept.resolve(ANSWERS)))));
       assertResendsChangeNothing(kept, node.caller());
     }
   }
@@ -81,6 +83,22 @@ class KilledReleaseTest {
   private static List<String> withoutRemadeVersions(List<String> answers) {
     return answers.stream()
         .map(row -> row.replaceAll("(\"(tokens|creator)\":.\"version\":\\[)\\d+", "$1"))
+        .toList();
+  }
+
+  /** A parent's equal value is not spread, but a restore copies it at its present version. */
+  private static List<String> atParentsVersions(List<String> answers) {
+    Pattern link = Pattern.compile("\"creator_id\":\"c(\\d+)\"");
+    return answers.stream()
+        .map(row -> {
+          Matcher parent = link.matcher(row);
+          if (!parent.find()) {
+            return row;
+          }
+          String version =
+              answers.get(Integer.parseInt(parent.group(1))).replaceAll(".*\"version\":(\\d+).*", "$1");
+          return row.replaceAll("(\"creator\":.\"version\":\\[\\d+),\\d+", "$1," + version);
+        })
         .toList();
   }
 
