@@ -21,7 +21,7 @@ This is one run, since two others passed their time limit before they had printe
 
 **The default stays at three.** One shard saves 15% at the column's traffic, but loads a fifth slower, which is a target too. It also indexes on one thread a node, and cannot use a fourth or a fifth machine for its items.
 
-## Fewer rounds when cores are short
+## Fewer rounds when cores are short (`93642f2f`, not kept)
 
 While a shard's nodes have many searches and those wait for a core, and for 2 s more, it lets every other tick pass. Takedowns, deletes, senders that wait and shards with 64 changes in a tick keep their pace.
 So does a shard whose tick a hub keeps.
@@ -34,7 +34,8 @@ Three nodes shared three cores, with 800 changes, 2,000 bulk rows and 100 search
 | Context switches a second | 6,590 | 4,575 |
 | Worst freshness of a typical second | 75 ms | 128 ms |
 
-That price is why it does not apply while cores are free.
+On a real column of one shard, the build with this rule made only 15% fewer fsyncs, and its median acknowledgement rose from 30 to 45 ms. [It was worse in all else too](resting-reader.md#on-real-machines), for a cause that was not found.
+Three real shards were not run with it. Its price is certain and its gain there is not, so it was taken out.
 
 ## An edge that stays
 

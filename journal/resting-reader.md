@@ -1,4 +1,4 @@
-# A reader that rests
+# A reader that rests (not kept)
 
 ## The problem
 
@@ -24,8 +24,19 @@ Clients that each wait for an answer send nothing during a rest, so cores may id
 | A quarter of a search's time, if two searches come in it | 3,322; 3,062 | 5,165; 4,629 | 5,578; 5,407 |
 | **An eighth, if three come in it** | It cannot rest | 6,919; 7,044 | 8,121; 7,855 |
 
-The second rule is kept, with turns of 3 ms at most. Its periods differed by 20%, so its last cell may be noise or a loss of 3%.
+The second rule (`93642f2f`) has turns of 3 ms at most. Its periods differed by 20%, so its last cell may be noise or a loss of 3%.
 At 1,700 searches a second it begins once they take 14 ms, which is when cores are getting short. Other requests on that thread then also wait up to 3 ms each way.
+
+## On real machines
+
+One column of a single shard got 5,000 searches a second. The later build also had [fewer rounds](one-shard-or-three.md) and many other changes, and its nodes had been restarted.
+
+| | Search median; p99 | Freshness p99 of titles | Nodes' cores |
+|---|---|---|---|
+| `28acea5e`, without rests, 150 s | 11; 47 ms | 129 ms | 3.09 |
+| `a5fe54cc`, with them, 45 s | 19; 559 ms | 467 ms | 3.50 |
+
+So the gain did not show where it was meant to. The runs do not tell whether the rests caused the loss. They were taken out in doubt, and need a trial that switches them within one process there.
 
 ## Not built
 

@@ -65,30 +65,6 @@ class CommitTickTest {
   }
 
   @Test
-  void roundsHalveOnlyWhileManySearchesWaitAndDeletesStayQuick() {
-    double quiet = quietMillis();
-    timeEvery(3, () -> new Change.Put(anyItem(), 0, Version.of(++version), Fields.of("x")));
-
-    assertThat(roundsBesideSearches(1000, /* waited= */ false)).isBetween(23, 30);
-    assertThat(roundsBesideSearches(1000, /* waited= */ true)).isBetween(11, 16);
-    assertThat(roundsBesideSearches(30, /* waited= */ true)).isBetween(23, 30);
-
-    List<Double> deletes = timeEvery(137, () -> new Change.Delete(anyItem(), 0, Version.of(1)));
-    roundsBesideSearches(1000, /* waited= */ true);
-    assertThat(mean(deletes)).isLessThan(1.5 * quiet);
-  }
-
-  private int roundsBesideSearches(int calls, boolean waited) {
-    Loop.Timer reports =
-        loop.repeat(Crowding.PERIOD, () -> cluster.service(0).crowding().report(calls, waited));
-    cluster.world.runFor(Duration.ofSeconds(SECONDS));
-    rounds.clear();
-    cluster.world.runFor(Duration.ofSeconds(SECONDS));
-    reports.cancel();
-    return rounds.size() / SECONDS;
-  }
-
-  @Test
   void anExpectDoesNotWaitInABusyShard() {
     double quiet = quietMillis();
     startPeak();

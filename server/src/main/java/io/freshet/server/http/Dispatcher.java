@@ -11,7 +11,6 @@ import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.netty.channel.SingleThreadEventLoop;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
@@ -48,7 +47,6 @@ final class Dispatcher {
 
   Router newRouter(Vertx vertx) {
     Router router = Router.router(vertx);
-    Rests rests = new Rests(System.nanoTime());
     for (Route route : routes) {
       Map<Integer, Timer> timers = new ConcurrentHashMap<>();
       var routed = router.route(route.path().replaceAll(PATH_PARAMETER, ":$1"));
@@ -60,7 +58,6 @@ final class Dispatcher {
               handle(
                   route,
                   routing,
-                  rests,
                   status -> timers.computeIfAbsent(status, _ -> timer(route, status))));
     }
     List<String> paths = routes.stream().map(Route::path).distinct().toList();
@@ -82,17 +79,11 @@ final class Dispatcher {
     return router;
   }
 
-  private void handle(Route route, RoutingContext routing, Rests rests, IntFunction<Timer> timers) {
+  private void handle(Route route, RoutingContext routing, IntFunction<Timer> timers) {
     HttpServerRequest request = routing.request();
     Trace trace = Trace.of(request);
     Context context = routing.vertx().getOrCreateContext();
     Executor eventLoop = task -> context.runOnContext(_ -> task.run());
-    boolean isSearch = route.permissions().contains(Permission.SEARCH);
-    if (isSearch
-        && Connections.channelOf(request.connection()).eventLoop()
-            instanceof SingleThreadEventLoop loop) {
-      rests.restAfterThisTurn(loop);
-    }
     CompletableFuture<Grant> admitted = admit(route, request);
     if (!admitted.isDone()) {
       request.pause();
@@ -114,11 +105,9 @@ final class Dispatcher {
           (reply, failure) -> {
             trace.sign(request);
             int status = send(request, memory, failure == null ? reply : Refusal.replyTo(failure));
-            long now = System.nanoTime();
-            timers.apply(status).record(now - trace.beganNanos(), TimeUnit.NANOSECONDS);
-            if (isSearch) {
-              rests.answered(trace.beganNanos(), now);
-            }
+            timers
+                .apply(status)
+                .record(System.nanoTime() - trace.beganNanos(), TimeUnit.NANOSECONDS);
           },
           eventLoop);
     });

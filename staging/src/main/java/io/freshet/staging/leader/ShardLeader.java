@@ -232,9 +232,6 @@ public final class ShardLeader {
     bulkRate.adjust(crowding.of(number), pacer.isBesideLive(now), now);
     if (crowding.hasMany(number)) {
       firstLoad.interrupt();
-      if (crowding.of(number) == Crowding.Searches.WAITING) {
-        commitTick.yieldToSearches(now);
-      }
     }
     links.step();
     proposeNext();

@@ -23,9 +23,6 @@ public final class CommitTick {
   /** For a takedown or a delete that comes within a tick of another. A lone one does not wait. */
   private static final Duration URGENT_TICK = TICK.dividedBy(2);
 
-  private static final Duration YIELDING_TICK = TICK.multipliedBy(2);
-  private static final Duration YIELDS_FOR = Duration.ofSeconds(2);
-
   private static final Duration AWAITED_TICK = TICK.dividedBy(4);
   private static final Duration HUB_MEMORY = LONG_TICK.plus(TICK);
   private static final int FEW_SHARDS = 4;
@@ -52,7 +49,6 @@ public final class CommitTick {
   private long proposedAtNanos;
   private long urgentAtNanos;
   private long gatheredAtNanos;
-  private long yieldsUntilNanos;
 
   // Of what has come for the next entry.
   private boolean isDueSet;
@@ -74,12 +70,6 @@ public final class CommitTick {
     this.urgentAtNanos = nowNanos;
     this.gatheredAtNanos = nowNanos - HUB_MEMORY.toNanos();
     this.arrivedAtNanos = nowNanos;
-    this.yieldsUntilNanos = nowNanos;
-  }
-
-  /** Searches wait for a core. For a while, small rounds are made only in every other tick. */
-  public void yieldToSearches(long nowNanos) {
-    yieldsUntilNanos = nowNanos + YIELDS_FOR.toNanos();
   }
 
   /** A live write has joined the queue. */
@@ -171,10 +161,8 @@ public final class CommitTick {
     return nanos + Math.floorMod(-nanos, step.toNanos());
   }
 
-  private void dueAtNext(Duration usual, long nowNanos) {
+  private void dueAtNext(Duration step, long nowNanos) {
     boolean followsHub = followsHub(nowNanos);
-    boolean yields = yieldsUntilNanos - nowNanos > 0 && changes < CHANGES_WORTH_A_TICK;
-    Duration step = yields && !followsHub && usual.equals(TICK) ? YIELDING_TICK : usual;
     if (followsHub) {
       freeEntries = 0;
     } else if (!isDueSet && freeEntries < FREE_ENTRIES_OF_AN_IDLE_SHARD) {

@@ -1,7 +1,5 @@
 package io.freshet.testbed.api;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -23,6 +21,8 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -74,7 +74,8 @@ class KilledReleaseTest {
     try (Serving node = KeptFolders.serve(dir.resolve("new"), name, EveryKindOfWrite.YAML)) {
       succeed(node.caller().command("restore", kept.resolve(BACKUP)));
       assertThat(withoutRemadeVersions(answers(node.caller())))
-          .isEqualTo(withoutRemadeVersions(atParentsVersions(Files.readAllLines(kept.resolve(ANSWERS)))));
+          .isEqualTo(
+              withoutRemadeVersions(atParentsVersions(Files.readAllLines(kept.resolve(ANSWERS)))));
       assertResendsChangeNothing(kept, node.caller());
     }
   }
@@ -96,7 +97,9 @@ class KilledReleaseTest {
             return row;
           }
           String version =
-              answers.get(Integer.parseInt(parent.group(1))).replaceAll(".*\"version\":(\\d+).*", "$1");
+              answers
+                  .get(Integer.parseInt(parent.group(1)))
+                  .replaceAll(".*\"version\":(\\d+).*", "$1");
           return row.replaceAll("(\"creator\":.\"version\":\\[\\d+),\\d+", "$1," + version);
         })
         .toList();
