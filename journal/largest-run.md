@@ -27,3 +27,8 @@ I then guessed that RocksDB left the deleting to a reader. A small program showe
 
 `ColdRows` keeps each table open, so it is the last to close them, and the blocks are freed in that call. It did so at the lowest priority, while it held the lock that every cold read takes.
 It now closes them outside the lock, which `ColdRowsTest` holds. That this was the stall is an inference, since no stack was taken during it.
+
+## Does a full folder of 0.4.0 migrate on a small machine?
+
+That was only run on a large one, where neither disk nor memory ran out. So 0.4.0 loads 5 million items on three small machines, and they are then started with this release and killed midway.
+Two more columns beside them try the mends that the profiles led to.
