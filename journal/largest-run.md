@@ -32,3 +32,24 @@ It now closes them outside the lock, which `ColdRowsTest` holds. That this was t
 
 That was only run on a large one, where neither disk nor memory ran out. So 0.4.0 loads 5 million items on three small machines, and they are then started with this release and killed midway.
 Two more columns beside them try the mends that the profiles led to.
+
+**It does.** Only one column ran beside it. All three nodes of 0.4.0 were killed with 6 to 8 GB of disk free, started with `a5fe54cc`, and killed again 75 s later.
+Every search copy had caught up 10.6 minutes after the first start. The count of items was the same, 98,041 sampled items were right, and 14 GB were free.
+
+| The column of one shard, offered 5,000 searches a second | Refused | Search p99 | Freshness p99; worst |
+|---|---|---|---|
+| `28acea5e`, the 240 s after its load of 15,079 items a second | 71,677 | 604 ms | 1.5 s; 4.3 s |
+| The next 150 s | None | 47 ms | 137 ms; 383 ms |
+| `a5fe54cc`, the 330 s after a kill of all, with one node killed again | 39,743 | 11.8 s, since the load fell behind | 2.1 s; 4.3 s |
+| 45 s more, after nine idle minutes, with a profiler attached | None | 559 ms | 477 ms; 626 ms |
+
+The killed node took requests after 44 s, and had most of its share after about 67 s.
+
+## Do the tails hold when a search waits for many dense shards?
+
+No smaller run can say. The real size is 900 million items on 384 machines, and two things stand against running it.
+
+- It was to start only once a column holds, and a column still refuses searches just after its load.
+- A run may take 300 core-hours, which is 20 minutes of 384 machines and their load. Starting them takes about five, and the slowest shard's load probably 13.
+
+So this is half of it: 450 million items on 192 machines. Each shard has the real size, all the searches, and its true share of the changes and of the import.
