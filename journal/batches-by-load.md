@@ -64,9 +64,24 @@ One search in 25 ms is now timed: what it spent neither on a core nor in line fo
 
 That is far harsher than a dense machine, and the first side was less warm. With nothing evicted, or the records every 50 ms, it stayed at one thread a core.
 
+## Idle cores against Solr
+
+One node with 32 clients kept 1.4 of its two cores busy. It waited for batches of 16, so that they could share a read of the cut, which on a single node costs next to nothing. The client was not the limit: it used a third of its cores.
+A gateway now waits for no more searches than come in the time of 20 reads. Between machines that is longer than any gathering, so by arithmetic nothing changes there. That was not measured.
+
+| One node on a crowded machine, three turns of 5 s | Searches a second | Cores busy |
+|---|---|---|
+| Two batches at once, as before; four; eight | 5,500 to 5,700; 6,900 to 7,400; 9,300 to 10,300 | 1.0; 1.2; 1.6 |
+| Later and more crowded: as before; the cap, but at least four; no gathering | 2,600 to 3,000; 4,500 to 5,200; 4,700 to 6,100 | 0.85; 1.3; 1.3 |
+
+More batches at once were not kept, since between machines each costs a read's packets. Other work on the cores probably exaggerates these gains.
+On a quiet machine the node now keeps 1.7 cores busy, and answers 2.1 times as many searches as Solr, where it was 1.8. Other changes came between those builds.
+Full cores would give only 2.5, so the rest must come from a search's CPU. Half of that is ranking, three tenths HTTP and a sixth the loop.
+
 ## Not built
 
 - **Fetches on the next batch's calls.** That halves a hub's messages for one more tick, which a tick twice as long also does.
+  By arithmetic it saves about 24 of the 175 µs on 64 shards, where 45 are needed, and adds about 19 ms to a fleet whose p99 was already over its target.
 - **A fixed tick for small clusters.** Eight clients would get 1,000 answers a second from a tick of 8 ms.
 - **A cheaper key check, request id or TLS provider.** They were 2.7%, 1.5% and about 7% of the HTTP thread, and TLS is native already. So the first two did not cause [the loss against 0.4.0](slower-than-0.4.0.md).
 - **A second loop for searches.** The loop has a sixth to a fifth of a search's CPU, so it binds at five or six cores.
