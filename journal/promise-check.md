@@ -536,6 +536,76 @@ In the second, two ran out of time and were right on cores with precedence. One 
 | `BacklogTest` | **Looser,** by an intended change: no write need commit while every voter's reads hang |
 | `DebeziumTrial` | **Looser:** no random run lacks `connect`, and an old item's row needs its gap only by the end, not in the same reply |
 
+## The second check of 0.5.0
+
+Another model that wrote none of the code went on with the promises above. It added these:
+
+| Promise | Judged by |
+|---|---|
+| A source is named until its first read of takedowns is known to be whole | A script that reads three nodes all the time |
+| A reply that shows an old item's row names the owner's source | The same |
+| Unmarked replies at one cut agree across a switch of index | The same, and `crash-in-rebuild` |
+| Copies that rested during a first load end equal to staging, and erasure reaches them | The second recorder, and `kill-builder` |
+| A backup in S3 that ends well is whole, whichever nodes were killed | The second recorder |
+
+**No run lost a write or served a wrong value. One found stale replies without a mark, which is mended.** These runs are of builds from before the code was frozen.
+
+### Fault runs before the freeze, seed 41
+
+With `kill-builder`, the list has 91 runs. Of 40 attempts, **34 passed, 4 failed and 2 were stopped** to free their cores.
+Timed runs had eight cores to themselves. The models that were changing the code made the 17 untimed runs of 12c682a6.
+
+| Build | Passed |
+|---|---|
+| 12c682a6 | `crash-`, `freeze-` and `isolate-in-split`, `random-in-splits`, `old-unseen-rebooted`, `clock-jumps`, `restart-drained` and the nine network faults. Timed: `split`, 0.9 s at worst, and `kill-search --separate-roles`, 1.1 s |
+| 62293493 | `kill-all`, `crash-in-rebuild`, `random --workload children` |
+| 53c9c4d0 | `full-disk`, `kill-builder` |
+| a5499a30 | `kill-all-in-split` |
+| 5936e1ad | `rolling-upgrade`, `random-in-splits --workload children`; with `sight`, `kill-all`, `clock-jumps`, `slow-clock-and-kill`, `wiped-disk` and `crash-in-move`. Timed: `freeze-` and `kill-search --wide`, 2.1 and 2.5 s |
+| 60b8ab11 | `search-flood`, 0.9 s |
+
+| Did not pass | What happened | Later |
+|---|---|---|
+| `kill-all-in-split`, 12c682a6 | **13 replies lacked an overdue change, and were not marked.** A source that caught up lost its mark once staging had its backlog, before the cut did | Mended in 4a7d43db |
+| `kill-all-in-split`, 53c9c4d0; `rolling-upgrade`, 62293493 | The check put up to six jobs on eight cores, which left a node 0.4 of a core. In the first the nodes kept electing, and the Java client gave up 21 times. In the second the cluster was not healthy in 120 s. No answer was wrong | Both passed with two jobs on those cores. Nothing in the product was changed for it |
+| `random-in-splits --workload sight`, 5936e1ad | The machine's wall clock jumped by 16 s within 0.1 s of its monotonic clock, probably since the whole machine was paused. The cluster's time followed after 0.3 s. Until then, replies showed scheduled items as of the earlier time, and 45 were blamed for having no mark | Not mended, and not run again. Marks go by monotonic clocks, so they miss a pause that stops those on every node |
+| `kill-all --items 100000`, `upgrade` from 0.3.0 | Stopped on 5936e1ad | |
+
+One of the other models also ran `search-flood` three times on four shared cores. It failed twice, at 6.3 and 5.2 s, and passed once.
+
+The simulator passed 100 of 100 seeds of `random`, and the programs of 0.4.0 still work. Of the 29 earlier cases about Debezium, 27 were right on 53c9c4d0. One no longer fits the product.
+The other waited in vain for a source with an unproven first read to be `running`, and is right since 878c27ef. The six copies of outdated cases were right, two of them after a first try that lacked a file.
+
+### The second recorder and three scripts
+
+| Runs | Result |
+|---|---|
+| Ten first loads of 60,000 or 100,000 items that one copy indexed, whose rows also replaced earlier rows. The builder, another copy or all nodes were killed during the load, at its end, or as the copies opened. Others met a wiped builder, a live write, an erasure, a split or a second index | Nine passed. The tenth found an erased word in the log, which the script had itself sent again after the erasure. Such a value [may stay](../docs/erasure.md#what-goes-and-what-stays). Without that write the same plan passed |
+| Loads of 240,000 and 160,000 items, with a second index, a split, a restore and 12 or 14 faults | Passed |
+| Four backups to SeaweedFS, under a kill of one node and of all, a frozen node and a frozen server; then a restore under faults | Passed |
+| Six nodes, of which one ran a fifth of the time while another was struck | Passed. The hubs of a large fleet are left to the simulator |
+| Takedowns that Debezium had yet to send to an empty, a quiet, a missing and an added topic, and bans; across a kill of all, a renamed source and a restore | In the two runs that ended, all 111,311 showings of such an item named its source. A first run's restore did not end in 180 s while a topic was missing. The second failed, since the script did not end a removed source's gap as the manual says. The third passed |
+| An id that was used again behind a snapshot; across a freeze, a kill of all, a restore and a renamed source | All 10,253 replies with the old item's row were marked |
+| Nine switches of analyzer on an idle cluster, with freezes and kills | 11,217 unmarked replies agreed at their cuts. A first try had a wrong setting |
+| 30,000 odd lines and 2,500 searches, sent to builds with the earlier and the new parser and word splitter | No answer or record differed |
+
+The scripts wrote Debezium's events themselves. They were not run on a build without the mends. No copy rested in the one restore in which that was counted.
+
+So the three known issues give no unmarked wrong answer now. But in both of Debezium's cases the item or the row is still served, and a client must heed `stale_sources`.
+
+### Changed tests, reviewed
+
+| Change | Verdict |
+|---|---|
+| `one-down` waits until no timed request is open on its victim | As strict |
+| A counter may hold an add that the Java client gave up on | As strict, since giving up still fails the run |
+| The simulator's `Viewers`, `ModelDatabaseTest`, `DebeziumTrial`, `ReleasedLogsTest` | Stricter |
+| `EmptyTakedownsTest`, `DebeziumChildrenTest`, `WarmingTest` | The rules changed. As strict |
+| `KilledReleaseTest` expects a restored item to have its parent's present version | As strict. It is still one exact value |
+| `TokenTest`; the fault runs' `Recorder` | As strict |
+| `HubsTest` allows a range of new hubs, where it asked for one number | Looser at that step and tighter at the one before. It judges no answer |
+| The promise of one ranking at one cut now excepts a change that needs no second index, such as a `weight` | **Narrower** |
+
 ## What it does not show
 
 - The data is about 11,000 items in most runs, so copies and fan-outs are short. A kill in a transfer follows the log
