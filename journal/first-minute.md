@@ -58,3 +58,8 @@ That node answered 7,128 searches a second with 1,000 open. It was then offered 
 
 I had guessed that quick refusals filled the HTTP thread. The likelier cause is the crowd of new connections: up to 3,700 waited to be accepted, and a writer's new connection waits behind them.
 Holding refusals showed no gain where both builds were run, so it was not kept.
+
+## Nodes of one core
+
+A new cluster of three nodes of `875be5d5` on three cores got 4,444 changes and 300 searches a second, twice, on a fairly quiet machine. Its worst source's slowest change took 0.40 and 0.37 s, and no search was refused.
+The earlier 9.5 s came from another machine, and the old build was not run beside these.
