@@ -171,7 +171,10 @@ final class UnevenScript {
                 messages / (double) millis.size());
     referee.tell(seen);
     referee.require(
-        failed == 0 && times.get(100) <= limit.toMillis(), Check.SEARCHES_GO_ON, "%s", seen);
+        failed == 0 && requireNonNull(times.get(100)) <= limit.toMillis(),
+        Check.SEARCHES_GO_ON,
+        "%s",
+        seen);
     referee.throwIfViolated();
   }
 
