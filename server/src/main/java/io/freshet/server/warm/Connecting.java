@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Waits while a node connects and finds the leaders. It knows the cluster's map from its disk, but
@@ -30,14 +31,26 @@ final class Connecting {
   /** Past this too, or each shard's leader would have to meet the whole fleet. */
   private static final int MOST_PROBING_NODES = 128;
 
-  private Connecting() {}
+  private final Backend backend;
+  private final long deadline = System.nanoTime() + LIMIT.toNanos();
+
+  Connecting(Backend backend) {
+    this.backend = backend;
+  }
+
+  void awaitStaging() throws InterruptedException {
+    await(() -> probeStaging(backend));
+  }
 
   /** Says whether the control group, every shard and a search came to answer promptly. */
-  static boolean await(Backend backend) throws InterruptedException {
-    long deadline = System.nanoTime() + LIMIT.toNanos();
+  boolean awaitAll() throws InterruptedException {
+    return await(() -> probe(backend));
+  }
+
+  private boolean await(Supplier<CompletableFuture<?>> probe) throws InterruptedException {
     while (System.nanoTime() - deadline < 0) {
       try {
-        probe(backend).get(PROMPT.toMillis(), TimeUnit.MILLISECONDS);
+        probe.get().get(PROMPT.toMillis(), TimeUnit.MILLISECONDS);
         return true;
       } catch (ExecutionException | TimeoutException e) {
         Thread.sleep(PAUSE);
@@ -48,18 +61,25 @@ final class Connecting {
 
   static CompletableFuture<?> probe(Backend backend) {
     ClusterMap map = backend.view().map();
-    boolean large =
-        map != null
-            && (map.shards().size() > MOST_PROBED_SHARDS
-                || map.nodes().size() > MOST_PROBING_NODES);
-    ItemId any = ItemId.of(backend.environment().self().address());
-    CompletableFuture<?> staging = large ? backend.staging().read(any) : backend.staging().fence();
     CompletableFuture<?> search =
         map == null || map.configuration() == null
             ? completedFuture(true)
-            : large
-                ? backend.queries().get(any, Fence.NONE)
+            : isLarge(map)
+                ? backend.queries().get(anyItem(backend), Fence.NONE)
                 : backend.queries().search(Json.MAPPER.createObjectNode().put("limit", 1));
-    return CompletableFuture.allOf(search, staging, backend.metadata().count("warm-up/"));
+    return CompletableFuture.allOf(search, probeStaging(backend), backend.metadata().count("warm-up/"));
+  }
+
+  private static CompletableFuture<?> probeStaging(Backend backend) {
+    ClusterMap map = backend.view().map();
+    return map != null && isLarge(map) ? backend.staging().read(anyItem(backend)) : backend.staging().fence();
+  }
+
+  private static boolean isLarge(ClusterMap map) {
+    return map.shards().size() > MOST_PROBED_SHARDS || map.nodes().size() > MOST_PROBING_NODES;
+  }
+
+  private static ItemId anyItem(Backend backend) {
+    return ItemId.of(backend.environment().self().address());
   }
 }

@@ -1,25 +1,30 @@
 package io.freshet.server.warm;
 
 import io.freshet.model.json.Json;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.search.replica.Loading;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.NodeCredentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Runs made-up traffic until the compiler has little left to do. Changes and searches go to an
@@ -46,6 +51,9 @@ final class Rehearsal {
    */
   private static final int LARGEST_WAVE = 24;
 
+  /** These cost far more, and bulk rows yield to a node whose searches wait. */
+  private static final int LARGEST_REAL_WAVE = 6;
+
   /** How long each sender rests after a request, which leaves the compiler and real work time. */
   enum Pace {
     AT_THE_START(1),
@@ -63,6 +71,7 @@ final class Rehearsal {
 
   private final Sample sample;
   private final Backend real;
+  private final Supplier<Loading> loading;
   private final Pace pace;
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
@@ -70,7 +79,8 @@ final class Rehearsal {
   private final AtomicLong reads = new AtomicLong();
   private volatile boolean over;
 
-  Rehearsal(Sample sample, Backend real, Pace pace) {
+  Rehearsal(Sample sample, Backend real, Supplier<Loading> loading, Pace pace) {
+    this.loading = loading;
     this.pace = pace;
     this.sample = sample;
     this.real = real;
@@ -115,18 +125,13 @@ final class Rehearsal {
   }
 
   private void startSearches(ExecutorService actors, StageDoor door) {
-    RandomGenerator random = new SplittableRandom();
-    SampleSearches forStage = new SampleSearches(sample, random);
-    repeat(
-        actors,
+    SampleSearches forStage = new SampleSearches(sample, new SplittableRandom());
+    Supplier<Callable<Long>> next =
         () -> {
-          List<Callable<Long>> wave = new ArrayList<>();
-          for (int left = 1 + random.nextInt(LARGEST_WAVE); left > 0; left--) {
-            byte[] search = Json.MAPPER.writeValueAsBytes(forStage.next());
-            wave.add(counted(searches, () -> door.post("/v1/search", search)));
-          }
-          return actors.invokeAll(wave).getFirst().get();
-        });
+          byte[] search = Json.MAPPER.writeValueAsBytes(forStage.next());
+          return counted(searches, () -> door.post("/v1/search", search));
+        };
+    repeat(actors, () -> sendWave(actors, LARGEST_WAVE, next));
   }
 
   private void startRealSearches(ExecutorService actors) {
@@ -134,11 +139,26 @@ final class Rehearsal {
       return;
     }
     SampleSearches forOwn = new SampleSearches(sample, new SplittableRandom());
+    Supplier<Callable<Long>> next =
+        () -> {
+          JsonNode search = forOwn.nextCheap(/* maySort= */ true);
+          return counted(realSearches, () -> real.queries().searchOwnShards(search).get());
+        };
     repeat(
         actors,
-        counted(
-            realSearches,
-            () -> real.queries().searchOwnShards(forOwn.nextCheap(/* maySort= */ true)).get()));
+        () -> {
+          if (!loading.get().behind().isEmpty()) {
+            throw new UnavailableException("other nodes would have to answer");
+          }
+          return sendWave(actors, LARGEST_REAL_WAVE, next);
+        });
+  }
+
+  /** Sends some requests at once, and fails if the first does. */
+  private static long sendWave(ExecutorService actors, int most, Supplier<Callable<Long>> next)
+      throws ExecutionException, InterruptedException {
+    int size = 1 + ThreadLocalRandom.current().nextInt(most);
+    return actors.invokeAll(Stream.generate(next).limit(size).toList()).getFirst().get();
   }
 
   private static Callable<Long> counted(AtomicLong successes, Callable<?> request) {

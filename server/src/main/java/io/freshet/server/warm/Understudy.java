@@ -14,6 +14,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.memory.MemoryBudget;
+import io.freshet.runtime.network.PeerTls;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
 import io.freshet.search.index.ShardIndexes;
@@ -116,8 +117,9 @@ final class Understudy implements Closeable {
     parts.register(() -> remove(folder));
     // All listen before any speaks, so that none can reach another program's port.
     List<Environment> environments = new ArrayList<>();
+    PeerTls tls = credentials == null ? null : credentials.peerTls();
     for (int node = 0; node < NODES; node++) {
-      environments.add(startRuntime(folder.resolve("node-" + node), credentials));
+      environments.add(startRuntime(folder.resolve("node-" + node), tls));
     }
     List<NodeId> seeds = environments.stream().map(Environment::self).toList();
     NodeSettings settings = new NodeSettings(EnumSet.allOf(Role.class), "", "", seeds);
@@ -147,14 +149,14 @@ final class Understudy implements Closeable {
     }
   }
 
-  private Environment startRuntime(Path folder, @Nullable NodeCredentials credentials)
+  private Environment startRuntime(Path folder, @Nullable PeerTls tls)
       throws IOException {
     InetSocketAddress address = freePort();
     NodeId id = new NodeId(address.getHostString() + ":" + address.getPort());
     SystemRuntime runtime =
         SystemRuntime.start(
             new RuntimeSettings(
-                id, address, folder, credentials == null ? null : credentials.peerTls()),
+                id, address, folder, tls),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             EnumSet.allOf(Defence.class),
             failure -> {

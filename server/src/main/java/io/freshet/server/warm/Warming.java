@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -66,9 +67,9 @@ public final class Warming implements WarmUp, AutoCloseable {
   public record Plan(Duration longest, Path folder, @Nullable NodeCredentials credentials) {
     public static final int USUAL_SECONDS = 35;
 
-    /** A node that was slow to start still gets a third (journal/dense-restarts.md). */
+    /** A node that was slow to start still gets a sixth, to search its own shards. */
     Duration leftAfter(Duration uptime) {
-      return Comparators.max(longest.minus(uptime), longest.dividedBy(3));
+      return Comparators.max(longest.minus(uptime), longest.dividedBy(6));
     }
   }
 
@@ -152,18 +153,7 @@ public final class Warming implements WarmUp, AutoCloseable {
     boolean whole;
     try {
       removeLeftovers(plan);
-      if (plan.longest().isPositive()) {
-        VectorDrill.run();
-      }
-      whole = Connecting.await(backend);
-      if (plan.longest().isPositive()) {
-        enter.accept(Warmth.WARMING);
-        // A rehearsal would take the cores and the compiler from an index that is opening.
-        awaitCopies(copies -> copies.opening() == 0);
-        rehearse(plan);
-        // A ready node gets its leaderships back, and a rolling restart goes on to the next.
-        awaitCopies(copies -> copies.behind().isEmpty());
-      }
+      whole = plan.longest().isPositive() ? warmUp(plan, enter) : new Connecting(backend).awaitAll();
     } finally {
       enter.accept(Warmth.READY);
     }
@@ -172,6 +162,32 @@ public final class Warming implements WarmUp, AutoCloseable {
         whole ? "and the cluster answers" : "although a part of the cluster does not answer");
     if (plan.longest().isPositive()) {
       stayWarm(plan);
+    }
+  }
+
+  /** Says whether the whole cluster answered. */
+  private boolean warmUp(Plan plan, Consumer<Warmth> enter) throws InterruptedException {
+    VectorDrill.run();
+    Connecting connecting = new Connecting(backend);
+    connecting.awaitStaging();
+    // One thread opens an index, so the compiler can have the other core meanwhile.
+    AtomicBoolean timeIsUp = new AtomicBoolean();
+    Thread rehearsing = startRehearsal(() -> rehearseAtTheStart(plan, timeIsUp::get));
+    try {
+      boolean whole = connecting.awaitAll();
+      enter.accept(Warmth.WARMING);
+      awaitCopies(copies -> copies.opening() == 0);
+      var _ =
+          rehearsing.join(
+              plan.leftAfter(Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime())));
+      timeIsUp.set(true);
+      // On a busy machine a rehearsal may be slow to end, and the node does not wait for that.
+      var _ = rehearsing.join(CLEARING_UP);
+      // A ready node gets its leaderships back, and a rolling restart goes on to the next.
+      awaitCopies(copies -> copies.behind().isEmpty());
+      return whole;
+    } finally {
+      timeIsUp.set(true);
     }
   }
 
@@ -212,21 +228,16 @@ public final class Warming implements WarmUp, AutoCloseable {
     }
   }
 
-  /** On a busy machine a rehearsal may be slow to end, and the node does not wait for that. */
-  private void rehearse(Plan plan) throws InterruptedException {
-    Duration time =
-        plan.leftAfter(Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
-    Thread started =
-        startRehearsal(() -> {
-          long mostCpuNanos =
-              isLarge() ? Long.MAX_VALUE : cpuNanos() + CPU_IN_A_SMALL_CLUSTER.toNanos();
-          tryToRehearse(
-              plan,
-              time,
-              () -> new Rehearsal(sample(), backend, Rehearsal.Pace.AT_THE_START),
-              () -> cpuNanos() > mostCpuNanos || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
-        });
-    var _ = started.join(time.plus(CLEARING_UP));
+  private void rehearseAtTheStart(Plan plan, BooleanSupplier timeIsUp) {
+    long mostCpuNanos = isLarge() ? Long.MAX_VALUE : cpuNanos() + CPU_IN_A_SMALL_CLUSTER.toNanos();
+    tryToRehearse(
+        plan,
+        this::sample,
+        Rehearsal.Pace.AT_THE_START,
+        () ->
+            timeIsUp.getAsBoolean()
+                || cpuNanos() > mostCpuNanos
+                || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
   }
 
   /**
@@ -236,14 +247,14 @@ public final class Warming implements WarmUp, AutoCloseable {
   private void rehearseAgain(Plan plan, BooleanSupplier mustEnd) {
     Thread first = rehearsal;
     if (first == null || !first.isAlive()) {
-      Sample sample = new Sample(backend.configuration(), List.of());
+      long end = System.nanoTime() + LONGEST_BESIDE_A_LOAD.toNanos();
       var _ =
           startRehearsal(() ->
               tryToRehearse(
                   plan,
-                  LONGEST_BESIDE_A_LOAD,
-                  () -> new Rehearsal(sample, backend, Rehearsal.Pace.BESIDE_A_LOAD),
-                  mustEnd));
+                  () -> new Sample(backend.configuration(), List.of()),
+                  Rehearsal.Pace.BESIDE_A_LOAD,
+                  () -> mustEnd.getAsBoolean() || System.nanoTime() - end > 0));
     }
   }
 
@@ -254,22 +265,21 @@ public final class Warming implements WarmUp, AutoCloseable {
   }
 
   /** A rehearsal that fails costs only speed. */
-  private void tryToRehearse(
-      Plan plan, Duration time, Supplier<Rehearsal> made, BooleanSupplier mustEnd) {
-    LOG.info("This node begins to rehearse, for up to {} s", time.toSeconds());
+  private void tryToRehearse(Plan plan, Supplier<Sample> sample, Rehearsal.Pace pace, BooleanSupplier mustEnd) {
+    LOG.info("This node begins to rehearse");
     long started = System.nanoTime();
     try {
       if (backend.environment().disk().freeBytes() < LEAST_FREE_BYTES) {
         throw new IOException("the disk has too little room");
       }
       Rehearsal.Tally tally =
-          made.get()
+          new Rehearsal(sample.get(), backend, loading, pace)
               .run(
                   plan.folder(),
                   plan.credentials(),
                   () ->
                       closed
-                          || System.nanoTime() - started > time.toNanos()
+                          
                           || mustEnd.getAsBoolean());
       LOG.info(
           "This node has rehearsed for {} s: {} writes, {} searches, {} other requests, and {} searches of its own shards",

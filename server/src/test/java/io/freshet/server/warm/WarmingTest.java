@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -174,26 +174,27 @@ class WarmingTest {
   }
 
   @Test
-  void nodeRehearsesOnceItsIndexesAreOpenAndIsReadyOnceTheyHaveCaughtUp() throws Exception {
+  void nodeRehearsesWhileItsIndexesOpenAndIsReadyOnceTheyHaveCaughtUp() throws Exception {
     Path files = folder.resolve("restarted");
-    List<Boolean> hadFiles = new CopyOnWriteArrayList<>();
+    AtomicBoolean hasRehearsed = new AtomicBoolean();
     Loading opening = new Loading(true, 1, Set.of(0));
     Loading behind = new Loading(true, 0, Set.of(0));
     Queue<Loading> states =
-        new ConcurrentLinkedQueue<>(List.of(opening, opening, behind, behind, behind, CAUGHT_UP));
+        new ConcurrentLinkedQueue<>(List.of(opening, behind, behind, behind, CAUGHT_UP));
     Supplier<Loading> copies =
         () -> {
-          hadFiles.add(Files.exists(files));
-          return states.remove();
+          if (Files.exists(files)) {
+            hasRehearsed.set(true);
+          }
+          boolean decides = Thread.currentThread().getName().equals("freshet-warm-up");
+          return decides && hasRehearsed.get() ? states.remove() : opening;
         };
-
     try (Warming warming = new Warming(backend, copies)) {
       warming.start(new Warming.Plan(Duration.ofSeconds(1), files, null), published::add);
-
       assertThat(next()).isEqualTo(Warmth.WARMING);
+
       assertThat(next()).isEqualTo(Warmth.READY);
       assertThat(states).isEmpty();
-      assertThat(hadFiles).startsWith(false, false, false);
     }
     awaitRemoval(files);
   }
