@@ -3,6 +3,7 @@ package io.freshet.server.warm;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import io.freshet.model.Fields;
 import io.freshet.model.config.FieldSpec;
@@ -11,6 +12,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -30,6 +32,10 @@ final class SampleSearches {
   private final ListMultimap<FieldType, Value> values = ArrayListMultimap.create();
   private final List<String> groups;
   private final List<Value> sharedKeywords;
+
+  /** The shared ones of the field that has the most, which is likely to be a category. */
+  private final List<Value> categories;
+
   private final RandomGenerator random;
 
   SampleSearches(Sample sample, RandomGenerator random) {
@@ -50,6 +56,10 @@ final class SampleSearches {
         keywords.elementSet().stream()
             .filter(keyword -> keywords.count(keyword) >= TIMES_SHARED)
             .toList();
+    categories =
+        Multimaps.asMap(Multimaps.index(sharedKeywords, Value::field)).values().stream()
+            .max(Comparator.comparingInt(List::size))
+            .orElse(List.of());
   }
 
   /**
@@ -57,6 +67,10 @@ final class SampleSearches {
    * fields allow.
    */
   JsonNode next() {
+    return next(keyword());
+  }
+
+  private ObjectNode next(Optional<Value> wanted) {
     ObjectNode search = Json.MAPPER.createObjectNode();
     ObjectNode filter = search.putObject("filter");
     if (!oneIn(4)) {
@@ -67,7 +81,7 @@ final class SampleSearches {
       random.ints(1 + random.nextInt(20), 0, 1000).forEach(item -> ids.add(SampleChanges.id(item)));
       return search;
     }
-    keyword().ifPresent(keyword -> filter.set(keyword.field(), json(keyword)));
+    wanted.ifPresent(keyword -> filter.set(keyword.field(), json(keyword)));
     any(FieldType.LONG)
         .filter(_ -> oneIn(3))
         .ifPresent(number -> filter.putObject(number.field()).set("lte", json(number)));
@@ -94,11 +108,11 @@ final class SampleSearches {
 
   /**
    * The same without what costs a step for each match or each item of a large index. All ranges of
-   * a field are alike, since the index keeps the items of every range that comes again.
+   * a field are alike, and all keywords are of one field: the index keeps the items of every filter that comes again, and real ones need that room.
    */
   JsonNode nextCheap(boolean maySort) {
     ObjectNode search =
-        ((ObjectNode) next()).without(List.of("count", "facets", "match", "prefix", "typos"));
+        next(anyOf(categories)).without(List.of("count", "facets", "match", "prefix", "typos"));
     if (!maySort) {
       search.remove("sort");
     }
