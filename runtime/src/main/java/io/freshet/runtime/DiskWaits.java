@@ -1,6 +1,6 @@
 package io.freshet.runtime;
 
-/** Learns how much of their time queries wait for the disk. Any thread may call. */
+/** Learns how much of their time queries wait for the disk, and for a core. Any thread may call. */
 public interface DiskWaits {
   DiskWaits NONE = new DiskWaits() {};
 
@@ -11,6 +11,11 @@ public interface DiskWaits {
 
   /** How many queries must be under way to keep one core busy. */
   default int queriesACore() {
+    return 1;
+  }
+
+  /** How many times as long queries take as they would if they never waited for a core. */
+  default double stretch() {
     return 1;
   }
 }

@@ -25,9 +25,15 @@ final class SampledDiskWaits implements DiskWaits {
   /** So that one long query, or one pause of the collector, does not decide. */
   private static final double LONGEST_SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
 
+  /** So a costly query is still found out soon. */
+  private static final double MOST_STRETCH = 4;
+
   private final boolean hasCounters = Files.isReadable(SCHEDULER);
   private volatile long sampledNanos = System.nanoTime();
   private volatile int queriesACore = 1;
+  private volatile double stretch = 1;
+  private double allTime;
+  private double ownTime;
   private double working;
   private double waiting;
 
@@ -47,7 +53,20 @@ final class SampledDiskWaits implements DiskWaits {
     long inLineAfter = nanosInLine();
     if (inLine > 0 && inLineAfter > 0 && worked > 0) {
       add(worked, Math.max(0, took - worked - (inLineAfter - inLine)));
+      addStretch(took, Math.max(worked, took - (inLineAfter - inLine)));
     }
+  }
+
+  synchronized void addStretch(long tookNanos, long ownNanos) {
+    double weight = Math.min(1, LONGEST_SAMPLE_NANOS / ownNanos);
+    allTime += RECENCY * (weight * tookNanos - allTime);
+    ownTime += RECENCY * (weight * ownNanos - ownTime);
+    stretch = Math.clamp(allTime / ownTime, 1, MOST_STRETCH);
+  }
+
+  @Override
+  public double stretch() {
+    return stretch;
   }
 
   synchronized void add(long workedNanos, long waitedNanos) {

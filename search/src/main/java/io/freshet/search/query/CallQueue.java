@@ -76,6 +76,16 @@ final class CallQueue {
     fillTurn();
   }
 
+  /** By the clock. On busy cores ordinary calls would else count as costly, and be done twice. */
+  Duration costlyAfter() {
+    return Duration.ofNanos((long) (COSTLY_AFTER.toNanos() * diskWaits.stretch()));
+  }
+
+  /** About how much of a call's time was not spent waiting for a core. */
+  long workOf(long nanos) {
+    return (long) (nanos / diskWaits.stretch());
+  }
+
   private int quickTurns() {
     return turns * diskWaits.queriesACore();
   }
@@ -117,7 +127,7 @@ final class CallQueue {
     }
 
     private void run(Waiting call) {
-      call.deadline().after(COSTLY_AFTER, isCostly ? null : this::becomeCostly);
+      call.deadline().after(costlyAfter(), isCostly ? null : this::becomeCostly);
       try {
         diskWaits.watch(call.work());
       } catch (PutOff _) {

@@ -166,7 +166,7 @@ final class ServedCall {
     QueryReply.Builder reply = QueryReply.newBuilder();
     int waited = began();
     deadline.after(
-        CallQueue.COSTLY_AFTER,
+        node.queue().costlyAfter(),
         () -> {
           throw new CallQueue.PutOff();
         });
@@ -196,7 +196,7 @@ final class ServedCall {
     long began = node.clock().getAsLong();
     deadline.check();
     work.answer(reply);
-    reply.setWorkedMicros((node.clock().getAsLong() - began) / 1000);
+    reply.setWorkedMicros(node.queue().workOf(node.clock().getAsLong() - began) / 1000);
   }
 
   private void answer(RankQuestion question, Deadline deadline, QueryReply.Builder reply)
