@@ -15,6 +15,20 @@ class SampledDiskWaitsTest {
   }
 
   @Test
+  void waitsForACoreStretchQueriesUpToALimit() {
+    waits.addStretch(3_000_000, 1_000_000);
+    assertThat(waits.stretch()).isBetween(2.9, 3.1);
+
+    waits.addStretch(900_000_000, 1_000_000);
+    assertThat(waits.stretch()).isEqualTo(4);
+
+    for (int i = 0; i < 300; i++) {
+      waits.addStretch(1_000_000, 1_000_000);
+    }
+    assertThat(waits.stretch()).isLessThan(1.1);
+  }
+
+  @Test
   void queriesOverlapOnlyWhileTheyWait() {
     assertThat(after(100, 20)).isOne();
     assertThat(after(1, 1_000_000)).as("one pause").isLessThanOrEqualTo(2);
