@@ -26,7 +26,7 @@ final class SampledDiskWaits implements DiskWaits {
   private static final double LONGEST_SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
 
   /** So a costly query is still found out soon. */
-  private static final double MOST_STRETCH = 4;
+  private static final double MOST_STRETCH = Integer.getInteger("stretch", 4);
 
   private final boolean hasCounters = Files.isReadable(SCHEDULER);
   private volatile long sampledNanos = System.nanoTime();

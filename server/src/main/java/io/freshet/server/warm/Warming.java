@@ -170,6 +170,9 @@ public final class Warming implements WarmUp, AutoCloseable {
     VectorDrill.run();
     Connecting connecting = new Connecting(backend);
     connecting.awaitStaging();
+    if (Boolean.getBoolean("late")) {
+      awaitCopies(copies -> !copies.isOpening());
+    }
     // One thread opens an index, so the compiler can have the other core meanwhile.
     AtomicBoolean timeIsUp = new AtomicBoolean();
     Thread rehearsing = startRehearsal(() -> rehearseAtTheStart(plan, timeIsUp::get));
