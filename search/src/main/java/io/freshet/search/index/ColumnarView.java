@@ -240,6 +240,11 @@ final class ColumnarView implements SearchView {
   }
 
   @Override
+  public long touchId(int ordinal) {
+    return records.touchId(ordinal);
+  }
+
+  @Override
   public ItemRecord record(int ordinal) {
     return read(() -> records.at(ordinal, snapshot).record(id(ordinal), _ -> true));
   }

@@ -34,6 +34,11 @@ public final class Numbers {
     }
   }
 
+  /** As {@link Column#touch}. */
+  public long touch(int ordinal) {
+    return values == null ? 0 : values.touch(ordinal);
+  }
+
   /** Whether what {@link #get(int)} gave is a value. */
   public boolean isValue(int ordinal, long got) {
     return got != Long.MIN_VALUE || (isLowest != null && isLowest.get(ordinal) != 0);

@@ -91,6 +91,9 @@ public interface SearchView extends IndexView {
   /** The id of a visible item. */
   ItemId id(int ordinal);
 
+  /** As {@link Column#touch}, for {@link #id}. */
+  long touchId(int ordinal);
+
   /** The record of a visible item, with every value. */
   ItemRecord record(int ordinal);
 

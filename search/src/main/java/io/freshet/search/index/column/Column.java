@@ -245,6 +245,11 @@ public final class Column {
       return column.owner.undo.rewind(column.id, value, stamp, position);
     }
 
+    /** As {@link Column#touch}. */
+    public long touch(int ordinal) {
+      return column.touch(ordinal);
+    }
+
     /** Reads the first so many items, in loops whose cache misses overlap. */
     public void get(int[] ordinals, int count, long[] values) {
       if (count >= LEAST_IN_A_STRETCH
@@ -252,6 +257,9 @@ public final class Column {
               < count * (PAGE_SIZE / LEAST_IN_A_STRETCH)) {
         getByPage(ordinals, count, values);
         return;
+      }
+      for (int i = 0; i < count; i++) {
+        values[i] = column.touch(ordinals[i]);
       }
       long epoch = column.memory.epoch();
       long[] pages = column.pages;

@@ -84,6 +84,11 @@ public final class DocBits extends DocSet {
     return page != EMPTY;
   }
 
+  /** True only if both have the same docs in the window that starts at a doc. */
+  boolean sharesPage(DocBits other, int base) {
+    return page(pages, base) == page(other.pages, base);
+  }
+
   /** How many of a window's docs it has, which are so many. */
   public int countAmong(long[] window, int base, int docs) {
     long[] page = page(pages, base);

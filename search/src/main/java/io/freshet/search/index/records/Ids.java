@@ -75,6 +75,11 @@ final class Ids {
     return length == 0 ? null : ItemId.fromUtf8(Arrays.copyOf(padded, length));
   }
 
+  /** As {@link Column#touch}, for the start of an id. */
+  long touch(int ordinal) {
+    return lengths.touch(ordinal) + words[0].touch(ordinal) + words[1].touch(ordinal);
+  }
+
   private static long read(Column column, int ordinal, @Nullable Snapshot snapshot) {
     return snapshot == null ? column.get(ordinal) : column.at(snapshot).get(ordinal);
   }

@@ -428,6 +428,11 @@ public final class RecordStore implements Closeable {
     return requireNonNull(ids.get(ordinal, snapshot), "an item without an id");
   }
 
+  /** Any thread may call. */
+  public long touchId(int ordinal) {
+    return ids.touch(ordinal);
+  }
+
   private ItemId latestId(int ordinal) {
     return requireNonNull(ids.get(ordinal, null), "an item without an id");
   }

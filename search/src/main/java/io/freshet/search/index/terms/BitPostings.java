@@ -77,7 +77,7 @@ final class BitPostings extends Postings {
   }
 
   @Override
-  int indexOf(int doc) {
+  public int indexOf(int doc) {
     long word = word(doc);
     return (word >>> doc & 1) == 0 ? -1 : rank(doc, word);
   }

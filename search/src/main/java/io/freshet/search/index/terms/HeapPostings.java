@@ -64,7 +64,7 @@ final class HeapPostings extends ListPostings {
   }
 
   @Override
-  int indexOf(int doc) {
+  public int indexOf(int doc) {
     int index = seek(doc);
     return index < count && docAt(index) == doc ? index : -1;
   }

@@ -46,6 +46,10 @@ public final class Layout {
     return layouts.touch(wanted, reads);
   }
 
+  public void readAhead(int wanted, ReadAhead ahead) {
+    ahead.add(layouts, wanted);
+  }
+
   public Layout at(int wanted) {
     if (doc != wanted) {
       doc = wanted;

@@ -146,7 +146,7 @@ final class PackedPostings extends ListPostings {
   }
 
   @Override
-  int indexOf(int doc) {
+  public int indexOf(int doc) {
     return Math.max(-1, search(doc));
   }
 

@@ -44,7 +44,7 @@ public abstract class Postings extends WeightedDocs implements Places {
   }
 
   /** How many of its docs are lower than this one, or -1 if it lacks the doc. */
-  abstract int indexOf(int doc);
+  public abstract int indexOf(int doc);
 
   /** The index of its first doc that is not below this one, or its size. */
   public abstract int seek(int doc);
@@ -75,12 +75,17 @@ public abstract class Postings extends WeightedDocs implements Places {
     return index >= 0;
   }
 
+  /** Has the positions of the doc with this {@link #indexOf} read ahead. */
+  public final void readAhead(int index, ReadAhead ahead) {
+    ahead.add(gaps, index);
+  }
+
   /** As {@link Dictionary#touch}, for the two reads that lead to a doc's positions. */
-  public final long touch(int doc, int reads) {
+  final long touch(int doc, int reads) {
     return gaps.touch(Math.max(0, indexOf(doc)), reads);
   }
 
-  final void positionsAt(int index, IntsRefBuilder into) {
+  public final void positionsAt(int index, IntsRefBuilder into) {
     gaps.read(index, into);
     int[] positions = into.ints();
     for (int i = 1; i < into.length(); i++) {

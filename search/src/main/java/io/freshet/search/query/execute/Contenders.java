@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.terms.ReadAhead;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.LongHeap;
@@ -13,6 +14,7 @@ final class Contenders {
   static final float SLACK = 0.9999f;
 
   private static final int LEAST_WAITING = 96;
+  private static final int WAITING_PER_FIRST_HIT = 3;
   private static final int MOST_PUT_OFF = 8192;
   private static final int USUALLY_TOUCHED = 10;
   private static final int MOST_TOUCHED = 32;
@@ -37,6 +39,8 @@ final class Contenders {
   /** Those of the first {@link #ordered} that have not been scored, by their places. */
   private final LongHeap bestFirst = new LongHeap(MOST_TOUCHED);
 
+  private final ReadAhead ahead = new ReadAhead();
+  private final int enoughForAFirstBar;
   private int ordered;
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
@@ -45,6 +49,7 @@ final class Contenders {
 
   Contenders(TopHits top, int depth) {
     this.top = top;
+    this.enoughForAFirstBar = WAITING_PER_FIRST_HIT * depth;
     this.enough = LEAST_WAITING + 2 * depth;
     this.touchedAtOnce = Math.min(Math.clamp(depth / 3, USUALLY_TOUCHED, MOST_TOUCHED), depth + 1);
   }
@@ -78,8 +83,16 @@ final class Contenders {
     }
   }
 
+  /** Whether a bar from those that wait would be so low that most of them lost their places. */
+  boolean areTooFewForABar() {
+    return bar() == Float.NEGATIVE_INFINITY && waiting.size() < enoughForAFirstBar;
+  }
+
   /** Scores the best for as long as they get in. By the end, the bar may rule out the others. */
   void raiseBar() {
+    if (bar() == Float.NEGATIVE_INFINITY && waiting.size() + next.size() < top.room()) {
+      return;
+    }
     float before;
     do {
       before = bar();
@@ -107,7 +120,7 @@ final class Contenders {
         && waiting.get((int) ~bestFirst.top()).bound >= bar()) {
       next.add(waiting.get((int) ~bestFirst.pop()));
     }
-    touch();
+    readAhead();
     boolean areTheLast = next.size() < touchedAtOnce;
     scoreNext();
     if (areTheLast) {
@@ -133,6 +146,9 @@ final class Contenders {
       ordinals[i] = next.get(i).from.segment.ordinal(next.get(i).doc);
     }
     for (int i = 0; i < count; i++) {
+      touched += next.get(i).from.segment.view().hashes().touch(ordinals[i]);
+    }
+    for (int i = 0; i < count; i++) {
       hashes[i] = (int) next.get(i).from.segment.view().hashes().get(ordinals[i]);
     }
     for (int i = 0; i < count; i++) {
@@ -147,14 +163,10 @@ final class Contenders {
     next.clear();
   }
 
-  /** Reads ahead, so that their cache misses overlap. */
-  private void touch() {
-    long sum = 0;
-    for (int reads = 1; reads <= 2; reads++) {
-      for (Contender one : next) {
-        sum += one.from.touch(one.doc, reads);
-      }
+  private void readAhead() {
+    for (int i = 0; i < next.size(); i++) {
+      next.get(i).from.readAhead(next.get(i).doc, ahead);
     }
-    touched = sum;
+    ahead.run();
   }
 }

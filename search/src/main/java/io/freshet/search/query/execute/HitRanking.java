@@ -28,6 +28,10 @@ final class HitRanking {
   private final @Nullable Quotas quotas;
   private final Batch batch = Batch.ofThisThread();
 
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
+
   HitRanking(Search search, ShardSet shards, WordQuery words, Conditions conditions) {
     this.search = search;
     this.shards = shards;
@@ -39,7 +43,7 @@ final class HitRanking {
   }
 
   List<RankedItem> run() throws IOException {
-    List<IOFunction<Search, List<RankedItem>>> stages = new ArrayList<>();
+    List<IOFunction<Search, List<RankedItem.Builder>>> stages = new ArrayList<>();
     if (search.getPinsCount() > 0) {
       stages.add(this::pinned);
     }
@@ -68,7 +72,7 @@ final class HitRanking {
   }
 
   /** Their place in the request is their key. They are not scored. */
-  private List<RankedItem> pinned(Search stage) throws IOException {
+  private List<RankedItem.Builder> pinned(Search stage) throws IOException {
     TopHits top = new TopHits(stage.getDepth(), stage.getAfter(), shards.memory());
     conditions
         .allowed(conditions.pinned)
@@ -81,7 +85,7 @@ final class HitRanking {
                   }
                 });
     Explanation why = Explanation.newBuilder().setPinned(true).build();
-    return top.bestFirst().stream().map(hit -> hit.toWire().setExplanation(why).build()).toList();
+    return top.bestFirst().stream().map(hit -> hit.toWire().setExplanation(why)).toList();
   }
 
   private TopHits.Candidate pin(Segment segment, int ordinal) {
@@ -94,11 +98,14 @@ final class HitRanking {
   /**
    * @param lead is added to the scores that are shown, so that they fall from stage to stage
    */
-  private List<RankedItem> hits(Search stage, Matcher matcher, Met met, float lead)
+  private List<RankedItem.Builder> hits(Search stage, Matcher matcher, Met met, float lead)
       throws IOException {
-    List<RankedItem> hits = new ArrayList<>();
+    List<RankedItem.Builder> hits = new ArrayList<>();
     List<TopHits.Candidate> best = rank(stage, matcher, met).bestFirst();
     double[][] inputs = RerankInputs.of(search, best);
+    for (int i = 0; i < best.size(); i++) {
+      touched += best.get(i).view().touchId(best.get(i).ordinal());
+    }
     for (TopHits.Candidate found : best) {
       RankedItem.Builder hit = found.toWire().setScore(found.score() + lead);
       if (search.hasRerank()) {
@@ -110,12 +117,12 @@ final class HitRanking {
       if (search.getExplain()) {
         hit.setExplanation(explain(found).setEveryWord(lead));
       }
-      ByteString value = quotas == null ? null : quotas.valueOf(found);
+      ByteString value = found.collapseValue();
       if (quotas != null && value != null) {
         quotas.spend(value);
         hit.setCollapseValue(value);
       }
-      hits.add(hit.build());
+      hits.add(hit);
     }
     return hits;
   }

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import org.apache.lucene.util.IntsRefBuilder;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.KeywordReader;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class KeywordTally implements Counts.Tally {
   /** With fewer matches, reading each one's keywords costs less than passing over all. */
   private static final int MOST_ITEMS_PER_MATCH_IN_A_PASS = 32;
+
+  /** A list of so many takes less room than a bit for each of a large shard's items. */
+  private static final int MOST_MATCHES_LISTED = 8192;
 
   /** Where more of a window's docs match, the others are fewer to count. */
   private static final int MOST_MATCHES_COUNTED = (int) (0.55 * DocSet.WINDOW);
@@ -52,7 +56,8 @@ final class KeywordTally implements Counts.Tally {
     final KeywordReader keywords;
     final long[] countsOfFew;
 
-    /** The ordinals of the matches whose keywords are still to be read. */
+    // The ordinals of the matches whose keywords are still to be read.
+    final IntsRefBuilder firstMatches = new IntsRefBuilder();
     final BitSet matches = new BitSet();
 
     int[] counts = {};
@@ -72,7 +77,7 @@ final class KeywordTally implements Counts.Tally {
         WindowKeywords listed =
             era == null || sizes[window] == 0 ? null : listed(segment, base, sizes[window], era);
         if (listed == null || era == null) {
-          docs.forEachIn(base, doc -> matches.set(segment.ordinal(doc)));
+          docs.forEachIn(base, doc -> readLater(segment.ordinal(doc)));
         } else if (sizes[window] > MOST_MATCHES_COUNTED) {
           crowded.add(listed);
         } else {
@@ -81,6 +86,14 @@ final class KeywordTally implements Counts.Tally {
       }
       if (era != null && !crowded.isEmpty()) {
         addCrowded(crowded, segment, docs, era);
+      }
+    }
+
+    private void readLater(int ordinal) {
+      if (firstMatches.length() < MOST_MATCHES_LISTED) {
+        firstMatches.append(ordinal);
+      } else {
+        matches.set(ordinal);
       }
     }
 
@@ -101,7 +114,7 @@ final class KeywordTally implements Counts.Tally {
         WindowKeywords listed, Segment segment, DocBits docs, KeywordReader.Era era) {
       long[] window = Batch.ofThisThread().window();
       DocBits changedDocs = keywords.changedDocs(era, segment.leaf());
-      listed.select(segment, docs, era.changed(), changedDocs, window, matches::set);
+      listed.select(segment, docs, era.changed(), changedDocs, window, this::readLater);
       return window;
     }
 
@@ -150,6 +163,10 @@ final class KeywordTally implements Counts.Tally {
         counts = keywords.countAll(matches, counts, deadline::check);
       } else {
         Ordinals.inBatches(matches, this::count);
+      }
+      for (int from = 0; from < firstMatches.length(); from += MatchCollector.BATCH) {
+        int to = Math.min(firstMatches.length(), from + MatchCollector.BATCH);
+        count(Arrays.copyOfRange(firstMatches.ints(), from, to));
       }
       makeRoomFor(keywords.numberLimit());
       for (int place = 0; place < countsOfFew.length; place++) {

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.docs.DocBits;
 import static io.freshet.search.index.docs.DocSet.WINDOW_LONGS;
 
 import io.freshet.search.index.docs.DocSet;
@@ -97,17 +98,27 @@ final class Lifts {
     float[] bounds = batch.bounds();
     float[] own = batch.scores();
     System.arraycopy(bounds, 0, own, 0, count);
+    int kept = count;
     for (Lift lift : lifts) {
+      int left = kept;
       float[] factors = {lift.without, 1};
-      for (int i = 0; i < count; i++) {
-        own[i] *= factors[lift.docs.contains(docs[i]) ? 1 : 0];
+      if (lift.docs instanceof DocBits bits) {
+        for (int i = 0; i < left; i++) {
+          own[i] *= factors[(int) (bits.word(docs[i]) >>> docs[i]) & 1];
+        }
+      } else {
+        for (int i = 0; i < left; i++) {
+          own[i] *= factors[lift.docs.contains(docs[i]) ? 1 : 0];
+        }
       }
-    }
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      docs[kept] = docs[i];
-      bounds[kept] = bounds[i];
-      kept += ~Float.floatToRawIntBits(own[i] - needed) >>> (Integer.SIZE - 1);
+      kept = 0;
+      for (int i = 0; i < left; i++) {
+        float reached = own[i];
+        docs[kept] = docs[i];
+        bounds[kept] = bounds[i];
+        own[kept] = reached;
+        kept += ~Float.floatToRawIntBits(reached - needed) >>> (Integer.SIZE - 1);
+      }
     }
     return kept;
   }

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.terms.ReadAhead;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.ImmutableIntArray;
@@ -191,11 +192,15 @@ abstract class Occurrences {
 
   static final class Word extends Occurrences {
     private static final int LEAST_TESTS_NOTED = 16;
+    private static final int MOST_EXPECTED = 64;
 
     private final Reader reader;
     final Postings term;
     private final boolean isNarrowed;
     private int tested;
+
+    /** Docs that are about to be scored, each plus one and followed by its index in the term. */
+    private long[] expected = {};
 
     Word(Reader reader, Postings term, @Nullable WeightedDocs narrowed, WordQuery.Form form) {
       super(reader, narrowed == null ? term : narrowed, form);
@@ -214,7 +219,25 @@ abstract class Occurrences {
       if (!isNarrowed && ++tested >= LEAST_TESTS_NOTED && Integer.bitCount(tested) == 1) {
         reader.noteTested(form.terms()[0], term, tested / 2);
       }
-      return reader.weigh(term, doc);
+      long found = expected.length == 0 ? 0 : expected[doc % MOST_EXPECTED];
+      if (found >>> Integer.SIZE != doc + 1) {
+        return reader.weigh(term, doc);
+      }
+      if ((int) found < 0) {
+        return 0;
+      }
+      term.positionsAt((int) found, reader.starts);
+      reader.spend(1 + reader.starts.length());
+      return reader.weigh(doc, /* inAnyField= */ true);
+    }
+
+    void readAhead(int doc, ReadAhead ahead) {
+      expected = expected.length == 0 ? new long[MOST_EXPECTED] : expected;
+      int index = term.indexOf(doc);
+      expected[doc % MOST_EXPECTED] = (doc + 1L) << Integer.SIZE | Integer.toUnsignedLong(index);
+      if (index >= 0) {
+        term.readAhead(index, ahead);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import org.apache.lucene.util.BytesRef;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -25,15 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The values by which a search's hits are collapsed, and how many more hits each may have. */
 final class Quotas {
+  /** Gives null for an item that has no value. */
+  private interface Reader {
+    @Nullable ByteString[] read(int[] ordinals);
+  }
+
   private final Collapse collapse;
   private final ShardSet shards;
-  private final Map<Integer, Function<int[], List<List<ByteString>>>> readers = new HashMap<>();
+  private final Map<Integer, Reader> readers = new HashMap<>();
 
-  /** Those of the hits that are being offered. */
-  private final IdentityHashMap<TopHits.Candidate, List<ByteString>> ahead =
-      new IdentityHashMap<>();
-
-  private final IdentityHashMap<TopHits.Candidate, ByteString> known = new IdentityHashMap<>();
   private final Multiset<ByteString> spent = HashMultiset.create();
 
   Quotas(Collapse collapse, ShardSet shards) {
@@ -41,49 +43,32 @@ final class Quotas {
     this.shards = shards;
   }
 
-  /** Of a list, the lowest. Null if the hit has none. */
-  @Nullable ByteString valueOf(TopHits.Candidate hit) {
-    ByteString value = known.containsKey(hit) ? known.get(hit) : read(hit);
-    if (value != null) {
-      known.put(hit, value);
+  /**
+   * The hits, in any order, each with its value: of a list, the lowest. They are read together, so
+   * that their cache misses overlap.
+   */
+  List<TopHits.Candidate> withValues(List<TopHits.Candidate> hits) {
+    long[] byShard = new long[hits.size()];
+    for (int i = 0; i < byShard.length; i++) {
+      byShard[i] = (long) hits.get(i).shard() << Integer.SIZE | i;
     }
-    return value;
-  }
-
-  /** What {@link #valueOf} gave for a hit that has lost its place. */
-  @Nullable ByteString forget(TopHits.Candidate hit) {
-    return known.remove(hit);
-  }
-
-  private @Nullable ByteString read(TopHits.Candidate hit) {
-    List<ByteString> values = ahead.get(hit);
-    values = values == null ? read(List.of(hit)).getFirst() : values;
-    return values.isEmpty()
-        ? null
-        : Collections.min(values, ByteString.unsignedLexicographicalComparator());
-  }
-
-  /** Reads the values of hits that may be asked for next, so that their cache misses overlap. */
-  void readAhead(List<TopHits.Candidate> hits) {
-    ahead.clear();
-    List<TopHits.Candidate> byShard = new ArrayList<>(hits);
-    byShard.sort(Comparator.comparingInt(TopHits.Candidate::shard));
+    Arrays.sort(byShard);
+    List<TopHits.Candidate> all = new ArrayList<>(hits.size());
+    int[] ordinals = new int[hits.size()];
     for (int from = 0, to = 0; from < hits.size(); from = to) {
-      while (to < hits.size() && byShard.get(to).shard() == byShard.get(from).shard()) {
-        to++;
+      TopHits.Candidate first = hits.get((int) byShard[from]);
+      for (; to < hits.size() && byShard[to] >>> Integer.SIZE == first.shard(); to++) {
+        ordinals[to] = hits.get((int) byShard[to]).ordinal();
       }
-      List<List<ByteString>> values = read(byShard.subList(from, to));
+      @Nullable ByteString[] values =
+          readers
+              .computeIfAbsent(first.shard(), _ -> readerOf(first.view()))
+              .read(Arrays.copyOfRange(ordinals, from, to));
       for (int i = from; i < to; i++) {
-        ahead.put(byShard.get(i), values.get(i - from));
+        all.add(hits.get((int) byShard[i]).collapsedBy(values[i - from]));
       }
     }
-  }
-
-  private List<List<ByteString>> read(List<TopHits.Candidate> ofOneShard) {
-    TopHits.Candidate first = ofOneShard.getFirst();
-    int[] ordinals = new int[ofOneShard.size()];
-    Arrays.setAll(ordinals, i -> ofOneShard.get(i).ordinal());
-    return readers.computeIfAbsent(first.shard(), _ -> readerOf(first.view())).apply(ordinals);
+    return all;
   }
 
   int left(ByteString value) {
@@ -95,47 +80,58 @@ final class Quotas {
     spent.add(value);
   }
 
-  private Function<int[], List<List<ByteString>>> readerOf(SearchView view) {
+  private Reader readerOf(SearchView view) {
     FieldRef field = Segment.ref(collapse.getField());
     if (!collapse.getIsKeyword()) {
       Numbers numbers = view.numbers(field);
-      return oneByOne(ordinal ->
-          numbers.isValue(ordinal, numbers.get(ordinal))
-              ? List.of(ByteString.copyFrom(Longs.toByteArray(numbers.get(ordinal))))
-              : List.of());
+      return ordinals -> read(numbers, ordinals);
     }
     KeywordReader table = shards.mayUseTable(view, field) ? view.keywords(field) : null;
     if (table != null) {
       return ordinals -> read(table, ordinals);
     }
     StoredKeywords stored = view.storedKeywords(field);
-    return oneByOne(ordinal -> {
+    return ordinals -> stored == null ? new ByteString[ordinals.length] : read(stored, ordinals);
+  }
+
+  private static @Nullable ByteString[] read(Numbers numbers, int[] ordinals) {
+    long[] held = new long[ordinals.length];
+    numbers.get(ordinals, ordinals.length, held);
+    @Nullable ByteString[] values = new ByteString[ordinals.length];
+    for (int i = 0; i < values.length; i++) {
+      if (numbers.isValue(ordinals[i], held[i])) {
+        values[i] = ByteString.copyFrom(Longs.toByteArray(held[i]));
+      }
+    }
+    return values;
+  }
+
+  private @Nullable ByteString[] read(StoredKeywords stored, int[] ordinals) {
+    @Nullable ByteString[] values = new ByteString[ordinals.length];
+    for (int i = 0; i < values.length; i++) {
       shards.deadline().check();
-      return stored == null
-          ? List.of()
-          : stored.valuesOf(ordinal).stream()
+      values[i] =
+          stored.valuesOf(ordinals[i]).stream()
               .map(ByteString::copyFromUtf8)
               .min(ByteString.unsignedLexicographicalComparator())
-              .stream()
-              .toList();
-    });
-  }
-
-  private static Function<int[], List<List<ByteString>>> oneByOne(
-      IntFunction<List<ByteString>> values) {
-    return ordinals -> Arrays.stream(ordinals).mapToObj(values).toList();
-  }
-
-  private static List<List<ByteString>> read(KeywordReader table, int[] ordinals) {
-    table.read(ordinals, ordinals.length);
-    List<ByteString> all =
-        Lists.transform(
-            Arrays.asList(table.values(ordinals.length)),
-            value -> ByteString.copyFrom(value.bytes, value.offset, value.length));
-    List<List<ByteString>> byItem = new ArrayList<>(ordinals.length);
-    for (int i = 0; i < ordinals.length; i++) {
-      byItem.add(all.subList(i == 0 ? 0 : table.end(i - 1), table.end(i)));
+              .orElse(null);
     }
-    return byItem;
+    return values;
+  }
+
+  private static @Nullable ByteString[] read(KeywordReader table, int[] ordinals) {
+    table.read(ordinals, ordinals.length);
+    BytesRef[] all = table.values(ordinals.length);
+    @Nullable ByteString[] values = new ByteString[ordinals.length];
+    for (int i = 0, from = 0; i < values.length; from = table.end(i++)) {
+      if (from < table.end(i)) {
+        BytesRef lowest = all[from];
+        for (int at = from + 1; at < table.end(i); at++) {
+          lowest = Comparators.min(lowest, all[at]);
+        }
+        values[i] = ByteString.copyFrom(lowest.bytes, lowest.offset, lowest.length);
+      }
+    }
+    return values;
   }
 }

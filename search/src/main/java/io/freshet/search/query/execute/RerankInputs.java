@@ -32,6 +32,9 @@ final class RerankInputs {
       Arrays.setAll(numbers, i -> hits.get(i).view().numbers(name));
       inputs[place] = new double[hits.size()];
       for (int i = 0; i < numbers.length; i++) {
+        inputs[place][i] = (double) numbers[i].touch(hits.get(i).ordinal());
+      }
+      for (int i = 0; i < numbers.length; i++) {
         int ordinal = hits.get(i).ordinal();
         long stored = numbers[i].get(ordinal);
         inputs[place][i] = numbers[i].isValue(ordinal, stored) ? value(field, stored) : Double.NaN;

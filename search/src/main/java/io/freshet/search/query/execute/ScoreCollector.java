@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.terms.ReadAhead;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.ListPostings;
@@ -109,8 +110,10 @@ final class ScoreCollector implements MatchCollector {
     contenders.raiseBarIfEnough();
   }
 
-  long touch(int doc, int reads) {
-    return known != null && known.get(doc) > 0 ? 0 : words.touch(doc, reads);
+  void readAhead(int doc, ReadAhead ahead) {
+    if (known == null || known.get(doc) <= 0) {
+      words.readAhead(doc, ahead);
+    }
   }
 
   /** Below any score if the doc is another collector's. */

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.terms.ReadAhead;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.search.index.docs.DocSet;
@@ -119,15 +120,10 @@ final class SegmentWords {
     }
   }
 
-  /** As {@link Dictionary#touch}, for the two reads that lead to what {@link #score} needs. */
-  long touch(int doc, int reads) {
-    long sum = reader.layout.touch(doc, reads);
-    for (List<Occurrences> forms : earning) {
-      for (Occurrences form : forms) {
-        sum += form instanceof Occurrences.Word word ? word.term.touch(doc, reads) : 0;
-      }
-    }
-    return sum;
+  /** Has what {@link #score} needs read ahead. */
+  void readAhead(int doc, ReadAhead ahead) {
+    reader.layout.readAhead(doc, ahead);
+    scorer().readAhead(doc, ahead);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
@@ -18,10 +19,10 @@ final class Stages {
   /**
    * @param stages each ranks by the depth and the cursor of the search that it is given
    */
-  static List<RankedItem> rank(Search search, List<IOFunction<Search, List<RankedItem>>> stages)
+  static List<RankedItem> rank(Search search, List<IOFunction<Search, List<RankedItem.Builder>>> stages)
       throws IOException {
     if (stages.size() == 1) {
-      return stages.getFirst().apply(search);
+      return List.copyOf(Lists.transform(stages.getFirst().apply(search), RankedItem.Builder::build));
     }
     ByteString after = search.getAfter().getKey();
     int first = after.isEmpty() ? 0 : Byte.toUnsignedInt(after.byteAt(0));
@@ -37,8 +38,8 @@ final class Stages {
       }
       part.setBar(stage == last && !bar.isEmpty() ? bar.substring(1) : ByteString.EMPTY);
       ByteString number = ByteString.copyFrom(new byte[] {(byte) stage});
-      for (RankedItem hit : stages.get(stage).apply(part.build())) {
-        hits.add(hit.toBuilder().setKey(number.concat(hit.getKey())).build());
+      for (RankedItem.Builder hit : stages.get(stage).apply(part.build())) {
+        hits.add(hit.setKey(number.concat(hit.getKey())).build());
       }
     }
     return hits;

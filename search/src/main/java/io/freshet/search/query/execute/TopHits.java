@@ -1,5 +1,8 @@
 package io.freshet.search.query.execute;
 
+import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
@@ -26,12 +29,23 @@ import org.jspecify.annotations.Nullable;
 final class TopHits {
   private static final Comparator<Candidate> ORDER =
       (one, other) -> {
+        if (one.lead != other.lead) {
+          return Long.compareUnsigned(one.lead, other.lead);
+        }
         int byKey = Arrays.compareUnsigned(one.key, other.key);
         return byKey != 0 ? byKey : Arrays.compareUnsigned(one.id(), other.id());
       };
 
   /** The key ends with the id's hash, so the id itself is hardly ever needed to break a tie. */
-  record Candidate(long lead, byte[] key, float score, int shard, SearchView view, int ordinal) {
+  record Candidate(long lead, byte[] key, float score, int shard, SearchView view, int ordinal, @Nullable ByteString collapseValue) {
+    Candidate(long lead, byte[] key, float score, int shard, SearchView view, int ordinal) {
+      this(lead, key, score, shard, view, ordinal, null);
+    }
+
+    Candidate collapsedBy(@Nullable ByteString value) {
+      return new Candidate(lead, key, score, shard, view, ordinal, value);
+    }
+
     byte[] id() {
       return view.id(ordinal).utf8();
     }
@@ -48,9 +62,9 @@ final class TopHits {
   private final int depth;
   private final byte[] afterKey;
   private final byte[] afterId;
-  private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>(ORDER.reversed());
+  private final PriorityQueue<Candidate> worstFirst = new PriorityQueue<>((one, other) -> ORDER.compare(other, one));
   private final SearchMemory.Claim memory;
-  private final ListMultimap<ByteString, Candidate> byValue = ArrayListMultimap.create();
+  private final Map<ByteString, List<Candidate>> byValue = new HashMap<>();
   private @Nullable Quotas quotas;
   private long keyBytes;
   private long worstLead = -1;
@@ -90,32 +104,48 @@ final class TopHits {
     return worstScore;
   }
 
+  /** How many more hits it takes before one must go. */
+  int room() {
+    return depth - worstFirst.size();
+  }
+
   /** The last hit, once there are enough. */
   @Nullable Candidate last() {
     return worstFirst.size() == depth ? worstFirst.element() : null;
   }
 
   void offer(Candidate hit) {
-    if (!admits(hit.lead())) {
-      return;
+    if (hasAPlace(hit)) {
+      add(quotas == null ? hit : quotas.withValues(List.of(hit)).getFirst());
+    }
+  }
+
+  /** Unless it is collapsed. */
+  private boolean hasAPlace(Candidate hit) {
+    if (!admits(hit.lead())
+        || (worstFirst.size() == depth && ORDER.compare(hit, worstFirst.element()) > 0)) {
+      return false;
     }
     int againstCursor = Arrays.compareUnsigned(hit.key(), afterKey);
-    if (againstCursor < 0
-        || (againstCursor == 0 && Arrays.compareUnsigned(hit.id(), afterId) <= 0)) {
-      return;
-    }
-    if (quotas != null && !makeRoomAmongItsLike(hit, quotas)) {
-      return;
-    }
+    return againstCursor > 0
+        || (againstCursor == 0 && Arrays.compareUnsigned(hit.id(), afterId) > 0);
+  }
+
+  /** The last hit can only get better by this, so pruning holds. */
+  private void add(Candidate hit) {
     worstFirst.add(hit);
     keyBytes += hit.key().length;
-    if (worstFirst.size() > depth) {
-      Candidate worst = worstFirst.remove();
-      keyBytes -= worst.key().length;
-      ByteString value = quotas == null ? null : quotas.forget(worst);
-      if (value != null && byValue.remove(value, worst)) {
-        keyBytes -= value.size();
+    ByteString value = hit.collapseValue();
+    if (value != null) {
+      keyBytes += value.size();
+      List<Candidate> alike = byValue.computeIfAbsent(value, _ -> new ArrayList<>(1));
+      alike.add(hit);
+      if (alike.size() > requireNonNull(quotas).left(value)) {
+        remove(Collections.max(alike, ORDER));
       }
+    }
+    if (worstFirst.size() > depth) {
+      remove(worstFirst.element());
     }
     memory.rankingHolds(keyBytes);
     if (worstFirst.size() == depth) {
@@ -124,30 +154,14 @@ final class TopHits {
     }
   }
 
-  /** False if the hit has no place. The last hit can only get better by this, so pruning holds. */
-  private boolean makeRoomAmongItsLike(Candidate hit, Quotas limits) {
-    if (worstFirst.size() == depth && ORDER.compare(hit, worstFirst.element()) > 0) {
-      return false;
+  private void remove(Candidate hit) {
+    worstFirst.remove(hit);
+    keyBytes -= hit.key().length;
+    ByteString value = hit.collapseValue();
+    if (value != null) {
+      keyBytes -= value.size();
+      byValue.computeIfPresent(value, (_, alike) -> alike.remove(hit) && alike.isEmpty() ? null : alike);
     }
-    ByteString value = limits.valueOf(hit);
-    if (value == null) {
-      return true;
-    }
-    List<Candidate> alike = byValue.get(value);
-    alike.add(hit);
-    if (alike.size() <= limits.left(value)) {
-      keyBytes += value.size();
-      return true;
-    }
-    Candidate worst = Collections.max(alike, ORDER);
-    alike.remove(worst);
-    limits.forget(worst);
-    if (worst.equals(hit)) {
-      return false;
-    }
-    worstFirst.remove(worst);
-    keyBytes -= worst.key().length;
-    return true;
   }
 
   /** From the start, it keeps no more hits of a value than these allow. */
@@ -189,11 +203,10 @@ final class TopHits {
 
   /** As {@link #offer} for each, but what collapses them is read for all at once. */
   void offerAll(List<Candidate> hits) {
-    if (quotas != null) {
-      quotas.readAhead(hits);
-    }
-    for (int i = 0; i < hits.size(); i++) {
-      offer(hits.get(i));
+    for (Candidate hit : quotas == null ? hits : quotas.withValues(hits)) {
+      if (hasAPlace(hit)) {
+        add(hit);
+      }
     }
   }
 

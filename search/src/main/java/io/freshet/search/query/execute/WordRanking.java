@@ -85,10 +85,16 @@ final class WordRanking {
     for (Segment segment : segments) {
       addPasses(segment, words.in(segment), passes);
     }
-    for (boolean goesOn = true; goesOn; contenders.raiseBar()) {
+    for (boolean goesOn = true; goesOn; ) {
       goesOn = false;
       for (Pass pass : passes) {
         goesOn |= pass.rankNextTier();
+      }
+      if (!contenders.areTooFewForABar()) {
+        contenders.raiseBar();
+      } else if (!goesOn) {
+        contenders.raiseBar();
+        goesOn = contenders.bar() > Float.NEGATIVE_INFINITY;
       }
     }
     for (Pass pass : passes) {

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.terms.ReadAhead;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.joining;
 
@@ -27,7 +28,7 @@ final class WordScorer {
   private final Overlap overlap;
 
   /** For each clause, those of its forms that the segment has. */
-  private final List<List<Occurrences>> clauses;
+  private final Occurrences[][] clauses;
 
   // Of the doc that was read last, by clause: its best form, and that one's weight in each field.
   private final @Nullable Occurrences[] best;
@@ -37,10 +38,21 @@ final class WordScorer {
   WordScorer(Occurrences.Reader reader, List<List<Occurrences>> clauses) {
     this.reader = reader;
     this.overlap = reader.query.overlap;
-    this.clauses = clauses;
+    this.clauses = new Occurrences[clauses.size()][];
+ Arrays.setAll(this.clauses, i -> clauses.get(i).toArray(new Occurrences[0]));
     best = new Occurrences[clauses.size()];
     weights = new long[clauses.size()][];
     Arrays.fill(weights, LongsRef.EMPTY_LONGS);
+  }
+
+  void readAhead(int doc, ReadAhead ahead) {
+    for (Occurrences[] forms : clauses) {
+      for (Occurrences form : forms) {
+        if (form instanceof Occurrences.Word word) {
+          word.readAhead(doc, ahead);
+        }
+      }
+    }
   }
 
   /**
@@ -78,7 +90,7 @@ final class WordScorer {
     for (int clause = 0; clause < best.length; clause++) {
       double most = 0;
       best[clause] = null;
-      for (Occurrences form : clauses.get(clause)) {
+      for (Occurrences form : clauses[clause]) {
         double earned = form.form.factor() * FieldWeights.UNIT * form.weight(doc);
         if (earned > most) {
           most = earned;
