@@ -55,6 +55,18 @@ final class Segment {
     return ordinals[doc];
   }
 
+  /**
+   * Gives each doc that no item has claimed the ordinal of the doc before it. It then passes the
+   * filters that its section does, whose windows stay full or empty.
+   */
+  void fillVacancies(int docOfOrdinalZero) {
+    for (int doc = 1; doc < maxDoc; doc++) {
+      if (ordinals[doc] == 0 && doc != docOfOrdinalZero) {
+        ordinals[doc] = ordinals[doc - 1];
+      }
+    }
+  }
+
   int currentCount() {
     return currentCount;
   }

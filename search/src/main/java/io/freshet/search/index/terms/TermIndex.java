@@ -170,6 +170,10 @@ public final class TermIndex implements Closeable {
         locations.set(ordinal, 0);
       }
     }
+    long ofFirstItem = space.columns().items() == 0 ? 0 : locations.get(0);
+    for (Segment segment : segments) {
+      segment.fillVacancies(segmentOf(ofFirstItem) == segment.id ? docOf(ofFirstItem) : -1);
+    }
     startOverlay(new Overlay(yardsticks.revise()));
     return lost;
   }
