@@ -24,6 +24,7 @@ final class KeywordTable {
   private static final int DOCS_PER_RECORD = 256;
 
   private static final int SPARE_VALUES = 1024;
+  private static final int DOCS_AT_ONCE = 512;
 
   /** Names it in a cache, without keeping it. */
   final Object identity = new Object();
@@ -75,29 +76,57 @@ final class KeywordTable {
     private void invert(SegmentView segment) {
       isInverted = true;
       int[] edges = starts;
+      int[] batch = new int[DOCS_AT_ONCE];
       Arrays.fill(edges, 0);
       TermCursor terms = segment.dictionary().terms();
       while (terms.next() != null) {
-        terms.postings().forEachDoc(doc -> edges[doc]++);
+        terms.postings().docsInBatches(batch, (docs, count) -> lengthen(docs, count, edges));
       }
-      used = 1;
-      for (int doc = 0; doc < segment.maxDoc(); doc++) {
-        used += edges[doc];
-        edges[doc] = used;
-      }
+      used = turnLengthsIntoEnds(edges, segment.maxDoc());
       // Each list is filled from its end, which leaves its start behind.
       int[] filled = new int[used];
       terms = segment.dictionary().terms();
       for (BytesRef term = terms.next(); term != null; term = terms.next()) {
         int number = add(term);
-        terms.postings().forEachDoc(doc -> filled[--edges[doc]] = number);
+        terms.postings().docsInBatches(batch, (docs, count) -> prepend(number, docs, count, edges, filled));
       }
-      for (int doc = segment.maxDoc() - 1, end = used; doc >= 0; end = edges[doc--]) {
-        if (edges[doc] < end) {
-          filled[end - 1] = ~filled[end - 1];
-        }
-      }
+      markEnds(edges, segment.maxDoc(), filled);
       numbers = filled;
+    }
+  }
+
+  // Each of these loops is a method, so that it is compiled early and its cache misses overlap.
+
+  private static void lengthen(int[] docs, int count, int[] lengths) {
+    for (int i = 0; i < count; i++) {
+      lengths[docs[i]]++;
+    }
+  }
+
+  private static int turnLengthsIntoEnds(int[] edges, int docs) {
+    int end = 1;
+    for (int doc = 0; doc < docs; doc++) {
+      end += edges[doc];
+      edges[doc] = end;
+    }
+    return end;
+  }
+
+  private static void prepend(int number, int[] docs, int count, int[] starts, int[] numbers) {
+    int[] places = docs;
+    for (int i = 0; i < count; i++) {
+      places[i] = --starts[docs[i]];
+    }
+    for (int i = 0; i < count; i++) {
+      numbers[places[i]] = number;
+    }
+  }
+
+  private static void markEnds(int[] starts, int docs, int[] numbers) {
+    for (int doc = docs - 1, end = numbers.length; doc >= 0; end = starts[doc--]) {
+      if (starts[doc] < end) {
+        numbers[end - 1] = ~numbers[end - 1];
+      }
     }
   }
 

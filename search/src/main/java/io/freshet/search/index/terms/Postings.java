@@ -133,6 +133,19 @@ public abstract class Postings extends WeightedDocs implements Places {
     forEachEntry(entry -> each.accept(entry >>> CODE_BITS));
   }
 
+  /** Gives its docs as the first so many of the array, which it uses again. */
+  public final void docsInBatches(int[] docs, ObjIntConsumer<int[]> each) {
+    for (int first = 0, previous = -1; first < count; ) {
+      int read = read(first, previous, docs);
+      for (int i = 0; i < read; i++) {
+        docs[i] >>>= CODE_BITS;
+      }
+      first += read;
+      previous = docs[read - 1];
+      each.accept(docs, read);
+    }
+  }
+
   final void forEachEntry(IntConsumer each) {
     inBatches((entries, read) -> {
       for (int i = 0; i < read; i++) {

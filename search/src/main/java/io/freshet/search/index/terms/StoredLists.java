@@ -73,19 +73,28 @@ final class StoredLists extends NumberLists {
 
   /** Returns the offset of the next list. */
   long readAt(long offset, IntsRefBuilder into) {
-    into.clear();
-    long at = offset;
-    for (int next = 0, number = 0, shift = 0; (next & END) == 0; ) {
-      next = file.get(ValueLayout.JAVA_BYTE, at++);
-      number |= (next & (MORE - 1)) << shift;
-      shift += DIGIT_BITS;
-      if ((next & MORE) == 0) {
-        into.append(number);
-        number = 0;
-        shift = 0;
+    int count = 0;
+    int number = 0;
+    int shift = 0;
+    for (long at = offset; ; at += Long.BYTES) {
+      long bytes = file.get(LONG, at);
+      int length = Math.min(Long.BYTES, Long.numberOfTrailingZeros(bytes & ENDS) / Byte.SIZE + 1);
+      into.grow(count + Long.BYTES);
+      int[] numbers = into.ints();
+      for (int i = 0; i < length; i++) {
+        int next = (int) (bytes >>> (i * Byte.SIZE));
+        int goesOn = -((next >>> DIGIT_BITS) & 1);
+        number |= (next & (MORE - 1)) << shift;
+        numbers[count] = number;
+        count += 1 + goesOn;
+        number &= goesOn;
+        shift = (shift + DIGIT_BITS) & goesOn;
+      }
+      if ((bytes & ENDS) != 0) {
+        into.setLength(count);
+        return at + length;
       }
     }
-    return at;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import java.util.Arrays;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
@@ -10,7 +11,7 @@ import io.freshet.search.index.terms.Layout;
  * docs with a shorter field are set apart, so that they do not loosen the bounds of the others.
  */
 final class UsualLengths {
-  /** For each field, at most one doc in so many is set apart. */
+  /** For each field, about one doc in so many is set apart at most. */
   private static final int DOCS_PER_SHORT_ONE = 64;
 
   /** From this length on, a few words make up next to nothing of a field. */
@@ -18,6 +19,9 @@ final class UsualLengths {
 
   /** Docs are set apart only if one word's share of the field then falls by so much. */
   private static final double LEAST_GAIN = 0.04;
+
+  /** About so many docs decide which lengths are usual. */
+  private static final int SAMPLED_DOCS = 1 << 15;
 
   /** In words, by field. A doc may also lack a field. */
   record Range(ImmutableIntArray shortest, ImmutableIntArray longest) {}
@@ -29,33 +33,35 @@ final class UsualLengths {
   UsualLengths(Segment segment, ImmutableIntArray fields, Deadline deadline) {
     int[][] docsByLength = new int[fields.length()][LONG_ENOUGH + 1];
     int[] longest = new int[fields.length()];
+    // It is odd, since items often come in rounds of an even number.
+    int step = segment.maxDoc() / SAMPLED_DOCS | 1;
     forEachText(
         segment,
+        step,
         fields,
         deadline,
-        (_, field, length) -> {
-          docsByLength[field][Math.min(length, LONG_ENOUGH)]++;
-          longest[field] = Math.max(longest[field], length);
-        });
+        (_, field, length) -> docsByLength[field][Math.min(length, LONG_ENOUGH)]++);
     int[] shortest = new int[longest.length];
     for (int field = 0; field < shortest.length; field++) {
       int least = lengthAbove(0, docsByLength[field]);
-      int common = lengthAbove(segment.maxDoc() / DOCS_PER_SHORT_ONE, docsByLength[field]);
+      int common = lengthAbove(segment.maxDoc() / step / DOCS_PER_SHORT_ONE, docsByLength[field]);
       shortest[field] = 1.0 / least - 1.0 / common < LEAST_GAIN ? least : common;
-      // Segments then share their bounds.
-      longest[field] = Math.max(0, 2 * Integer.highestOneBit(longest[field]) - 1);
     }
-    range = new Range(ImmutableIntArray.copyOf(shortest), ImmutableIntArray.copyOf(longest));
     DocBits.Builder shorter = new DocBits.Builder();
     forEachText(
         segment,
+        /* step= */ 1,
         fields,
         deadline,
         (doc, field, length) -> {
+          longest[field] = Math.max(longest[field], length);
           if (length < shortest[field]) {
             shorter.set(doc, true);
           }
         });
+    // Segments then share their bounds.
+    Arrays.setAll(longest, field -> Math.max(0, 2 * Integer.highestOneBit(longest[field]) - 1));
+    range = new Range(ImmutableIntArray.copyOf(shortest), ImmutableIntArray.copyOf(longest));
     apart = shorter.freeze();
     DocBits.Builder others = new DocBits.Builder();
     for (int doc = 0; doc < segment.maxDoc(); doc += Long.SIZE) {
@@ -77,10 +83,10 @@ final class UsualLengths {
   }
 
   private static void forEachText(
-      Segment segment, ImmutableIntArray fields, Deadline deadline, Texts each) {
+      Segment segment, int step, ImmutableIntArray fields, Deadline deadline, Texts each) {
     Layout layout = new Layout(segment.contents().dictionary());
-    for (int doc = 0; doc < segment.maxDoc(); doc++) {
-      if (doc % DocSet.WINDOW == 0) {
+    for (int doc = 0; doc < segment.maxDoc(); doc += step) {
+      if (doc % DocSet.WINDOW < step) {
         deadline.check();
       }
       for (int place = layout.at(doc).fields() - 1; place >= 0; place--) {
