@@ -14,7 +14,7 @@ final class Contenders {
   static final float SLACK = 0.9999f;
 
   private static final int LEAST_WAITING = 96;
-  private static final int WAITING_PER_FIRST_HIT = 3;
+  private static final int WAITING_PER_FURTHER_HIT = 8;
   private static final int MOST_PUT_OFF = 8192;
   private static final int USUALLY_TOUCHED = 10;
   private static final int MOST_TOUCHED = 32;
@@ -49,8 +49,8 @@ final class Contenders {
 
   Contenders(TopHits top, int depth) {
     this.top = top;
-    this.enoughForAFirstBar = WAITING_PER_FIRST_HIT * depth;
-    this.enough = LEAST_WAITING + 2 * depth;
+    this.enoughForAFirstBar = Math.min(MOST_PUT_OFF, WAITING_PER_FURTHER_HIT * (depth - USUALLY_TOUCHED));
+    this.enough = LEAST_WAITING + Math.max(2 * depth, enoughForAFirstBar);
     this.touchedAtOnce = Math.min(Math.clamp(depth / 3, USUALLY_TOUCHED, MOST_TOUCHED), depth + 1);
   }
 

@@ -1,5 +1,8 @@
 package io.freshet.search.query.execute;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The completions and near spellings of a word, without the word itself. For one thread. */
 final class LooseWord {
   private static final int TERMS_BETWEEN_CHECKS = 256;
+  private static final int MOST_NEAR_REMEMBERED = 128;
 
   /** Walking the terms of one letter costs about this share of making all terms' signatures. */
   private static final double SHARE_OF_A_LETTER = 0.125;
@@ -54,11 +58,18 @@ final class LooseWord {
   private @Nullable NearStarts nearStarts;
   private int seen;
 
+  /** By the number of a segment, all its near spellings, which a suggestion asks for again. */
+  private final Map<Integer, List<Map.Entry<BytesRef, Postings>>> fewNear = new HashMap<>();
+
   LooseWord(Clause clause) {
     question =
         new Question(new BytesRef(clause.getTerms(0)), clause.getPrefix(), clause.getTypos());
     near =
         question.typos == 0 ? null : new NearWord(question.word, question.typos, question.prefix);
+  }
+
+  boolean asksTheSameAs(LooseWord other) {
+    return question.equals(other.question);
   }
 
   private boolean completes(BytesRef term) {
@@ -144,7 +155,25 @@ final class LooseWord {
     if (question.prefix) {
       forEachLonger(dictionary.terms(), query, each);
     } else if (near != null) {
-      forEachNear(near, dictionary, query, each);
+      List<Map.Entry<BytesRef, Postings>> known = fewNear.get(segment.number());
+      if (known != null) {
+        known.forEach(term -> each.accept(term.getKey(), term.getValue()));
+        return;
+      }
+      List<Map.Entry<BytesRef, Postings>> first = new ArrayList<>();
+      forEachNear(
+          near,
+          dictionary,
+          query,
+          (text, docs) -> {
+            if (first.size() <= MOST_NEAR_REMEMBERED) {
+              first.add(Map.entry(BytesRef.deepCopyOf(text), docs));
+            }
+            each.accept(text, docs);
+          });
+      if (first.size() <= MOST_NEAR_REMEMBERED) {
+        fewNear.put(segment.number(), first);
+      }
     }
   }
 

@@ -34,9 +34,9 @@ final class SpellingCounter {
     List<SpellingCount> counts = new ArrayList<>();
     for (int place = 0; place < proofread.getWordsCount(); place++) {
       Clause word = proofread.getWords(place).getWord();
-      LooseWord near = new LooseWord(word);
-      for (List<Segment> shard :
-          shards.segments().stream().collect(Collectors.groupingBy(Segment::shard)).values()) {
+      LooseWord near = words.looseWordOf(word);
+      for (int number : shards.views().keySet()) {
+        List<Segment> shard = shards.segmentsOf(number);
         SpellingCount own = count(place, word.toBuilder().clearTypos().build(), shard);
         counts.add(own);
         if (own.getItems() < Suggestions.ITEMS_OF_A_SOUND_WORD) {

@@ -225,6 +225,19 @@ final class WordQuery {
     }
   }
 
+  /** That of a wanted word if one fits, since it may have found its spellings already. */
+  LooseWord looseWordOf(Clause clause) {
+    LooseWord fresh = new LooseWord(clause);
+    for (List<Form> forms : wanted) {
+      for (Form form : forms) {
+        if (form.loose != null && form.loose.asksTheSameAs(fresh)) {
+          return form.loose;
+        }
+      }
+    }
+    return fresh;
+  }
+
   /** No doc's words score as much. */
   double unreachableScore() {
     double factors = 0;
