@@ -36,7 +36,7 @@ final class WordCounter {
   /** A rarer word would find no place in the table. */
   private static final int MOST_DOCS_PER_POSTING = 16_000;
 
-  /** Past this many, a segment's words that only one doc has are passed over. */
+  /** Past this many in it or before it, a segment's words that only one doc has are passed over. */
   private static final int MANY_WORDS = 100_000;
 
   /**
@@ -91,7 +91,8 @@ final class WordCounter {
       }
     }
     shares.forEach((part, share) -> {
-      int fewest = Math.max(leastDocs.getOrDefault(part, 1), part.termCount() > MANY_WORDS ? 2 : 1);
+      boolean hasMany = Math.max(part.termCount(), counter.words.size()) > MANY_WORDS;
+      int fewest = Math.max(leastDocs.getOrDefault(part, 1), hasMany ? 2 : 1);
       counter.count(part, term -> term.docFreq() < fewest ? 0 : term.docFreq() * share);
     });
     float least = counter.leastCountOffered();
