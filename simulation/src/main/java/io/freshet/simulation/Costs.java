@@ -10,12 +10,13 @@ import java.time.Duration;
  * @param handshake at each end of a process's first message to or from a peer
  * @param coldSlowdown how many times as long all work takes in a new process
  * @param warming the work after which it has its full speed. It gains that evenly
+ * @param slowness how many times as long all work takes on this machine
  */
 public record Costs(
-    Duration task, Duration packet, Duration handshake, double coldSlowdown, Duration warming) {
+    Duration task, Duration packet, Duration handshake, double coldSlowdown, Duration warming, double slowness) {
   /** Work takes no time. */
   public static final Costs FREE =
-      new Costs(Duration.ZERO, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO);
+      new Costs(Duration.ZERO, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO, 1);
 
   /** A small cloud machine with TLS, whose code is compiled. */
   public static final Costs WARM =
@@ -24,9 +25,13 @@ public record Costs(
           Duration.ofNanos(60_000),
           Duration.ofMillis(2),
           1,
-          Duration.ZERO);
+          Duration.ZERO, 1);
 
   /** The same without a rehearsal. */
   public static final Costs COLD =
-      new Costs(WARM.task, WARM.packet, WARM.handshake, 10, Duration.ofSeconds(30));
+      new Costs(WARM.task, WARM.packet, WARM.handshake, 10, Duration.ofSeconds(30), 1);
+
+  public Costs slowedBy(double factor) {
+    return new Costs(task, packet, handshake, coldSlowdown, warming, slowness * factor);
+  }
 }

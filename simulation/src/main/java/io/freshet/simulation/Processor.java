@@ -16,6 +16,7 @@ final class Processor {
   static final int CORES = 2;
 
   private static final int MESSAGES_FOR_A_PACKET = 5;
+  private static final int USUAL_SPEED = 2500;
 
   /** Tasks that run one after another. */
   final class Line {
@@ -66,6 +67,7 @@ final class Processor {
   private Costs costs;
   private @Nullable Line running;
   private long worked;
+  long dbg; //LAX
 
   Processor(Scheduler scheduler, Costs costs) {
     this.scheduler = scheduler;
@@ -74,6 +76,11 @@ final class Processor {
 
   void setCosts(Costs costs) {
     this.costs = costs;
+  }
+
+  /** Machines that are all alike report none. */
+  int speed() {
+    return costs.slowness() == 1 ? 0 : (int) (USUAL_SPEED / costs.slowness());
   }
 
   /** The time for the running task. */
@@ -101,8 +108,9 @@ final class Processor {
   @SuppressWarnings("ReferenceEquality")
   long spend(long warmNanos) {
     double coldness = Math.max(0, 1 - (double) worked / (double) (costs.warming().toNanos() + 1));
-    long nanos = (long) ((double) warmNanos * (1 + (costs.coldSlowdown() - 1) * coldness));
+    long nanos = (long) ((double) warmNanos * costs.slowness() * (1 + (costs.coldSlowdown() - 1) * coldness));
     worked += nanos;
+    dbg += nanos; //LAX
     if (running != null) {
       running.freeAt += nanos / running.cores;
     }

@@ -39,6 +39,7 @@ public final class SimulatedNode {
     this.disk = new SimulatedDisk(random.split(), this::crash);
   }
 
+  public long takeWorked() { long w = loop().processor().dbg; loop().processor().dbg = 0; return w; } //LAX
   public NodeId id() {
     return id;
   }

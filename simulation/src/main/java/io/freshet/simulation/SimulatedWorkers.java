@@ -33,6 +33,11 @@ final class SimulatedWorkers implements Workers {
   }
 
   @Override
+  public int speed() {
+    return loop.processor().speed();
+  }
+
+  @Override
   public Executor queries() {
     return new Queries();
   }

@@ -38,6 +38,8 @@ public enum Scenario {
   SEARCHES(12),
   /** Work costs time, and a busy cluster meets a cold restart, a flood and a frozen zone. */
   OVERLOAD(12),
+  /** A fleet's full rate of searches, on uneven machines that stall and fail. */
+  UNEVEN(24),
 
   /** Each link is cut in turn, and each disk fails, while every write must stay fresh. */
   ONE_PART(5),
@@ -65,7 +67,7 @@ public enum Scenario {
       case RANDOM, AMBUSH, REBUILD, SPLIT, REMOVAL, CHAINS -> Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
-      case SEARCHES, OVERLOAD -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
+      case SEARCHES, OVERLOAD, UNEVEN -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
       case ONE_PART ->
           Shape.withRoles(
               nodes,
@@ -95,6 +97,7 @@ public enum Scenario {
       case REGROUP -> new SplitScript(simulation).regroup();
       case SEARCHES -> new SearchScript(simulation).play();
       case OVERLOAD -> new OverloadScript(simulation).play();
+      case UNEVEN -> new UnevenScript(simulation).play();
       case FLEET -> new FleetScript(simulation).play();
     }
   }

@@ -49,7 +49,7 @@ public final class SimulateCommand implements Subcommand {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "random (default), old-disk, snapshot, one-down, power-cut, flood, overload, fleet, rebuild, removal, chains, split, grow or regroup.")
+          "random (default), old-disk, snapshot, one-down, power-cut, flood, overload, uneven, fleet, rebuild, removal, chains, split, grow or regroup.")
   private String scenario = "random";
 
   @Option(

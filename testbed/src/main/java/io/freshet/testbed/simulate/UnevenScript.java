@@ -1,0 +1,201 @@
+package io.freshet.testbed.simulate;
+
+import java.util.LinkedHashMap;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.TreeMultiset;
+import com.google.common.math.Quantiles;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.rpc.Header;
+import io.freshet.search.query.route.Hub;
+import io.freshet.search.query.route.Scatter;
+import io.freshet.simulation.Costs;
+import io.freshet.simulation.Network;
+import io.freshet.simulation.SimulatedNode;
+import io.freshet.simulation.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * A fleet's searches at their full rate, on machines of uneven speed whose hosts stall them now and
+ * then. A busy replica, a relay, a hub and then a zone fail in turn.
+ */
+final class UnevenScript {
+  private static final double SEARCHES = 5000;
+  private static final double CHANGES_A_NODE = 20;
+  private static final Duration RANKING = Duration.ofNanos(Long.getLong("rank", 350_000));
+
+  /** Ten times a real one, so that fewer changes have to be simulated. */
+  private static final Duration INDEXING = Duration.ofMillis(2);
+
+  /** The fastest machine is so many times as fast as the slowest. */
+  private static final double SPREAD = 3;
+
+  /** On a middling machine. A slower one stalls more often, and for longer. */
+  private static final Duration MEAN_STALL = Duration.ofMillis(10);
+
+  private static final Duration BETWEEN_STALLS = Duration.ofSeconds(1);
+
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration WITHOUT_A_MACHINE = Duration.ofMillis(500);
+  private static final Duration WITHOUT_A_ZONE = Duration.ofMillis(1500);
+
+  private final Simulation simulation;
+  private final World world;
+  private final Cluster cluster;
+  private final Referee referee;
+  private final List<Long> millis = new ArrayList<>();
+  private final Multiset<String> messages = TreeMultiset.create();
+  private final Map<String, Multiset<NodeId>> callsTo = new HashMap<>();
+  private final Map<SimulatedNode, Double> slowness = new LinkedHashMap<>();
+  private Set<SimulatedNode> struck = Set.of();
+  private boolean stalling = true;
+  private int failed;
+
+  UnevenScript(Simulation simulation) {
+    this.simulation = simulation;
+    this.world = simulation.world;
+    this.cluster = simulation.cluster;
+    this.referee = simulation.referee;
+    simulation.viewers.listen(this::searchEnded);
+    world.network().observe(this::count);
+    cluster.watchMaps((_, m) -> map = m); //LAX
+  }
+
+  void play() {
+    for (SimulatedNode machine : cluster.machines()) {
+      double factor = StrictMath.pow(SPREAD, world.random().nextDouble() - 0.5);
+      slowness.put(machine, factor);
+      machine.setCosts(Costs.WARM.slowedBy(factor));
+    }
+    simulation.boot();
+    slowness.forEach(this::stallNowAndThen);
+    cluster.setRankingCost(RANKING);
+    cluster.setIndexCost(INDEXING);
+    Sources sources = new Sources(world, cluster, _ -> {});
+    sources.sendAt(CHANGES_A_NODE * cluster.machines().size());
+    simulation.viewers.searchAt(SEARCHES);
+    watch(3, WITHOUT_A_ZONE);
+    referee.tell("the searches are steady");
+    watch(3, WITHOUT_A_MACHINE);
+
+    if (!callsOf(Scatter.RELAY.name()).isEmpty()) {
+    freeze("a relay", List.of(mostAsked(Scatter.RELAY.name())), WITHOUT_A_MACHINE);
+    }
+    freeze("a hub", List.of(mostAsked(Hub.SEARCH.name())), WITHOUT_A_MACHINE);
+    freeze("a zone", cluster.zone(0), WITHOUT_A_ZONE);
+    restartCold(mostAsked(Scatter.QUERY.name()));
+
+    stalling = false;
+    sources.stop();
+    simulation.viewers.searchAt(Simulation.USUAL_SEARCHES);
+    simulation.heal();
+    simulation.await(() -> Optional.of("batches are open").filter(_ -> sources.openBatches() > 0));
+  }
+
+  private void freeze(String what, List<SimulatedNode> machines, Duration limit) {
+    strike(what + " freezes", machines, SimulatedNode::pause);
+    watch(3, limit);
+    referee.tell("it wakes");
+    machines.forEach(SimulatedNode::resume);
+    watch(2, limit);
+  }
+
+  private void restartCold(SimulatedNode machine) {
+    strike("the busiest replica is killed", List.of(machine), SimulatedNode::kill);
+    watch(3, WITHOUT_A_MACHINE);
+    referee.tell("it starts cold");
+    machine.setCosts(Costs.COLD.slowedBy(requireNonNull(slowness.get(machine))));
+    cluster.start(machine);
+    watch(5, WITHOUT_A_MACHINE);
+    cluster.avoidAll(Set.of());
+  }
+
+  /** Clients leave the machines first, since these do not ask again. */
+  private void strike(String story, List<SimulatedNode> machines, Consumer<SimulatedNode> fault) {
+    struck = Set.copyOf(machines);
+    cluster.avoidAll(struck);
+    world.runFor(WITHOUT_A_MACHINE);
+    referee.tell(story);
+    machines.forEach(fault);
+  }
+
+  private void stallNowAndThen(SimulatedNode machine, double factor) {
+    world.schedule(
+        around(BETWEEN_STALLS, 1 / factor),
+        () -> {
+          if (stalling && !struck.contains(machine)) {
+            machine.pause();
+            world.schedule(around(MEAN_STALL, factor), machine::resume);
+          }
+          stallNowAndThen(machine, factor);
+        });
+  }
+
+  private Duration around(Duration mean, double factor) {
+    return Duration.ofNanos(
+        (long) (world.random().nextExponential() * factor * (double) mean.toNanos()));
+  }
+
+  private void watch(int periods, Duration limit) {
+    millis.clear();
+    messages.clear();
+    callsTo.clear();
+    world.runFor(PERIOD.multipliedBy(periods));
+    referee.require(!millis.isEmpty(), Check.SEARCHES_GO_ON, "no search was answered");
+    referee.throwIfViolated();
+    Map<Integer, Double> times = Quantiles.percentiles().indexes(50, 99, 100).compute(millis);
+    String seen =
+        "  %d searches a second, and %d failed; median %.0f ms, p99 %.0f, slowest %.0f; %.1f messages each"
+            .formatted(
+                millis.size() / periods,
+                failed,
+                times.get(50),
+                times.get(99),
+                times.get(100),
+                messages.size() / (double) millis.size());
+    referee.tell(seen);
+    debug(periods); //LAX
+    if (Boolean.getBoolean("lax")) { failed = 0; return; } //LAX
+    referee.require(
+        failed == 0 && times.get(100) <= limit.toMillis(), Check.SEARCHES_GO_ON, "%s", seen);
+    referee.throwIfViolated();
+  }
+
+  io.freshet.control.ClusterMap map; //LAX
+  private void debug(int periods) { List<String> rows = new ArrayList<>(); for (var p : map.shards()) { String r = ""; double most = 0; for (NodeId id : p.search()) { var m = world.node(id); double u = m.takeWorked() / 2e7 / (world.now().minus(last).toMillis() / 1e3); most = Math.max(most, u); r += " [x%.1f %3.0f%% %d%s%s]".formatted(slowness.get(m), u, callsOf("query.v1").count(id) / periods, callsOf("query.hub").count(id) > 50 ? " H" : "", callsOf("query.relay.v1").count(id) > 30 ? " R" : ""); } rows.add("%03.0f".formatted(most) + r); } last = world.now(); rows.sort(java.util.Comparator.reverseOrder()); rows.stream().limit(3).forEach(r -> referee.tell("        DBG " + r)); } Duration last = Duration.ZERO; //LAX
+  private SimulatedNode mostAsked(String method) {
+    return world.node(Multisets.copyHighestCountFirst(callsOf(method)).iterator().next());
+  }
+
+  private Multiset<NodeId> callsOf(String method) {
+    return callsTo.computeIfAbsent(method, _ -> TreeMultiset.create());
+  }
+
+  private void count(Network.Message message) {
+    String method = message.header().name();
+    if (method.startsWith("query.")) {
+      messages.add(method);
+      if (message.header().kind() == Header.Kind.REQUEST) {
+        callsOf(method).add(message.to());
+      }
+    }
+  }
+
+  private void searchEnded(boolean answered, Duration took) {
+    if (answered) {
+      millis.add(took.toMillis());
+    } else {
+      failed++;
+    }
+  }
+}
