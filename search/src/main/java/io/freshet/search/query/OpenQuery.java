@@ -1,5 +1,8 @@
 package io.freshet.search.query;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.search.query.admission.SearchAdmission.Ticket;
+
 import static io.freshet.runtime.Futures.cause;
 import static java.util.Objects.requireNonNull;
 
@@ -46,6 +49,7 @@ final class OpenQuery<T> {
   private final OpenCalls calls = new OpenCalls();
 
   private Fence waitFor = Fence.NONE;
+  private @Nullable Ticket hubTicket;
   private int failedAttempts;
   private int callsPaidFor;
   private boolean needsTime;
@@ -94,6 +98,15 @@ final class OpenQuery<T> {
   void handOver() {
     isRanking = true;
     obstacle = () -> late("the search replicas were too slow");
+  }
+
+  /** Notes that its gateway is its hub too, and has given it a second ticket for that. */
+  void runAsOwnHub(Ticket ticket) {
+    hubTicket = ticket;
+  }
+
+  @Nullable Ticket hubTicket() {
+    return hubTicket;
   }
 
   /** Notes that its hub had no room for it. */

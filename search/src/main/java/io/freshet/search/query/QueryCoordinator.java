@@ -144,6 +144,7 @@ public final class QueryCoordinator {
     this.admission = SearchAdmission.ofGateway(environment);
     this.hubAdmission = SearchAdmission.ofHub(environment);
     cluster.watch(map -> admission.shareAmong(Hubs.gateways(map).size()));
+    cluster.watch(replicas::follow);
     this.hub = new Hub(environment, this::useHubs, call -> times.time(Step.HUB, call));
     environment.rpc().serve(Hub.SEARCH, (_, search) -> runAsHub(search));
     QueryRelay.serve(environment, cluster, replicas);
@@ -328,7 +329,7 @@ public final class QueryCoordinator {
         .whenCompleteAsync(
             (answer, _) -> {
               if (answer != null) {
-                report(ticket, answers.apply(answer));
+                report(ticket, answers.apply(answer), query.hubTicket());
               } else if (query.wasTooSlow()) {
                 ticket.turnedDown();
               }
@@ -338,7 +339,7 @@ public final class QueryCoordinator {
     return ticket.awaitTurn();
   }
 
-  private static void report(Ticket ticket, List<Answer> answers) {
+  private static void report(Ticket ticket, List<Answer> answers, @Nullable Ticket atOwnHub) {
     long waited = 0;
     long worked = 0;
     for (Answer one : answers) {
@@ -349,7 +350,8 @@ public final class QueryCoordinator {
               waited, page.hasHubLineMicros() ? page.getHubLineMicros() : page.getWaitedMicros());
       worked += page.getWorkedMicros();
     }
-    ticket.answered(TimeUnit.MICROSECONDS.toNanos(waited), TimeUnit.MICROSECONDS.toNanos(worked));
+    boolean isGatewaysOwn = atOwnHub != null && !atOwnHub.equals(ticket);
+    ticket.answered(isGatewaysOwn ? atOwnHub.waitedNanos() : TimeUnit.MICROSECONDS.toNanos(waited), TimeUnit.MICROSECONDS.toNanos(worked));
   }
 
   /** Lets the hub answer a wide search, or else has it batched here. */
@@ -375,7 +377,8 @@ public final class QueryCoordinator {
     query.result().whenCompleteAsync((_, _) -> offer.cancel(false), loop);
     return offer.thenCompose(page -> {
       if (page.isEmpty()) {
-        return awaitTurn(hubAdmission.admit(kind), query, List::of);
+        query.runAsOwnHub(hubAdmission.admit(kind));
+        return awaitTurn(query.hubTicket(), query, List::of);
       }
       if (page.get().getDeclined() == Page.Declined.BUSY) {
         query.turnDown();

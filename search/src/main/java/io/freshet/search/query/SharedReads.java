@@ -37,7 +37,7 @@ final class SharedReads {
   private volatile int unhurried;
 
   SharedReads(Loop loop, Cuts cuts, int cores) {
-    this.batchesAtOnce = Math.max(2, cores);
+    this.batchesAtOnce = Integer.getInteger("bo", Math.max(2, cores));
     this.loop = loop;
     this.cuts = cuts;
     this.crowd = new Crowd(batchesAtOnce, loop.nanoTime());

@@ -75,7 +75,7 @@ final class ViewLeases {
     private void renew(Duration last) {
       Duration next = last.multipliedBy(GROWTH);
       new Scatter(replicas, attempt, _ -> QueryRequest.newBuilder().setHoldMillis(withMargin(next)))
-          .ask(shards);
+          .askThroughRelays(shards);
       timer = loop.schedule(next, () -> renew(next));
     }
 

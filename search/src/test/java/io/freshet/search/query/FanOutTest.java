@@ -1,5 +1,7 @@
 package io.freshet.search.query;
 
+import java.util.Set;
+
 import static io.freshet.search.query.TestCluster.ids;
 import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -101,6 +103,15 @@ class FanOutTest {
             .toList();
     batch.forEach(search -> assertWhole(TestCluster.render(cluster.world.await(search))));
     assertThat(calledBy(gateway(), Scatter.RELAY)).hasSizeBetween(6, 20);
+  }
+
+  @Test
+  void aSlowSearchHasItsViewsKeptThroughTheRelays() {
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ofMillis(250));
+    JsonNode page = cluster.search(MOST_VIEWED);
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ZERO);
+    assertWhole(page);
+    assertThat(Set.copyOf(calledBy(gateway(), Scatter.QUERY))).hasSizeLessThan(NODES / 3);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.freshet.search.query;
 
+import io.micrometer.core.instrument.Gauge;
+
 import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -149,6 +151,20 @@ class HubTest {
 
     others.forEach(node -> cluster.declareWarming(node.process.id()));
     searchForASecond(others);
+  }
+
+  @Test
+  void aHubsOwnClientsMayWaitAsLongForTheNodesAsAllOthers() {
+    searchForASecond(cluster.nodes.subList(0, NODES));
+    NodeId id = requests(Hub.SEARCH.name()).findFirst().orElseThrow().to();
+    List<TestCluster.Node> hub =
+        cluster.nodes.stream().filter(node -> node.process.id().equals(id)).toList();
+    Gauge limit = cluster.world.node(id).environment().meters().get("freshet.query.limit").gauge();
+    double before = limit.value();
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ofMillis(60));
+    searchForASecond(hub);
+    searchForASecond(hub);
+    assertThat(limit.value()).isEqualTo(before);
   }
 
   private Stream<Network.Message> requests(String method) {

@@ -277,6 +277,21 @@ class ReadPathTest {
   }
 
   @Test
+  void aShardWhoseReplicasAreLateByTurnsGetsFewHedges() {
+    cluster = new TestCluster(7, folder, 8, 8, 2);
+    cluster.commit(allTitled("old"));
+    for (int turn = 0; turn < 50; turn++) {
+      int late = turn % 2;
+      cluster.world.schedule(Duration.ofMillis(200L * turn), () -> {
+        cluster.nodes.get(late).queryTime = Duration.ofMillis(90);
+        cluster.nodes.get(1 - late).queryTime = Duration.ZERO;
+      });
+    }
+    searchEvery(Duration.ofMillis(10), 1000);
+    assertThat(hedges()).isBetween(1.0, 60.0);
+  }
+
+  @Test
   void aFilterBesideAnIdDoesNotMakeTheWriterTestEveryItem() {
     start(1);
     cluster.commit(List.of(cluster.record("a", Map.of("counts.views", 7L))));

@@ -1,5 +1,9 @@
 package io.freshet.testbed.simulate;
 
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import io.freshet.control.ClusterMap;
+
 import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
@@ -60,6 +64,7 @@ final class UnevenScript {
   private Set<SimulatedNode> struck = Set.of();
   private boolean stalling = true;
   private int failed;
+  private @Nullable ClusterMap map;
 
   UnevenScript(Simulation simulation) {
     this.simulation = simulation;
@@ -68,7 +73,7 @@ final class UnevenScript {
     this.referee = simulation.referee;
     simulation.viewers.listen(this::searchEnded);
     world.network().observe(this::count);
-    cluster.watchMaps((_, m) -> map = m); //LAX
+    cluster.watchMaps((_, m) -> map = m);
   }
 
   void play() {
@@ -85,15 +90,18 @@ final class UnevenScript {
     sources.sendAt(CHANGES_A_NODE * cluster.machines().size());
     simulation.viewers.searchAt(SEARCHES);
     watch(3, WITHOUT_A_ZONE);
+    if (Boolean.getBoolean("tl")) { System.exit(0); } //LAX
     referee.tell("the searches are steady");
+    if (Boolean.getBoolean("steady")) { watch(20, WITHOUT_A_MACHINE); System.exit(0); } //LAX
     watch(3, WITHOUT_A_MACHINE);
 
+    if (Boolean.getBoolean("short")) { restartCold(fastestBeside(callsOf("query.hub").entrySet().stream().filter(e -> e.getCount() > 500).map(e -> world.node(e.getElement())).max(Comparator.comparingDouble(slowness::get)).get())); System.exit(0); } //LAX
     if (!callsOf(Scatter.RELAY.name()).isEmpty()) {
     freeze("a relay", List.of(mostAsked(Scatter.RELAY.name())), WITHOUT_A_MACHINE);
     }
     freeze("a hub", List.of(mostAsked(Hub.SEARCH.name())), WITHOUT_A_MACHINE);
     freeze("a zone", cluster.zone(0), WITHOUT_A_ZONE);
-    restartCold(mostAsked(Scatter.QUERY.name()));
+    restartCold(fastestBeside(mostAsked(Hub.SEARCH.name())));
 
     stalling = false;
     sources.stop();
@@ -111,7 +119,7 @@ final class UnevenScript {
   }
 
   private void restartCold(SimulatedNode machine) {
-    strike("the busiest replica is killed", List.of(machine), SimulatedNode::kill);
+    strike("the fastest machine that shares a hub's shard is killed", List.of(machine), SimulatedNode::kill);
     watch(3, WITHOUT_A_MACHINE);
     referee.tell("it starts cold");
     machine.setCosts(Costs.COLD.slowedBy(requireNonNull(slowness.get(machine))));
@@ -150,6 +158,7 @@ final class UnevenScript {
     millis.clear();
     messages.clear();
     callsTo.clear();
+    if (Boolean.getBoolean("tl")) { for (int i = 0; i < periods * 5; i++) { int n = millis.size(); var before = TreeMultiset.create(callsOf("query.hub")); world.runFor(Duration.ofMillis(200)); var part = new ArrayList<>(millis.subList(n, millis.size())); part.add(0L); part.sort(null); String r = ""; double gl = 0; for (var m : cluster.machines()) { var me = m.environment().meters(); var g = me.find("freshet.query.limit").gauge(); if (g == null) continue; gl += g.value(); int c = callsOf("query.hub").count(m.id()) - before.count(m.id()); if (c > 8) { r += " %s:%d L%.0f".formatted(m.id().address().split(":")[0], c, me.get("freshet.query.hub.limit").gauge().value()); for (String st : List.of("cut", "rank", "fetch")) { var t = me.timer("freshet.query.step", "step", st); double[] o = seenT.computeIfAbsent(m.id() + st, _ -> new double[2]); double tt = t.totalTime(java.util.concurrent.TimeUnit.MILLISECONDS); r += "/%.0f".formatted((tt - o[0]) / Math.max(1, t.count() - o[1])); o[0] = tt; o[1] = t.count(); } } } referee.tell("TL v%d n%d f%d med %d max %d gw %.1f |%s".formatted(map.version(), part.size(), failed, part.get(part.size() / 2), part.getLast(), gl / cluster.machines().size(), r)); } } else //LAX
     world.runFor(PERIOD.multipliedBy(periods));
     referee.require(!millis.isEmpty(), Check.SEARCHES_GO_ON, "no search was answered");
     referee.throwIfViolated();
@@ -171,10 +180,20 @@ final class UnevenScript {
     referee.throwIfViolated();
   }
 
-  io.freshet.control.ClusterMap map; //LAX
+  Map<String, double[]> seenT = new HashMap<>(); //LAX
   private void debug(int periods) { List<String> rows = new ArrayList<>(); for (var p : map.shards()) { String r = ""; double most = 0; for (NodeId id : p.search()) { var m = world.node(id); double u = m.takeWorked() / 2e7 / (world.now().minus(last).toMillis() / 1e3); most = Math.max(most, u); r += " [x%.1f %3.0f%% %d%s%s]".formatted(slowness.get(m), u, callsOf("query.v1").count(id) / periods, callsOf("query.hub").count(id) > 50 ? " H" : "", callsOf("query.relay.v1").count(id) > 30 ? " R" : ""); } rows.add("%03.0f".formatted(most) + r); } last = world.now(); rows.sort(java.util.Comparator.reverseOrder()); rows.stream().limit(3).forEach(r -> referee.tell("        DBG " + r)); } Duration last = Duration.ZERO; //LAX
   private SimulatedNode mostAsked(String method) {
     return world.node(Multisets.copyHighestCountFirst(callsOf(method)).iterator().next());
+  }
+
+  private SimulatedNode fastestBeside(SimulatedNode hub) {
+    return requireNonNull(map).shards().stream()
+        .filter(shard -> shard.search().contains(hub.id()))
+        .flatMap(shard -> shard.search().stream())
+        .map(world::node)
+        .filter(machine -> !machine.equals(hub))
+        .min(Comparator.comparingDouble(machine -> requireNonNull(slowness.get(machine))))
+        .orElseThrow();
   }
 
   private Multiset<NodeId> callsOf(String method) {

@@ -114,6 +114,7 @@ final class Viewers {
         node -> node.queries().search(body),
         page -> {
           listener.ended(true, world.now().minus(sentAt));
+          if (Boolean.getBoolean("tl") && world.now().minus(sentAt).toMillis() > 600) System.out.println("SLOW " + gateway + " at " + world.now().toMillis() / 200 * 200 + " limit " + Math.round(gateway.environment().meters().get("freshet.query.limit").gauge().value()) + " own " + gateway.environment().meters().timer("freshet.query.step", "step", "rank").count() / 10); //LAX
           check(page, hits, floor);
           if (byWords && !page.provisionalScores()) {
             checkScores(page);

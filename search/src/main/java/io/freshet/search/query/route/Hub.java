@@ -1,5 +1,7 @@
 package io.freshet.search.query.route;
 
+import java.util.stream.Stream;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -48,16 +50,12 @@ public final class Hub {
 
   private final Environment environment;
   private final Loop loop;
-  private final Consumer<Set<NodeId>> hubsInUse;
+  private final HubOrder order;
   private final UnaryOperator<CompletableFuture<Page>> timed;
   private final RecentRate searches = new RecentRate(Duration.ofSeconds(5));
   private final RecentRate losses = new RecentRate(HubLink.MEMORY_OF_LOSSES);
   private final Map<NodeId, HubLink> links = new HashMap<>();
   private final Map<NodeId, String> zones = new HashMap<>();
-  private long mapVersion = Long.MIN_VALUE;
-
-  /** The hubs, this gateway's own first. */
-  private List<NodeId> order = List.of();
 
   /**
    * @param hubsInUse is told of each change
@@ -70,7 +68,7 @@ public final class Hub {
     this.timed = timed;
     this.environment = environment;
     this.loop = environment.loop();
-    this.hubsInUse = hubsInUse;
+    this.order = new HubOrder(loop, environment.self(), hubsInUse);
   }
 
   /**
@@ -84,7 +82,7 @@ public final class Hub {
         new Offer(
             search,
             map.shards().size(),
-            searches.perSecond(loop.nanoTime()) > BUSY_RATE ? List.of() : order);
+            searches.perSecond(loop.nanoTime()) > BUSY_RATE ? List.of() : order.hubs());
     offer.tryNext();
     return offer.page;
   }
@@ -175,25 +173,10 @@ public final class Hub {
   }
 
   public void follow(ClusterMap map) {
-    if (map.version() <= mapVersion) {
-      return;
+    if (order.follow(map)) {
+      links.keySet().retainAll(order.hubs());
+      zones.clear();
+      order.hubs().forEach(hub -> zones.put(hub, requireNonNull(map.nodes().get(hub)).zone()));
     }
-    mapVersion = map.version();
-    List<NodeId> all = Lists.transform(Hubs.gateways(map), NodeInfo::id);
-    int seat = Math.max(0, all.indexOf(environment.self()));
-    List<NodeId> left = new ArrayList<>(Hubs.of(map));
-    links.keySet().retainAll(left);
-    zones.clear();
-    left.forEach(hub -> zones.put(hub, requireNonNull(map.nodes().get(hub)).zone()));
-    hubsInUse.accept(Set.copyOf(left));
-    List<NodeId> ordered = new ArrayList<>();
-    if (left.remove(environment.self())) {
-      ordered.add(environment.self());
-    }
-    // The gateways of one hub have different second choices, so that its loss is shared.
-    for (int rest = seat; !left.isEmpty(); rest /= left.size() + 1) {
-      ordered.add(left.remove(rest % left.size()));
-    }
-    order = ordered;
   }
 }

@@ -1,5 +1,10 @@
 package io.freshet.search.query.route;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
+
+import java.util.function.Predicate;
+
 import com.google.common.hash.Hashing;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
@@ -45,10 +50,10 @@ public final class Hubs {
     List<NodeInfo> gateways = gateways(map);
     List<NodeInfo> fit =
         new ArrayList<>(
-            gateways.stream().filter(at -> map.isAlive(at.id()) && !at.draining()).toList());
-    if (fit.stream().anyMatch(NodeInfo::isReady)) {
-      fit.removeIf(at -> !at.isReady());
-    }
+            gateways.stream().filter(at -> !at.draining()).toList());
+    Predicate<NodeInfo> canServe =
+        fit.stream().anyMatch(NodeInfo::isReady) ? NodeInfo::isReady : NodeInfo::alive;
+    fit.removeIf(canServe.negate());
     fit.sort(Comparator.comparingInt(Hubs::lot));
 
     // Hubs are spared the ranking, as slow machines are, and a shard can spare only one copy.
@@ -57,11 +62,18 @@ public final class Hubs {
     map.nodes().values().stream()
         .filter(NodeInfo::slow)
         .forEach(node -> spared.or(shards.getOrDefault(node.id(), none)));
+    BitSet shortOfACopy = new BitSet();
+    map.nodes().values().stream()
+        .filter(canServe.negate())
+        .forEach(node -> shortOfACopy.or(shards.getOrDefault(node.id(), none)));
+    Multiset<String> zones = HashMultiset.create();
     Comparator<NodeInfo> bestFirst =
         Comparator.comparing(NodeInfo::slow)
+            .thenComparing(node -> shards.getOrDefault(node.id(), none).intersects(shortOfACopy))
             .thenComparing(node -> shards.getOrDefault(node.id(), none).intersects(spared))
             .thenComparing(node -> leaders.contains(node.id()))
-            .thenComparing(node -> shards.containsKey(node.id()));
+            .thenComparing(node -> shards.containsKey(node.id()))
+            .thenComparingInt(node -> zones.count(node.zone()));
     List<NodeId> hubs = new ArrayList<>();
     int copies = map.shards().stream().mapToInt(at -> at.search().size()).sum();
     long needed = HUBS_A_COPY * Math.round((double) copies / map.shards().size());
@@ -70,6 +82,7 @@ public final class Hubs {
       NodeInfo hub = fit.stream().min(bestFirst).orElseThrow();
       fit.remove(hub);
       spared.or(shards.getOrDefault(hub.id(), none));
+      zones.add(hub.zone());
       hubs.add(hub.id());
     }
     return hubs;

@@ -1,5 +1,13 @@
 package io.freshet.search.query.route;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+import java.util.Optional;
+import java.util.Comparator;
+import io.freshet.control.NodeInfo;
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.runtime.Environment;
@@ -48,6 +56,9 @@ public final class ReplicaChooser {
    */
   private static final double HUB_BURDEN = 4;
 
+  /** A longer queue on the others would delay the searches of all hubs. */
+  private static final double MOST_HUB_BURDEN_NANOS = 15e6;
+
   private static final int KEPT_PLANS = 16;
 
   private final Environment environment;
@@ -57,6 +68,7 @@ public final class ReplicaChooser {
   private final Map<NodeId, SearchNode> nodes = new HashMap<>();
   private final Map<NodeId, BitSet> placed = new HashMap<>();
   private Set<NodeId> hubs = Set.of();
+  private List<NodeId> starting = List.of();
   private List<Integer> lagging = List.of();
   private double largestShare = 1;
   private int width = 1;
@@ -147,13 +159,12 @@ public final class ReplicaChooser {
     Map<SearchNode, BitSet> chosen = new LinkedHashMap<>();
     BitSet left = (BitSet) shards.clone();
     BitSet local = placedOn(environment.self(), shards);
-    long now = loop().nanoTime();
     while (!left.isEmpty()) {
       local.and(left);
       int shard = (local.isEmpty() ? left : local).nextSetBit(0);
       Offer best = null;
       for (NodeId id : map.placement(shard).search()) {
-        Offer offer = tried.contains(id) ? null : offer(attempt, id, shard, left, now);
+        Offer offer = tried.contains(id) ? null : offer(attempt, id, shard, left, tried.isEmpty());
         if (offer != null && (best == null || offer.price() < best.price())) {
           best = offer;
         }
@@ -165,6 +176,33 @@ public final class ReplicaChooser {
       }
     }
     return chosen;
+  }
+
+  /**
+   * The relay for a range of shards, from the shard that can best spare its cores. Nobody hedges for
+   * a relay, and a new one must connect to all its nodes, so this goes by the map and not by recent
+   * times. Each hub begins to look at a place of its own, which spreads the relays' work.
+   */
+  Optional<SearchNode> relayFor(ClusterMap map, int firstShard, int shards) {
+    return IntStream.range(0, shards)
+        .mapToObj(step -> map.placement(firstShard + Math.floorMod(seat() + step, shards)))
+        .map(at -> at.search().stream().map(map.nodes()::get).filter(Objects::nonNull).toList())
+        .sorted(Comparator.comparingLong(copies -> copies.stream().filter(this::isWeak).count()))
+        .flatMap(copies -> fittestRelay(copies).stream())
+        .findFirst();
+  }
+
+  private Optional<SearchNode> fittestRelay(List<NodeInfo> copies) {
+    long now = loop().nanoTime();
+    return copies.stream()
+        .filter(copy -> !isWeak(copy) && !node(copy.id()).isDown() && !node(copy.id()).isDetoured())
+        .max(Comparator.comparing((NodeInfo copy) -> !node(copy.id()).isCold(now)).thenComparingInt(NodeInfo::speed))
+        .map(copy -> node(copy.id()));
+  }
+
+  /** Whether it takes less than its part of its shard's ranking. */
+  private boolean isWeak(NodeInfo copy) {
+    return !copy.isReady() || copy.slow() || hubs.contains(copy.id());
   }
 
   /** Whether a slow call may be hedged by so many others. */
@@ -180,24 +218,22 @@ public final class ReplicaChooser {
 
   private record Offer(SearchNode node, BitSet shards, double price) {}
 
-  private Offer offer(Attempt attempt, NodeId id, int shard, BitSet left, long now) {
+  private Offer offer(Attempt attempt, NodeId id, int shard, BitSet left, boolean isFirstTry) {
+    long now = loop().nanoTime();
     ClusterMap map = attempt.map();
-    SearchNode node = nodes.computeIfAbsent(id, _ -> new SearchNode(id, environment));
+    SearchNode node = node(id);
     if (node.isDown()) {
       node.probeIfQuietFor(REVIVAL_PERIOD);
     }
     BitSet shards = placedOn(id, left);
     node.removeLacking(shards, now);
-    double price = node.expectedNanos(now) / (node.isLocal() && !isWide(map) ? LOCAL_ADVANTAGE : 1);
+    // In a small cluster a node's own clients warm it.
+    double price = node.expectedNanos(now, isFirstTry && isWide(map)) / (node.isLocal() && !isWide(map) ? LOCAL_ADVANTAGE : 1);
     if (hubs.contains(id) && isWide(map)) {
-      price *= HUB_BURDEN;
+      price = Math.min(price * HUB_BURDEN, price + MOST_HUB_BURDEN_NANOS);
     }
     if (!map.isReady(id)) {
       price *= node.isLocal() ? 1 / NOT_READY : NOT_READY;
-      // In a small cluster its own clients' searches warm it.
-      if (isWide(map)) {
-        node.noteStarting(now);
-      }
     }
     if (node.isDetoured()) {
       price *= DETOUR;
@@ -211,13 +247,18 @@ public final class ReplicaChooser {
     return new Offer(node, shards, price / shards.cardinality());
   }
 
+  private SearchNode node(NodeId id) {
+    return nodes.computeIfAbsent(id, _ -> new SearchNode(id, environment));
+  }
+
   private BitSet placedOn(NodeId node, BitSet among) {
     BitSet shards = (BitSet) among.clone();
     shards.and(placed.getOrDefault(node, new BitSet(0)));
     return shards;
   }
 
-  private void follow(ClusterMap map) {
+  /** Call it with every map, so that it knows which nodes have just started. */
+  public void follow(ClusterMap map) {
     if (map.version() <= mapVersion) {
       return;
     }
@@ -229,6 +270,8 @@ public final class ReplicaChooser {
         placed.computeIfAbsent(node, _ -> new BitSet()).set(placement.shard());
       }
     }
+    starting.forEach(id -> node(id).noteStarting(loop().nanoTime()));
+    starting = map.nodes().keySet().stream().filter(id -> !map.isReady(id)).toList();
     nodes.keySet().retainAll(placed.keySet());
 
     int[] held = placed.values().stream().mapToInt(BitSet::cardinality).sorted().toArray();

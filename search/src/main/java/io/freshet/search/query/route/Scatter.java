@@ -1,5 +1,9 @@
 package io.freshet.search.query.route;
 
+import java.util.Optional;
+
+import java.util.stream.IntStream;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -24,8 +28,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -51,6 +53,9 @@ public final class Scatter {
   private static final int MOST_DIRECT_CALLS = 24;
 
   private static final int LEAST_RELAYED_CALLS = 3;
+
+  /** A fault fails many searches once, and their hub could not bear all their calls. */
+  private static final int RELAYED_ATTEMPTS = 3;
 
   private static final Duration HEDGE_CHECK = Duration.ofMillis(20);
 
@@ -91,8 +96,7 @@ public final class Scatter {
 
   /**
    * As {@link #ask}, for a search or a batch. If that takes n calls and n is large, about √n relays
-   * make √n each. What a relay fails to get is asked for directly, and so is all of a later
-   * attempt.
+   * make √n each. What a relay fails to get is asked for directly, and so is all of a search that keeps failing.
    */
   public CompletableFuture<Gathered> askThroughRelays(BitSet shards) {
     List<Call> calls = plan(shards, List.of());
@@ -125,7 +129,7 @@ public final class Scatter {
   }
 
   private boolean usesRelays() {
-    return replicas.width(attempt.map()) > MOST_DIRECT_CALLS && attempt.earlierFailures() == 0;
+    return replicas.width(attempt.map()) > MOST_DIRECT_CALLS && attempt.earlierFailures() < RELAYED_ATTEMPTS;
   }
 
   private int shardsInAGroup() {
@@ -133,20 +137,16 @@ public final class Scatter {
   }
 
   /**
-   * Groups are fixed ranges of shards, so rankings and fetches use the same few links. Each hub has
-   * its own place in a group, which spreads the relays' work.
+   * Groups are fixed ranges of shards, so rankings and fetches use the same few links.
    */
   private Call relayOf(Collection<Call> group, int width) {
-    Call relay =
-        Collections.min(
-            group,
-            Comparator.comparingInt(
-                call -> Math.floorMod(call.shards.nextSetBit(0) - replicas.seat(), width)));
-
     BitSet shards = new BitSet();
     group.forEach(call -> shards.or(call.shards));
-
-    return new Call(relay.node, shards, List.of(), Kind.RELAYED);
+    int first = shards.nextSetBit(0) / width * width;
+    int size = Math.min(width, attempt.map().shards().size() - first);
+    SearchNode relay =
+replicas.relayFor(attempt.map(), first, size)            .orElse(group.iterator().next().node);
+    return new Call(relay, shards, List.of(), Kind.RELAYED);
   }
 
   private CompletableFuture<Gathered> ask(BitSet shards, List<NodeId> tried, Obstacle obstacle) {
@@ -313,7 +313,7 @@ public final class Scatter {
 
       // A relay hedges its own calls, so it is given up only if it seems to be gone.
       boolean straggles =
-          kind == Kind.DIRECT && siblings.isStraggler(waited(), node.usualCallTime());
+          kind == Kind.DIRECT && siblings.isStraggler(waited(), node.usualCallTime()) && !(replicas.isWide(attempt.map()) && node.isHedgedTooOften(loop.nanoTime()));
       List<Call> others = straggles || isLost() ? plan(shards, tried) : null;
       boolean allowed =
           others != null
@@ -327,6 +327,7 @@ public final class Scatter {
         watch = loop.schedule(HEDGE_CHECK, () -> hedgeIfSlow(siblings));
         return;
       }
+      node.noteHedge(loop.nanoTime());
       hedge = gather(shards, others, new Obstacle(node.id() + " is slow", false));
       hedge.thenAccept(this::hedgeAnswered);
     }

@@ -1,5 +1,7 @@
 package io.freshet.search.query.route;
 
+import io.freshet.search.query.admission.RecentRate;
+
 import com.google.protobuf.MessageLite;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -36,6 +38,9 @@ final class SearchNode {
 
   private static final Duration COLD_FOR = Duration.ofMinutes(1);
 
+  /** About one in twenty of a hub's batches. */
+  private static final double MOST_HEDGES_A_SECOND = 2;
+
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(80);
   private static final Duration REVIVAL_TIMEOUT = Duration.ofSeconds(1);
   private static final long FIRST_SHUN_NANOS = Duration.ofMillis(2).toNanos();
@@ -49,6 +54,7 @@ final class SearchNode {
   private final Loop loop;
   private final Rpc rpc;
   private final SortedMap<Integer, Lack> lacks = new TreeMap<>();
+  private final RecentRate hedges = new RecentRate(Duration.ofSeconds(3));
 
   private int openCalls;
 
@@ -104,6 +110,22 @@ final class SearchNode {
     coldUntilNanos = now + COLD_FOR.toNanos();
   }
 
+  boolean isCold(long now) {
+    return coldUntilNanos - now > 0;
+  }
+
+  /**
+   * Hedges are for a stall. On a shard that is short of cores they add the very load that makes
+   * calls late. Those for a cold node add only what its peers would have had without it.
+   */
+  boolean isHedgedTooOften(long now) {
+    return !isCold(now) && hedges.perSecond(now) > MOST_HEDGES_A_SECOND;
+  }
+
+  void noteHedge(long now) {
+    hedges.add(1, now);
+  }
+
   Duration usualCallTime() {
     return Duration.ofNanos((long) callNanos);
   }
@@ -112,9 +134,14 @@ final class SearchNode {
     return callNanos * fade(now);
   }
 
-  /** How long a call sent now would take, given those that it would queue behind. */
-  double expectedNanos(long now) {
-    return LEAST_CALL_NANOS + nanosPerOpenCall * fade(now) * (1 + openCalls);
+  /**
+   * How long a call sent now would take, given those that it would queue behind.
+   *
+   * @param mayWarm whether the call may serve to warm the node. One that is late already may not
+   */
+  double expectedNanos(long now, boolean mayWarm) {
+    double halfLife = mayWarm && openCalls == 0 && isCold(now) ? HALF_LIFE_WHILE_COLD_NANOS : HALF_LIFE_NANOS;
+    return LEAST_CALL_NANOS + nanosPerOpenCall * fade(now, halfLife) * (1 + openCalls);
   }
 
   /** Takes out the shards whose views it lacked just now, and for longer the more often it did. */
@@ -156,7 +183,13 @@ final class SearchNode {
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> delegate(
       Rpc.Method<Q, R> method, Q request, Duration timeout) {
     CompletableFuture<R> call = rpc.call(id, method, request, timeout);
-    call.thenRun(this::heard);
+    call.whenComplete((_, failure) -> {
+      if (failure == null) {
+        heard();
+      } else if (!call.isCancelled()) {
+        probeIfQuietFor(Duration.ZERO);
+      }
+    });
     return call;
   }
 
@@ -210,7 +243,10 @@ final class SearchNode {
     }
     boolean worked = request.getQuestionCase() != QueryRequest.QuestionCase.QUESTION_NOT_SET;
     if (worked && reply.getMissingShardsCount() < request.getShardsCount()) {
-      timed(tookNanos, ahead);
+      // Fetches pass the queue, so a quick one says nothing of how long a ranking would take.
+      if (!request.hasFetchBatch() || tookNanos > callNanos) {
+        timed(tookNanos, ahead);
+      }
       roundTripNanos =
           Math.clamp((double) tookNanos, LEAST_CALL_NANOS, roundTripNanos * (1 + RECENCY));
     } else if (worked) {
@@ -236,8 +272,10 @@ final class SearchNode {
   }
 
   private double fade(long now) {
-    boolean needsUse = openCalls == 0 && coldUntilNanos - now > 0;
-    return StrictMath.pow(
-        0.5, (now - timedNanos) / (needsUse ? HALF_LIFE_WHILE_COLD_NANOS : HALF_LIFE_NANOS));
+    return fade(now, HALF_LIFE_NANOS);
+  }
+
+  private double fade(long now, double halfLifeNanos) {
+    return StrictMath.pow(0.5, (now - timedNanos) / halfLifeNanos);
   }
 }

@@ -1,5 +1,11 @@
 package io.freshet.search.query.route;
 
+import io.freshet.simulation.World;
+import io.freshet.runtime.Loop;
+import java.time.Duration;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.control.ClusterMap;
@@ -22,6 +28,11 @@ class HubsTest {
   private static final int NODES = 96;
 
   private final Random random = new Random(1);
+  private final World world = new World(1);
+  private final Loop loop = world.node("all").environment().loop();
+  private final List<NodeId> ids = IntStream.range(0, NODES).mapToObj(i -> new NodeId("n" + i + ":1")).toList();
+  private final List<HubOrder> gateways = ids.stream().map(id -> new HubOrder(loop, id, _ -> {})).toList();
+  private long version;
 
   @Test
   void hubsLeadNoShardShareNoneAndAreNotSlow() {
@@ -43,9 +54,61 @@ class HubsTest {
         .containsAll(before.subList(1, 6));
   }
 
-  /** Speeds are drawn anew each time. */
+  @Test
+  void aShardThatIsShortOfACopyBearsNoHub() {
+    int shard = hubs(_ -> false, _ -> false).getFirst() / 3;
+    assertThat(hubs(_ -> false, node -> node == 3 * shard)).noneMatch(node -> node / 3 == shard);
+  }
+
+  @Test
+  void eachZoneHasAsManyHubs() {
+    assertThat(hubs(_ -> false, _ -> false).stream().map(HubsTest::zone))
+        .containsExactlyInAnyOrder(0, 0, 1, 1, 2, 2);
+  }
+
+  @Test
+  void gatewaysTurnToANewHubOneByOne() {
+    Set<NodeId> before = follow(_ -> false);
+    NodeId dead = before.iterator().next();
+    assertThat(follow(node -> ids.get(node).equals(dead))).hasSize(5).isSubsetOf(before).doesNotContain(dead);
+
+    world.runFor(Duration.ofSeconds(7));
+    assertThat(ownHubs().filter(hub -> !before.contains(hub))).hasSizeBetween(1, NODES / 6 - 1);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(ownHubs().filter(hub -> !before.contains(hub))).hasSize(NODES / 6);
+  }
+
+  @Test
+  void aLostZoneMakesNoNewHubs() {
+    Set<NodeId> before = follow(_ -> false);
+    follow(node -> zone(node) == 0);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(ownHubs().distinct()).hasSize(4).isSubsetOf(before);
+    assertThat(follow(_ -> false)).isEqualTo(before);
+  }
+
+  /** Gives the hubs that are then in use. */
+  private Set<NodeId> follow(IntPredicate dead) {
+    ClusterMap map = map(_ -> false, dead);
+    gateways.forEach(gateway -> gateway.follow(map));
+    return new TreeSet<>(ownHubs().toList());
+  }
+
+  private Stream<NodeId> ownHubs() {
+    return gateways.stream().map(gateway -> gateway.hubs().getFirst());
+  }
+
   private List<Integer> hubs(IntPredicate slow, IntPredicate dead) {
-    List<NodeId> ids = IntStream.range(0, NODES).mapToObj(i -> new NodeId("n" + i + ":1")).toList();
+    return Hubs.of(map(slow, dead)).stream().map(ids::indexOf).toList();
+  }
+
+  /** Each zone has a copy of every shard, and a third of the leaders. */
+  private static int zone(int node) {
+    return (node + node / 3) % 3;
+  }
+
+  /** Speeds are drawn anew each time. */
+  private ClusterMap map(IntPredicate slow, IntPredicate dead) {
     SortedMap<NodeId, NodeInfo> nodes = new TreeMap<>();
     for (int i = 0; i < NODES; i++) {
       nodes.put(
@@ -53,7 +116,7 @@ class HubsTest {
           new NodeInfo(
               ids.get(i),
               Set.of(Role.GATEWAY),
-              "",
+              "zone" + zone(i),
               "",
               !dead.test(i),
               false,
@@ -68,8 +131,6 @@ class HubsTest {
               return new Placement(shard, shard << 27, holders, holders, holders);
             })
             .toList();
-    return Hubs.of(new ClusterMap(1, "test", nodes, shards, null, new TreeMap<>())).stream()
-        .map(ids::indexOf)
-        .toList();
+    return new ClusterMap(++version, "test", nodes, shards, null, new TreeMap<>());
   }
 }
