@@ -130,12 +130,16 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
 
   @Override
   public Http.Reply search(int node, Search search) {
+    return ask(http.forViewers(), node, bodyOf(search));
+  }
+
+  static ObjectNode bodyOf(Search search) {
     ObjectNode body = search.toJson();
     ArrayNode fields = body.putArray("fields");
     if (search.fetches()) {
       fields.add(Group.CATALOG.label());
     }
-    return ask(http.forViewers(), node, body);
+    return body;
   }
 
   @Override

@@ -122,6 +122,10 @@ public final class Http implements AutoCloseable {
    * @param authority a PEM file of the certificates to trust, in place of the system's
    */
   public Http(List<String> urls, @Nullable Path authority, @Nullable String key, Duration timeout) {
+    this(urls, authority, key, timeout, CONNECTIONS_TO_EACH_NODE);
+  }
+
+  private Http(List<String> urls, @Nullable Path authority, @Nullable String key, Duration timeout, int toEachNode) {
     HttpClientOptions options = new HttpClientOptions().setMaxChunkSize(1 << 20);
     if (OpenSSLEngineOptions.isAvailable()) {
       options.setSslEngineOptions(new OpenSSLEngineOptions());
@@ -133,7 +137,7 @@ public final class Http implements AutoCloseable {
         vertx
             .httpClientBuilder()
             .with(options)
-            .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_TO_EACH_NODE))
+            .with(new PoolOptions().setHttp1MaxSize(toEachNode))
             // A broken connection fails its request, which is report enough.
             .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
             .build();
@@ -157,6 +161,16 @@ public final class Http implements AutoCloseable {
       spreadViewers(1);
     }
     return viewers.get(ThreadLocalRandom.current().nextInt(viewers.size()));
+  }
+
+  /** Another client with a thread of its own, which the caller closes. */
+  Http another(int connectionsToEachNode) {
+    return new Http(urls, authority, key, timeout, connectionsToEachNode);
+  }
+
+  /** Sends it once, past the rotation, and does not wait. */
+  CompletableFuture<Reply> postSoon(int node, String path, byte[] body) {
+    return send(key, node, "POST", path, body, timeout);
   }
 
   /** From now on, viewers share at least so many clients. */

@@ -23,6 +23,11 @@ record Viewers(
     Plan plan, Phase phase, Window window, Target target, ReadChecker reads, Findings findings) {
   static final int OPEN_QUERIES = 1000;
 
+  /** More in a second are a {@link Flood}, of which only a few are timed and checked. */
+  private static final double MOST_QUERIES = 15_000;
+
+  private static final double QUERIES_IN_A_FLOOD = 500;
+
   /** One client's thread would otherwise be the limit of large nodes. */
   private static final int VIEWERS_A_CLIENT = 16;
 
@@ -41,6 +46,18 @@ record Viewers(
    * @param issued how many this part has made in all phases, so that no phase repeats another's
    */
   void query(AtomicLong issued) {
+    double rate = phase.queries() / plan.parts();
+    if (phase.queries() == Phase.FLAT_OUT || rate <= MOST_QUERIES || !(target instanceof FreshetTarget)) {
+      query(issued, rate);
+      return;
+    }
+    try (Tasks beside = new Tasks()) {
+      beside.start(() -> new Flood(plan, phase, window, target.http()).run(rate - QUERIES_IN_A_FLOOD));
+      query(issued, QUERIES_IN_A_FLOOD);
+    }
+  }
+
+  private void query(AtomicLong issued, double rate) {
     QueryStream stream = new QueryStream(plan.seed(), phase.vectors());
     boolean flatOut = phase.queries() == Phase.FLAT_OUT;
     long nextCheck = 0;
@@ -51,7 +68,7 @@ record Viewers(
         long due =
             flatOut
                 ? System.nanoTime()
-                : window.start() + (long) (count * 1e9 * plan.parts() / phase.queries());
+                : window.start() + (long) (count * 1e9 / rate);
         Tasks.sleepUntil(due);
         boolean check = due >= nextCheck;
         nextCheck = check ? due + 1_000_000_000 / CHECKS_A_SECOND : nextCheck;
