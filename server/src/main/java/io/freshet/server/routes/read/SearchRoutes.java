@@ -11,6 +11,7 @@ import io.freshet.search.query.SearchResult;
 import io.freshet.search.query.request.SearchGroup;
 import io.freshet.search.query.request.Sight;
 import io.freshet.server.http.Call;
+import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
@@ -20,6 +21,7 @@ import io.freshet.server.routes.Staleness;
 import io.freshet.server.security.Permission;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -40,6 +42,7 @@ public final class SearchRoutes {
 
   private final Backend backend;
   private final SearchLog log = new SearchLog();
+  private final RefusalBrake brake = new RefusalBrake();
 
   public SearchRoutes(Backend backend) {
     this.backend = backend;
@@ -64,12 +67,19 @@ public final class SearchRoutes {
         .handle((found, failure) -> {
           if (failure == null) {
             log.answered(call, body, found.results());
-            return reply(call, found, count);
+            return completedFuture(reply(call, found, count));
           }
           Reply error = Refusal.replyTo(failure);
           log.failed(call, body, error.status(), failure);
-          return error;
-        });
+          return pace(error, body);
+        })
+        .thenCompose(reply -> reply);
+  }
+
+  private CompletableFuture<Reply> pace(Reply error, byte[] body) {
+    return error.status() == ErrorCode.THROTTLED.status() && brake.holds(body.length, System.nanoTime())
+        ? new CompletableFuture<Reply>().completeOnTimeout(error, RefusalBrake.HOLD.toNanos(), TimeUnit.NANOSECONDS)
+        : completedFuture(error);
   }
 
   private CompletableFuture<JsonNode> spellFilters(JsonNode query, Count count) {
