@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -80,6 +81,7 @@ final class RandomLog {
   private final Shard shard;
   private final String moreGroups;
   private final List<Change> sent = new ArrayList<>();
+  private BiFunction<Change, GroupSpec, Change> revision = (change, _) -> change;
   private int step;
 
   RandomLog(long seed, Shard shard) {
@@ -93,6 +95,12 @@ final class RandomLog {
     this.moreGroups = moreGroups;
     this.random = new Random(seed);
     this.shard = shard;
+  }
+
+  static RandomLog withLaterKinds(long seed, Shard shard) {
+    RandomLog log = new RandomLog(seed, shard, LaterKinds.GROUPS);
+    log.revision = new LaterKinds(log.random)::revise;
+    return log;
   }
 
   LogEntry next() {
@@ -112,7 +120,7 @@ final class RandomLog {
                   .addSeqs(step + random.nextInt(3)));
       case 1, 2, 3, 4, 5, 6 -> batch.setLinks(links());
       default -> {
-        Change change = !sent.isEmpty() && random.nextInt(6) == 0 ? pick(sent) : change(current);
+        Change change = !sent.isEmpty() && random.nextInt(6) == 0 ? pick(sent) : revised(current);
         sent.add(change);
         ByteWriter out = new ByteWriter(64);
         ChangeCodec.write(out, change);
@@ -172,6 +180,11 @@ final class RandomLog {
               .setValue(value));
     }
     return batch.build();
+  }
+
+  private Change revised(Configuration current) {
+    Change change = change(current);
+    return revision.apply(change, current.group(change.group()));
   }
 
   private Change change(Configuration current) {

@@ -72,9 +72,9 @@ class ReleasedLogsTest {
   /** An entry that throws would stop every replica, at every start. */
   @Test
   void noMadeUpLogStopsAReplica() {
-    for (int seed = 0; seed < 400; seed++) {
+    for (int seed = 0; seed < 500; seed++) {
       Replica replica = new Replica(ShardFormat.stateOf(null));
-      RandomLog log = new RandomLog(seed, replica.shard);
+      RandomLog log = seed < 400 ? new RandomLog(seed, replica.shard) : RandomLog.withLaterKinds(seed, replica.shard);
       assertThatCode(
               () -> IntStream.range(0, 400).forEach(_ -> replica.apply(log.next().toByteString())))
           .as("seed %d", seed)
@@ -89,7 +89,7 @@ class ReleasedLogsTest {
     for (int seed = 0; seed < 60; seed++) {
       ShardState first = ShardFormat.stateOf(null);
       Replica replica = new Replica(first);
-      RandomLog log = new RandomLog(seed, replica.shard);
+      RandomLog log = seed % 2 == 0 ? new RandomLog(seed, replica.shard) : RandomLog.withLaterKinds(seed, replica.shard);
       out.sized(first.toByteArray());
       for (int step = 0; step < 25 * ENTRIES_BETWEEN_SCANS; step++) {
         ByteString entry = log.next().toByteString();
