@@ -1,5 +1,8 @@
 package io.freshet.runtime.disk;
 
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.ArrayList;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +31,7 @@ final class ColdRows implements AutoCloseable {
 
   private final Consumer<PageCache.OpenFile> closer;
   private final Map<Path, Table> known = new HashMap<>();
+  private final ReadWriteLock inUse = new ReentrantReadWriteLock();
 
   /** Those that have rows. */
   private volatile List<Table> tables = List.of();
@@ -46,7 +50,7 @@ final class ColdRows implements AutoCloseable {
         known.put(
             table,
             new Table(
-                blocks, blocks.bytes() > 0 ? PageCache.open(table) : PageCache.OpenFile.NONE));
+                blocks, blocks.bytes() > 0 ? PageCache.open(table).withoutReadingAhead() : PageCache.OpenFile.NONE));
         bytes += blocks.bytes();
       }
     }
@@ -76,8 +80,11 @@ final class ColdRows implements AutoCloseable {
   private void publish() {
     List<Table> withRows =
         known.values().stream().filter(table -> table.blocks.bytes() > 0).toList();
-    synchronized (this) {
+    inUse.writeLock().lock();
+    try {
       tables = withRows;
+    } finally {
+      inUse.writeLock().unlock();
     }
   }
 
@@ -86,21 +93,31 @@ final class ColdRows implements AutoCloseable {
   }
 
   /**
-   * It does not wait for the disk, and returns how many blocks it asked for. Any thread may call.
+   * Returns how many blocks it asked for. Any thread may call.
    */
-  synchronized int request(int[] hashes) {
-    int asked = 0;
+  int request(int[] hashes) {
+    inUse.readLock().lock();
+    try {
+      List<PageCache.Range> ranges = blocksOf(hashes);
+      PageCache.fetch(ranges);
+      return ranges.size();
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  private List<PageCache.Range> blocksOf(int[] hashes) {
+    List<PageCache.Range> ranges = new ArrayList<>();
     for (Table table : tables) {
       RowBlocks blocks = table.blocks;
       for (int hash : hashes) {
         if (blocks.mayHold(hash)) {
           int block = blocks.blockOf(hash);
-          table.file.willNeed(blocks.offsetOf(block), blocks.offsetOf(block + 1));
-          asked++;
+          ranges.add(new PageCache.Range(table.file, blocks.offsetOf(block), blocks.offsetOf(block + 1)));
         }
       }
     }
-    return asked;
+    return ranges;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.freshet.runtime.disk;
 
+import java.util.List;
+import com.google.common.collect.Lists;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 
 /** The page cache belongs to what ranking reads, so other files give back what they took of it. */
 public final class PageCache {
+  private static final int POSIX_FADV_RANDOM = 1;
   private static final int POSIX_FADV_WILLNEED = 3;
   private static final int POSIX_FADV_DONTNEED = 4;
 
@@ -72,6 +75,38 @@ public final class PageCache {
     }
   }
 
+  record Range(OpenFile file, long from, long to) {}
+
+  /**
+   * Has the kernel read ranges into the cache. It tells the disk of many at once, which advice for
+   * each would not, and waits only for the last.
+   */
+  static void fetch(List<Range> ranges) {
+    for (List<Range> some : Lists.partition(ranges, ReadQueue.MOST_READS)) {
+      for (Range left : some.subList(Boolean.getBoolean("old") ? 0 : fetchTogether(some), some.size())) {
+        left.file.advise(left.from, left.to - left.from, POSIX_FADV_WILLNEED);
+      }
+    }
+  }
+
+  /** Returns how many of the first ranges the system took in this way. */
+  private static int fetchTogether(List<Range> ranges) {
+    try (ReadQueue queue = ReadQueue.borrow()) {
+      if (queue == null) {
+        return 0;
+      }
+      for (int i = 0; i < ranges.size(); i++) {
+        Range range = ranges.get(i);
+        queue.add(
+            range.file.handle,
+            range.from,
+            (int) Math.min(range.to - range.from, ReadQueue.LONGEST_READ),
+            i < ranges.size() - 1 ? ReadQueue.RWF_NOWAIT : 0);
+      }
+      return queue.run().length;
+    }
+  }
+
   /** If that fails, the advice is ignored. */
   static OpenFile open(Path file) {
     if (!System.getProperty("os.name").equals("Linux")) {
@@ -89,9 +124,10 @@ public final class PageCache {
   record OpenFile(int handle) implements AutoCloseable {
     static final OpenFile NONE = new OpenFile(-1);
 
-    /** Has the kernel start to read a range. */
-    void willNeed(long from, long to) {
-      advise(from, to - from, POSIX_FADV_WILLNEED);
+    /** Has the kernel read only what is asked for through this handle. */
+    OpenFile withoutReadingAhead() {
+      advise(0, 0, POSIX_FADV_RANDOM);
+      return this;
     }
 
     private void advise(long from, long bytes, int advice) {
