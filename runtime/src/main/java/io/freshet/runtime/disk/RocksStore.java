@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
@@ -41,6 +42,9 @@ import org.rocksdb.WriteOptions;
  */
 final class RocksStore implements KeyValueStore {
   private static final long LEAST_BYTES_OF_A_TABLE = 16 << 20;
+
+  /** So much would fill a memtable and be flushed alone, so its table brings no compaction closer. */
+  private static final long LEAST_BYTES_OF_A_TABLE_OF_ANY_KEYS = 64 << 20;
 
   private final Path folder;
   private final RocksDB database;
@@ -116,12 +120,14 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public Batch newBatch(long expectedBytes) {
-    return new RocksBatch(new WriteBatch(Ints.saturatedCast(expectedBytes)));
+    return expectedBytes < LEAST_BYTES_OF_A_TABLE_OF_ANY_KEYS
+        ? new RocksBatch(new WriteBatch(Ints.saturatedCast(expectedBytes)))
+        : new TableBatch(_ -> {});
   }
 
   @Override
   public Batch newBatchOfNewKeys(long expectedBytes) {
-    return expectedBytes < LEAST_BYTES_OF_A_TABLE ? newBatch(expectedBytes) : new TableBatch();
+    return expectedBytes < LEAST_BYTES_OF_A_TABLE ? newBatch(expectedBytes) : new TableBatch(tables::noteLoaded);
   }
 
   @Override
@@ -319,6 +325,11 @@ final class RocksStore implements KeyValueStore {
 
   private final class TableBatch implements Batch {
     private final GatheredWrites gathered = new GatheredWrites();
+    private final IntConsumer onKeys;
+
+    TableBatch(IntConsumer onKeys) {
+      this.onKeys = onKeys;
+    }
 
     @Override
     public void add(List<Write> writes) {
@@ -329,7 +340,7 @@ final class RocksStore implements KeyValueStore {
     public void write() {
       if (gathered.count() > 0) {
         sync();
-        tables.noteLoaded(gathered.count());
+        onKeys.accept(gathered.count());
         use(
             "write to",
             () -> {

@@ -83,6 +83,18 @@ class LoadedTablesTest {
   }
 
   @Test
+  void batchThatWouldFillAMemtableIsATableThoughItReplacesKeys() throws IOException {
+    RocksStore store = stores.open(folder);
+    load(store, put("m", "loaded"));
+    try (KeyValueStore.Batch batch = store.newBatch(64 << 20)) {
+      batch.add(put("m", "changed"));
+      batch.write();
+    }
+    assertThat(tableFiles()).hasSize(2);
+    assertThat(contents(store)).isEqualTo(Map.of("m", "changed"));
+  }
+
+  @Test
   void olderSnapshotDoesNotSeeATable() {
     RocksStore store = stores.open(folder);
     try (KeyValueStore.Snapshot older = store.snapshot()) {
