@@ -48,7 +48,6 @@ final class LogCleaner {
   private final int[] offsets = new int[BATCH + 1];
   private final int[] slots = new int[BATCH];
   private final int[] ordinals = new int[BATCH];
-  private final long[] addresses = new long[BATCH];
 
   /** The file that is being emptied. It is brought into memory in the background first. */
   private @Nullable LogFile emptying;
@@ -113,7 +112,7 @@ final class LogCleaner {
   }
 
   /**
-   * Returns the bytes scanned. Addresses are read in a loop of their own, so that misses overlap.
+   * Returns the bytes scanned.
    */
   private int moveSome(LogFile from) throws IOException {
     if (emptiedUpTo >= from.size) {
@@ -127,16 +126,15 @@ final class LogCleaner {
       ordinals[count] = from.ordinal(offsets[count]);
       offsets[count + 1] = offsets[count] + from.length(offsets[count]);
     }
-    for (int i = 0; i < count; i++) {
-      addresses[i] = log.addressOf(slots[i], ordinals[i]);
-    }
+    log.touchAddresses(slots, ordinals, count);
     int live = 0;
     for (int i = 0; i < count; i++) {
-      if (addresses[i] == RecordLog.address(from, offsets[i], offsets[i + 1] - offsets[i])) {
+      if (log.addressOf(slots[i], ordinals[i]) == RecordLog.address(from, offsets[i], offsets[i + 1] - offsets[i])) {
         slots[live] = slots[i];
         ordinals[live++] = ordinals[i];
       }
     }
+    log.touchItems(ordinals, live);
     policy.mover.move(log, slots, ordinals, live);
     emptiedUpTo = offsets[count];
     return offsets[count] - offsets[0];

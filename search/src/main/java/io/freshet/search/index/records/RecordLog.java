@@ -66,6 +66,10 @@ final class RecordLog implements Closeable {
   private @Nullable LogFile last;
   private final byte[] shortEntry = new byte[LONGEST_LENGTH];
 
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
+
   RecordLog(Workspace space, String name, LogCleaner.Policy policy, ColdReads coldReads) {
     verify(space.logBuffers().bytes() <= 1 << OFFSET_BITS);
     this.space = space;
@@ -112,6 +116,24 @@ final class RecordLog implements Closeable {
   /** As {@link Column#touch}, for the item's address. */
   long touch(int slot, int ordinal) {
     return slot < addresses.length ? addresses[slot].touch(ordinal) : 0;
+  }
+
+  /** The same for the first so many pairs, whose cache misses overlap. */
+  void touchAddresses(int[] slots, int[] ordinals, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += touch(slots[i], ordinals[i]);
+    }
+    touched = sum;
+  }
+
+  /** Likewise for what any change of these items reads. */
+  void touchItems(int[] ordinals, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += space.columns().touch(ordinals[i]);
+    }
+    touched = sum;
   }
 
   long addressOf(int slot, int ordinal, Snapshot snapshot) {
