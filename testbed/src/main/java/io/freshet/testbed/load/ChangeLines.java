@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.BitUtil;
 
 /**
- * Spells writes as the lines of {@code /v1/changes}, far more cheaply than a JSON generator. No
- * text of the workload needs an escape.
+ * Spells writes as the lines of {@code /v1/changes}, far more cheaply than a JSON generator. Only
+ * line breaks need an escape in the workload's texts.
  */
 final class ChangeLines {
   private static final int USUAL_LINE_BYTES = 220;
@@ -108,7 +108,7 @@ final class ChangeLines {
       }
       add(']');
     } else {
-      add('"').add(utf8(value.toString())).add('"');
+      add('"').add(utf8(value.toString().replace("\n", "\\n"))).add('"');
     }
   }
 

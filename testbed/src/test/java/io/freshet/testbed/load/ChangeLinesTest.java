@@ -8,6 +8,7 @@ import io.freshet.testbed.workload.Content;
 import io.freshet.testbed.workload.Dice;
 import io.freshet.testbed.workload.Group;
 import io.freshet.testbed.workload.Items;
+import io.freshet.testbed.workload.Mix;
 import io.freshet.testbed.workload.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +18,9 @@ import tools.jackson.core.JsonGenerator;
 
 class ChangeLinesTest {
   @ParameterizedTest
-  @CsvSource({"false,false,20000", "true,true,500"})
-  void linesAreThoseOfAJsonGenerator(boolean longTexts, boolean fullVectors, int count) {
-    Catalogue catalogue = new Catalogue(count, new Content(longTexts, false, fullVectors));
+  @CsvSource({"QUILLMARKET,false,20000", "LONG,true,500", "PROSE,false,500"})
+  void linesAreThoseOfAJsonGenerator(Mix mix, boolean fullVectors, int count) {
+    Catalogue catalogue = new Catalogue(count, Content.of(mix, fullVectors));
     Dice dice = new Dice(count);
     List<Write> writes = new ArrayList<>();
     for (int item = 0; writes.size() < count; ) {
