@@ -53,3 +53,21 @@ No smaller run can say. The real size is 900 million items on 384 machines, and 
 - A run may take 300 core-hours, which is 20 minutes of 384 machines and their load. Starting them takes about five, and the slowest shard's load probably 13.
 
 So this is half of it: 450 million items on 192 machines. Each shard has the real size, all the searches, and its true share of the changes and of the import.
+
+**The load ended, and the question has no answer.** The machine that drove the run was shut down seconds after the searches began, and the fleet's files and logs went with the fleet.
+These figures of `1bf501b5` were noted while it ran. No item's final state was checked, and no fault was tried.
+
+| | |
+|---|---|
+| From the nodes' start to a healthy cluster | 41 s |
+| The load's first minutes, from eight machines of four cores | 800,000 to 900,000 items a second |
+| Until the slowest shard had acknowledged its last item; `status` counted all 450 million | About 13 minutes |
+| Until `bench` stopped waiting for the copies | 17.6 minutes |
+
+**It found a fault.** Up to 13 slow staging followers fell behind their leaders' logs, and copied the whole store. Nine had still not caught up five minutes after the load.
+On one of them a second rehearsal had begun just before, and ran for 121 s.
+
+## Does a column hold for 30 minutes now?
+
+The last two rows of the column's table above were bad, and two of that build's changes were then taken out. Whether that was enough has not been seen, and only machines that really have 8 GiB can say.
+So two columns run side by side, one with the default three shards and one with a single shard.
