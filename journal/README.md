@@ -20,7 +20,10 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Slower than 0.4.0](slower-than-0.4.0.md) | What did the new features cost the main job? Up to a fifth of its changes, since won back. |
 | [Many cores](many-cores.md) | What limits a large node? Its loop. Nothing of the mend is in the product yet. |
 | [Wide runs](wide-runs.md) | What do a search and a change cost on a fleet, before there is anything to rank? |
+| [The largest run](largest-run.md) | Do power cuts, a full migration and a load of 450 million items work on real machines? |
+| [One shard or three](one-shard-or-three.md) | How many shards should three small machines have? Still three. |
 | **Writes** | |
+| [Loading a fleet](loading-a-fleet.md) | What keeps a first load from growing with the shards? |
 | [Atomic writes](atomic-writes.md) | How do one transaction's changes to an item show together? |
 | [Child tables](child-tables.md) | How do many rows fill one group's lists? |
 | [Two hops](two-hops.md) | How does a network's ban reach its creators' videos? |
@@ -75,6 +78,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Rolling upgrades](rolling-upgrades.md) | How do two releases run together, with a way back? |
 | [Detours](detours.md) | How does a call go round a cut link? In one place, by a race of two pings. |
 | [The first searches](first-searches.md) | Why were searches slow after a start or a load? |
+| [The first minute](first-minute.md) | What is still slow just after a load or a start, and what does a true flood do? |
 | [Backups as jobs](backup-jobs.md) | Who moves a backup's bytes, and what survives a crash? |
 | [No collapse](no-collapse.md) | Why did a restarted fleet bury itself? Admission at the hubs, and one budget for retries. |
 | **Reads** | |
@@ -91,6 +95,8 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Hubs](hubs.md) | Why did a search cost 44 ms on a fleet? Packets. Gateways now batch through a few of them. |
 | [Batched calls](batched-calls.md) | Why did hubs save so few packets? There were too many. One call a batch, hubs by load, and losing one. |
 | [The search tree](search-tree.md) | How do messages stop growing with the rate? One fixed tree, and a bar across shards. |
+| [Searches in a fault](searches-in-a-fault.md) | Why did a fleet refuse searches when it lost machines? |
+| [A reader that rests](resting-reader.md) | Does reading HTTP in turns save wake-ups? Real machines showed no gain. |
 | [A search's budget](search-budget.md) | Where do the microseconds go outside ranking? And how is Solr compared? |
 | [The same scores through every node](scores-at-the-cut.md) | Where do rarities come from? From a stored table, which the sum of the cut picks. |
 | [Matching and pruning](matching-and-boost-pruning.md) | How is a boosted query ranked without scoring every match, and alike on every replica? |
@@ -109,6 +115,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Equivalent text](equivalent-text.md) | How does text that Unicode counts as equal match alike? One normal form, and stems without accents. |
 | [Finding what was meant](finding-what-was-meant.md) | Which ranking finds the most? Every one that was tried, and how the page is shaped. |
 | [The results page](results-page.md) | What made a whole page, and the dearest kinds of search, cheaper? |
+| [The results page again](results-page-again.md) | What is left of its cost? |
 | [Search copies](search-copies.md) | Does each copy index, or copy segments? Each indexes; copying saved too little. |
 | [Vectors](vector-index.md) | HNSW, or a log of quantized vectors? The log, for its cheap writes. |
 | [Vector clusters](vector-clusters.md) | Scan every vector, or sort them into clusters? Clusters in a mapped file, skipped by a rule that the data sets. |
@@ -119,6 +126,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Ranking in memory](ranking-in-memory.md) | How does what ranking reads fit a small machine? Packed postings, and a heap that shrinks. |
 | [Who owns the page cache](who-owns-the-page-cache.md) | How do ranking's files stay cached, and why is a record still stored twice? |
 | [Long texts](long-texts.md) | How does an edit leave a long text alone? That is indexed apart. |
+| [Real text](real-text.md) | What do long texts in sentences cost? |
 | [A shared second index](shared-second-index.md) | How does a second index fit on a full machine? It starts as links to the first one's files. |
 | [Facets and slow requests](facets-and-slow-requests.md) | Who pays for a doc's list of keywords? The first query that needs it. And what does an idle node spend? |
 | [A second index](second-index.md) | How does a field change its type while serving? A second replica of each shard, under the same cut. |

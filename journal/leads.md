@@ -36,15 +36,11 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | A ban's token also waits for earlier fan-outs of its home shard. Bans in bulk rows get no precedence |
 | | A change of configuration while an old model's values are cleared leaves the rest of them stored |
 | | Each shard makes 2.5 read barriers a second to prove that it is current. Their cost on a fleet is not measured |
-| | If a parent's shard changes its leader just after a slow fan-out, the delays of spreading and indexing can add up unmarked |
-| Storage | A migration was run with 5 million items on a large machine, and not on a full small one |
-| | `TermIndex.install` moves a whole merge on the writer, and each replica repeats the merges that follow a load |
-| | `freshet faults` has no case of a first load. The loss of the copy that builds it was simulated, and tried once by hand |
+| Storage | `TermIndex.install` moves a whole merge on the writer, and each replica repeats the merges that follow a load |
 | | `DirectReads` has never run on aarch64. No test shows that `CacheKeeper` changes what is evicted |
-| | `RecordStore.isOf` serves only indexes that no release wrote, and can go |
 | | The loop still reads some links, debts, writers' windows and dead letters itself |
 | Erasure | Once a tombstone's hiding group is cut, a source that sends the row again at the same version gets a conflict. The timer of 15 days has never fired in a test |
-| Backups | A job reads every manifest of its folder on the control leader. No job has run on many machines. Format 5 has no frozen fixture |
+| Backups | A job reads every manifest of its folder on the control leader. No job has run on many machines |
 | Upgrades | No real change of the index's files has gone through a level |
 | Keys | Scores use the rarity of words in all items, whatever a key's filter |
 | Children | The background audit once repaired an item's tags in `NormalisedSchemaTest`, and a restore once lost a second hop. Likely causes were mended, but neither was confirmed |
@@ -52,14 +48,9 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | Faults | A PostgreSQL connector's takeover asks the control group about a dozen times in turn, which took 3.6 to 5.5 s on flooded cores |
 | | With 11 nodes on six cores, five runs took 5.04 to 6.3 s |
 | | Snappy's library is still unpacked at its first use, which a failing disk may break |
-| | The simulator's `one-down` can blame a write that is still open on the next victim, as in seed 901125 with 3 nodes |
-| | The checker takes a change that the Java client gave up on for one that never landed |
 | Starts | A flood of searches on nodes that are still compiling took freshness to 1.2 to 1.6 s, where an earlier build had 0.8 s once |
-| | Keeping the first searches' filters takes a third of the writer after a start. They could be saved with the index, or be built in steps |
-| | A search counts as costly by the clock, so on a starved node ordinary ones wait behind the count of words. A lone reader was once refused there |
 | | A copy that is far behind starts over from files only while the cut moves, and a scan begins again under a new leader |
 | Searches | A plain search costs about 20% more CPU since scoring changed, for a cause that was not found |
-| | Against Solr a node kept only 1.4 of its two cores busy. The waits for batches may be the cause |
 | | Vectors without topics cost about eight times a word search. A first facet or collapse takes 1 to 3 s at 7 million items |
 | | The largest query that is allowed takes up to 0.8 s cold, and is stemmed on the gateway's loop |
 | | With a frozen node, the first searches with `partial` and a timeout under 60 ms got 503 |
@@ -94,5 +85,5 @@ It followed an intended change of behaviour, and a model that did not write it f
 
 ## Not tried
 
-Unclean elections in Kafka; a hung disk in `freshet faults`; fan-outs on a full disk; more than 48 nodes on one machine; power cuts; the console with keys;
+Unclean elections in Kafka; a hung disk in `freshet faults`; fan-outs on a full disk; more than 48 nodes on one machine; the console with keys;
 large messages or TLS through a node that carries an assembler's.

@@ -3,12 +3,6 @@
 One file for each bug: who found it, how it showed, its cause, its fix or attempt, its test and its cost.
 Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordinary fault. Rank 2 is any other loss, wrong answer, crash or hang. Rank 3 is a late answer, a false alarm or a narrow refusal.
 
-## Open
-
-| Rank | Bug | What happened |
-|---|---|---|
-| 2 | [scores-differ-at-a-switch](scores-differ-at-a-switch.md) | Near the switch to a second index, two nodes gave different scores at one cut, and neither reply said `provisional_scores`. |
-
 ## Limits
 
 | Rank | Bug | What happened |
@@ -378,6 +372,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [row-security-withdraws-items](row-security-withdraws-items.md) | After row security was switched on, each edited item vanished from search, while the source said `running`. |
 | 2 | [scan-loses-delete-of-reused-id](scan-loses-delete-of-reused-id.md) | If a deleted id was used again during a scan of the feed, its reader heard neither of the delete nor of the values that ended with it. |
 | 2 | [scan-skips-ban-of-announced-item](scan-skips-ban-of-announced-item.md) | A scan of the feed skipped the last change of a linked or derived group, such as a ban, if its input was announced during the scan. |
+| 2 | [scores-differ-at-a-switch](scores-differ-at-a-switch.md) | Near the switch to a second index, two nodes gave different scores at one cut, and neither reply said `provisional_scores`. |
 | 2 | [second-hop-absent-while-first-is-pending](second-hop-absent-while-first-is-pending.md) | While a new item's creator had not been read, its network was served as absent and not as pending. A filter such as `{"network.region": {"not": "X"}}` holds for an absent value, so it would let the item through, in a key too. |
 | 2 | [second-revocation-revives-first-admin-key](second-revocation-revives-first-admin-key.md) | A revoked first admin key worked again under its own credentials, once that of newer credentials had been revoked too. |
 | 2 | [second-type-change-converts-the-first-value](second-type-change-converts-the-first-value.md) | A second change of type converted the value as it was first written, so equal values parted and a ban missed items. |
@@ -387,6 +382,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [slow-read-brings-revoked-key-back](slow-read-brings-revoked-key-back.md) | A node that had confirmed a revocation accepted the key again when an older read of the keys ended after it. |
 | 2 | [slow-search-never-answers](slow-search-never-answers.md) | A slow search whose page was over 128 KiB started over until its timeout, while writes went on. |
 | 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Unless both tables name a `life`, a new item showed the old item's row of another table in unmarked replies, if the owner's delete event was lost or late, or nothing ordered the two. |
+| 2 | [source-unmarked-before-its-backlog-is-served](source-unmarked-before-its-backlog-is-served.md) | Just after a source had caught up, a reply without any mark could lack a change of any age. |
 | 2 | [split-waits-for-removed-linked-group](split-waits-for-removed-linked-group.md) | After the only linked group was removed while its source wrote, a split never ended. |
 | 2 | [sql-lookup-case-and-padding](sql-lookup-case-and-padding.md) | A SQL lookup served an item whose citext state was a takedown, and never found a char(n) id. |
 | 2 | [sql-lookup-folds-more-than-server](sql-lookup-folds-more-than-server.md) | In a database with the `C` locale, a SQL lookup on a `citext` could give `É` the row of `é`. |
@@ -514,6 +510,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [losing-write-noticed-at-lower-version](losing-write-noticed-at-lower-version.md) | After a correction in bulk, a stream's write that lost to it gave a notice below the version that the feed had already named. |
 | 3 | [moving-letter-counted-as-none](moving-letter-counted-as-none.md) | While a dead letter of release 0.1.0 moved to staging, `status` could count none. |
 | 3 | [new-backup-command-fails-on-old-cluster](new-backup-command-fails-on-old-cluster.md) | Against a cluster that was not yet upgraded, each `freshet backup` after the first failed with `unknown parameter 'builds_on'`. |
+| 3 | [new-leader-forgets-late-copies](new-leader-forgets-late-copies.md) | If a parent's shard changed its leader just after a slow fan-out, a reply could lack the parent's change for over 5 s without `lagging`. |
 | 3 | [new-leader-stalls-on-backlog](new-leader-stalls-on-backlog.md) | A member that was handed the leadership before it had applied its log stalled its node, which was taken for dead. |
 | 3 | [next-index-table-scores-old-index](next-index-table-scores-old-index.md) | While queries switched to a rebuilt index, two nodes could score an item differently at one cut, with no `provisional_scores`. |
 | 3 | [old-backup-takedown-lifted-at-same-version](old-backup-takedown-lifted-at-same-version.md) | After a restore of a backup of 0.2.0 or earlier, a put with other content at a takedown's own version lifted it, where the first cluster had answered `conflict`. |
