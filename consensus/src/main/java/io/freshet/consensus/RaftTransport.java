@@ -56,7 +56,10 @@ final class RaftTransport implements Transport {
   private final Overflow overflow;
   private final RaftDriver.Host host;
 
-  /** On a leader: the flow number of the last append to each follower that wants a reply. */
+  /**
+   * On a leader: the flow number that the library waits for from each follower. No other frees it,
+   * so it is noted when the library asks, and not when an append leaves, which may be later.
+   */
   private final Map<RaftEndpoint, Long> awaited = new HashMap<>();
 
   private final Map<RaftEndpoint, LastAppend> lastAppends = new HashMap<>();
@@ -110,6 +113,9 @@ final class RaftTransport implements Transport {
           });
     } else {
       RaftMessages.encode(message, out);
+      if (out.getAppend().getFlow() != 0) {
+        awaited.put(target, out.getAppend().getFlow());
+      }
       send(target, out);
     }
   }
@@ -140,9 +146,7 @@ final class RaftTransport implements Transport {
             && append.getEntries(append.getEntriesCount() - 1).getIndex() > last) {
           append.removeEntries(append.getEntriesCount() - 1);
         }
-        if (append.getFlow() != 0) {
-          awaited.put(target, append.getFlow());
-        } else if (canDoWithout(target)) {
+        if (append.getFlow() == 0 && canDoWithout(target)) {
           return;
         }
         lastAppends.put(

@@ -177,4 +177,28 @@ class BadDiskTest {
     cluster.world.runFor(ofSeconds(40));
     assertThat(cluster.node(leader).disk().files()).allMatch(name -> name.startsWith("raft/log/"));
   }
+
+  @Test
+  void followerCatchesUpAlthoughAPingOvertakesTheReadOfItsEntries() {
+    cluster.write(2000);
+    NodeId leader = cluster.leader();
+    NodeId behind = cluster.followers().getFirst();
+    cluster.node(behind).pause();
+    cluster.write(300);
+    cluster.world.runFor(ofSeconds(1));
+    cluster.node(behind).resume();
+    for (int i = 0; i < 1500 && cluster.count(behind, "copies") == 0; i++) {
+      cluster.propose(leader, GROUP, 1000);
+      cluster.world.runFor(ofMillis(20));
+    }
+    assertThat(cluster.node(leader).disk().files()).anyMatch(name -> name.contains("overflow"));
+
+    cluster.node(leader).disk().slowDown(ofMillis(300));
+    cluster.world.runFor(ofSeconds(3));
+    cluster.node(leader).disk().heal();
+
+    cluster.assertConverges();
+    assertThat(cluster.count(behind, "copies")).isEqualTo(1);
+    assertThat(cluster.leader()).isEqualTo(leader);
+  }
 }
