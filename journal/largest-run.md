@@ -71,3 +71,8 @@ On one of them a second rehearsal had begun just before, and ran for 121 s.
 
 The last two rows of the column's table above were bad, and two of that build's changes were then taken out. Whether that was enough has not been seen, and only machines that really have 8 GiB can say.
 So two columns run side by side, one with the default three shards and one with a single shard.
+
+## Do slow followers come back, and does a fleet now bear its faults?
+
+The mend for the followers, and [those for searches in a fault](searches-in-a-fault.md), have run only on one machine and in the simulator. Both faults came from machines of uneven speed.
+The brief's size, 50 million items on 24 machines, is the smallest fleet that showed the second.
