@@ -119,7 +119,8 @@ public final class SourcesCommand extends CommandGroup {
 
   @Command(
       name = "resume",
-      header = "Lets a paused source go on, or confirms that Debezium has sent its snapshot. Read 'sources list' first.",
+      header =
+          "Lets a paused source go on, or confirms that Debezium has sent its snapshot. Read 'sources list' first.",
       description = "Example: freshet sources resume catalog-db")
   static final class Resume extends RemoteCommand {
     @Parameters(paramLabel = "SOURCE")
