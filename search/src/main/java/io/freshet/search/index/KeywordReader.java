@@ -42,6 +42,9 @@ public final class KeywordReader {
   private int[] numbers = {};
   private long[] leads = {};
 
+  /** So many of the leads are surely there. Another reader may have numbered further values. */
+  private int knownValues;
+
   KeywordReader(ColumnarView view, FieldRef field, KeywordIndex.View keywords) {
     this.view = view;
     this.field = field;
@@ -53,7 +56,7 @@ public final class KeywordReader {
     synchronized (table) {
       commonNumbers = table.numbersOfCommon(keywords.common());
       lists = table.listsOf(keywords.rare(), view.snapshot.number());
-      leads = table.leads();
+      takeLeads();
     }
   }
 
@@ -121,7 +124,7 @@ public final class KeywordReader {
         learnLists(ordinals, count);
       }
       copyNumbers(count);
-      leads = table.leads();
+      takeLeads();
     }
   }
 
@@ -190,7 +193,7 @@ public final class KeywordReader {
         own.learn(segment, wanted[i], () -> rareValues(ordinal));
       }
     }
-    leads = table.leads();
+    takeLeads();
     int[] counts = ArrayUtil.grow(before, numberLimit());
     int[] rare = own.numbers;
     for (int i = 0; i < count; i++) {
@@ -277,9 +280,19 @@ public final class KeywordReader {
     return leads.length;
   }
 
-  /** The first eight bytes of a value that has been read, as an unsigned long. */
+  /** The first eight bytes of a value, as an unsigned long. */
   public long lead(int number) {
+    if (number >= knownValues) {
+      synchronized (table) {
+        takeLeads();
+      }
+    }
     return leads[number];
+  }
+
+  private void takeLeads() {
+    leads = table.leads();
+    knownValues = table.size();
   }
 
   /** The value in UTF-8, which must not be changed. */
@@ -291,9 +304,16 @@ public final class KeywordReader {
 
   /** The same for all that were read for so many items, whose cache misses then overlap. */
   public BytesRef[] values(int items) {
-    BytesRef[] values = new BytesRef[end(items - 1)];
+    return values(numbers, end(items - 1));
+  }
+
+  /** The same for the first so many of these numbers. */
+  public BytesRef[] values(int[] wanted, int count) {
+    BytesRef[] values = new BytesRef[count];
     synchronized (table) {
-      Arrays.setAll(values, index -> table.value(numbers[index]));
+      for (int i = 0; i < count; i++) {
+        values[i] = table.value(wanted[i]);
+      }
     }
     return values;
   }

@@ -189,6 +189,10 @@ final class KeywordTable {
     return leads;
   }
 
+  int size() {
+    return values.size();
+  }
+
   /** The value's number, or -1. */
   int find(BytesRef value) {
     return values.find(value);

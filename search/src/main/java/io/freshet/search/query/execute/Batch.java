@@ -19,7 +19,8 @@ record Batch(
     float[] sharesOfWords,
     long[] window,
     long[] lifted,
-    long[] scratch) {
+    long[] scratch,
+    byte[] gathered) {
   private static final ThreadLocal<Batch> OWN = ThreadLocal.withInitial(Batch::new);
 
   private Batch() {
@@ -35,7 +36,8 @@ record Batch(
         new float[MatchCollector.BATCH],
         new long[DocSet.WINDOW_LONGS],
         new long[DocSet.WINDOW_LONGS],
-        new long[DocSet.WINDOW_LONGS]);
+        new long[DocSet.WINDOW_LONGS],
+        new byte[WindowKeywords.GATHERED_BYTES]);
   }
 
   static Batch ofThisThread() {

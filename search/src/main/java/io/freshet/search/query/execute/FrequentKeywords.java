@@ -1,20 +1,37 @@
 package io.freshet.search.query.execute;
 
-import com.google.common.base.Utf8;
+import io.freshet.search.index.StoredKeywords;
 import io.freshet.search.query.wire.FacetCounts;
-import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.lucene.util.BytesRef;
 
 /** The most frequent of the keywords that it is offered, for one facet. */
 final class FrequentKeywords {
+  private static final int MOST_BYTES_UNTRIMMED = 64 << 10;
+
+  /** Orders as {@link Counts#MOST_FREQUENT_FIRST} does, and mostly by its rank alone. */
+  private record Keyword(long rank, long count, String text, int bytes)
+      implements Comparable<Keyword> {
+    @Override
+    public int compareTo(Keyword other) {
+      return count != other.count
+          ? Long.compare(other.count, count)
+          : rank != other.rank ? Long.compare(other.rank, rank) : text.compareTo(other.text);
+    }
+  }
+
   private final int depth;
   private final LongConsumer holds;
-  private final PriorityQueue<Map.Entry<String, Long>> worstFirst =
-      new PriorityQueue<>(Counts.MOST_FREQUENT_FIRST.reversed());
+  private final List<Keyword> kept = new ArrayList<>();
+
+  /** No keyword with a lower count can get in. */
   private long least = 1;
+
   private long bytes;
+  private long trimmedBytes;
 
   /**
    * @param holds hears how many bytes the keywords that it keeps come to
@@ -24,31 +41,61 @@ final class FrequentKeywords {
     this.holds = holds;
   }
 
-  /** No keyword with a lower count can get in. */
-  long least() {
-    return least;
+  /**
+   * A keyword with a lower rank comes later. That spares reading the text of most.
+   *
+   * @param lead as {@link StoredKeywords#leadOf} gives it
+   */
+  static long rank(long count, long lead) {
+    if (count >= Integer.MAX_VALUE) {
+      return Long.MAX_VALUE;
+    }
+    long rank = count;
+    for (int i = 1; i <= Integer.BYTES; i++) {
+      int next = (int) (lead >>> (Long.SIZE - i * Byte.SIZE)) & 0xFF;
+      // Strings order by UTF-16, where the characters that start so follow all longer ones.
+      rank = rank << Byte.SIZE | (0xFF - (next == 0xEE || next == 0xEF ? next + 0x10 : next));
+    }
+    return rank;
+  }
+
+  static long countOf(long rank) {
+    return rank >>> Integer.SIZE;
   }
 
   void offer(BytesRef keyword, long count) {
     if (count < least) {
       return;
     }
-    worstFirst.add(Map.entry(keyword.utf8ToString(), count));
+    kept.add(
+        new Keyword(
+            rank(count, StoredKeywords.leadOf(keyword)),
+            count,
+            keyword.utf8ToString(),
+            keyword.length));
     bytes += keyword.length;
-    // One more is kept than is sent, to tell whether any was left out.
-    if (worstFirst.size() > depth + 1) {
-      bytes -= Utf8.encodedLength(worstFirst.remove().getKey());
-      least = worstFirst.element().getValue();
+    if (kept.size() > 2 * depth || bytes > trimmedBytes + MOST_BYTES_UNTRIMMED) {
+      trim();
     }
+  }
+
+  /** One more is kept than is sent, to tell whether any was left out. */
+  private void trim() {
+    Collections.sort(kept);
+    while (kept.size() > depth + 1) {
+      bytes -= kept.removeLast().bytes;
+      least = kept.getLast().count;
+    }
+    trimmedBytes = bytes;
     holds.accept(bytes);
   }
 
   FacetCounts result() {
-    FacetCounts.Builder result = FacetCounts.newBuilder().setTruncated(worstFirst.size() > depth);
-    worstFirst.stream()
-        .sorted(Counts.MOST_FREQUENT_FIRST)
-        .limit(depth)
-        .forEach(count -> result.addKeywords(count.getKey()).addCounts(count.getValue()));
+    trim();
+    FacetCounts.Builder result = FacetCounts.newBuilder().setTruncated(kept.size() > depth);
+    for (Keyword keyword : kept.subList(0, Math.min(depth, kept.size()))) {
+      result.addKeywords(keyword.text).addCounts(keyword.count);
+    }
     return result.build();
   }
 }

@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
@@ -186,9 +185,14 @@ final class KeywordTally implements Counts.Tally {
 
     /** The first number from this one on that has at least a count, or the end. */
     int nextWith(long least, int from) {
+      int[] all = counts;
       int number = from;
-      while (number < counts.length && counts[number] < least) {
+      while (number < all.length && all[number] < least) {
         number++;
+        while (number < all.length - 4
+            && (all[number] | all[number + 1] | all[number + 2] | all[number + 3]) < least) {
+          number += 4;
+        }
       }
       return number;
     }
@@ -250,29 +254,31 @@ final class KeywordTally implements Counts.Tally {
       shard.finish();
     }
     // One shard's commonest go first, since they lift the least count above most of the others.
+    Leaders leaders = new Leaders(facet.getDepth() + 1, frequent);
     shards.values().stream()
         .findFirst()
-        .ifPresent(first -> offer(first, first.countOfTheFirst(facet.getDepth() + 1)));
-    shards.values().forEach(shard -> offer(shard, 1));
+        .ifPresent(first -> offer(first, first.countOfTheFirst(facet.getDepth() + 1), leaders));
+    shards.values().forEach(shard -> offer(shard, 1, leaders));
+    leaders.passOn();
     return frequent.result();
   }
 
-  private void offer(ShardCounts shard, long leastInShard) {
-    ShardCounts[] all = shards.values().toArray(ShardCounts[]::new);
+  private void offer(ShardCounts shard, long leastInShard, Leaders leaders) {
+    ShardCounts[] others =
+        shards.values().stream().filter(other -> !other.equals(shard)).toArray(ShardCounts[]::new);
     int[][] known =
-        Arrays.stream(all).map(other -> translations(shard, other)).toArray(int[][]::new);
+        Arrays.stream(others).map(other -> translations(shard, other)).toArray(int[][]::new);
     for (int number = 0, offered = 0; ; number++, offered++) {
       if (offered % MatchCollector.BATCH == 0) {
         deadline.check();
       }
       // A keyword that reaches a total has at least an equal share of it in some shard.
-      long share = Math.ceilDiv(frequent.least(), shards.size());
+      long share = Math.ceilDiv(leaders.leastCount(), shards.size());
       number = shard.nextWith(Math.max(leastInShard, share), number);
       if (number == shard.counts.length) {
         return;
       }
-      BytesRef keyword = shard.keywords.value(number);
-      frequent.offer(keyword, takeTotal(keyword, number, all, known));
+      leaders.offer(shard.keywords, number, takeTotal(shard, number, others, known));
     }
   }
 
@@ -294,17 +300,18 @@ final class KeywordTally implements Counts.Tally {
     return known == null ? new int[0] : known;
   }
 
-  private static long takeTotal(BytesRef keyword, int number, ShardCounts[] all, int[][] known) {
-    long total = 0;
-    for (int i = 0; i < all.length; i++) {
+  private static long takeTotal(
+      ShardCounts shard, int number, ShardCounts[] others, int[][] known) {
+    long total = shard.take(number);
+    for (int i = 0; i < others.length; i++) {
       int own = number < known[i].length ? known[i][number] - 1 : -1;
       if (own < 0) {
-        own = all[i].keywords.find(keyword);
+        own = others[i].keywords.find(shard.keywords.value(number));
         if (number < known[i].length) {
           known[i][number] = own + 1;
         }
       }
-      total += all[i].take(own);
+      total += others[i].take(own);
     }
     return total;
   }

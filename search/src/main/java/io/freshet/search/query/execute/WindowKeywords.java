@@ -28,7 +28,7 @@ final class WindowKeywords {
   /** So many bytes are copied whatever a list's length, since a branch on it would often miss. */
   private static final int STRIDE = 2 * Long.BYTES;
 
-  private static final int GATHERED_BYTES = 4096;
+  static final int GATHERED_BYTES = 4096;
 
   /** A doc with more is not listed, so that a char can count the bytes of 64 docs. */
   private static final int MOST_KEYWORDS = 255;
@@ -143,7 +143,7 @@ final class WindowKeywords {
   }
 
   private void count(long[] window, long flip, int step, int[] counts) {
-    byte[] gathered = new byte[GATHERED_BYTES];
+    byte[] gathered = Batch.ofThisThread().gathered();
     int used = 0;
     for (int block = 0; block < WINDOW_LONGS; block++) {
       used = gather(block, window[block] ^ flip, gathered, used, step, counts);
