@@ -19,6 +19,7 @@ final class BitTally {
   static final int MOST_BUCKETS = 32;
 
   private final DocBits[] buckets;
+  private final int[][] sizesByWindow;
   private final long[] counts;
   private final Shelf shelf;
 
@@ -65,6 +66,8 @@ final class BitTally {
     this.shelf = shelf;
     this.buckets = buckets;
     this.counts = counts;
+    sizesByWindow = new int[buckets.length][];
+    Arrays.setAll(sizesByWindow, bucket -> buckets[bucket].sizesByWindow());
   }
 
   /**
@@ -97,11 +100,15 @@ final class BitTally {
     if (oddities == null) {
       oddities = shelf.of(buckets);
     }
+    int number = base >>> DocSet.WINDOW_BITS;
     for (int bucket = 0; bucket < buckets.length; bucket++) {
-      counts[bucket] +=
-          oddities.length == 0
-              ? buckets[bucket].countAmong(window, base, docs)
-              : oddities[bucket].countAmong(buckets[bucket], window, base, docs);
+      int[] sizes = sizesByWindow[bucket];
+      if (number < sizes.length && sizes[number] > 0) {
+        counts[bucket] +=
+            oddities.length == 0
+                ? buckets[bucket].countAmong(window, base, docs)
+                : oddities[bucket].countAmong(buckets[bucket], window, base, docs);
+      }
     }
   }
 }
