@@ -114,6 +114,14 @@ groups:
           summary: "Live writes are being throttled."
           runbook: docs/monitoring.md#freshetthrottling
 
+      - alert: FreshetSourceNamed
+        expr: max by (job) (freshet_sources_stale) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replies keep naming a source as stale."
+          runbook: docs/monitoring.md#freshetsourcenamed
+
       - alert: FreshetDeadLetters
         expr: max by (job, source) (freshet_source_dead_letters) > 0
         for: 5m
