@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
 /**
  * The clock by which a node's knowledge grows old. It is the monotonic clock plus every leap
  * forward of the wall clock, since only the wall clock counts the time for which a machine was
- * suspended. So an age may be too high, but is too low only if both clocks have missed that time.
- * A wrong wall clock adds nothing to the age of what is learnt after its leap. Any thread may call.
+ * suspended. So an age may be too high, but is too low only if both clocks have missed that time. A
+ * wrong wall clock adds nothing to the age of what is learnt after its leap. Any thread may call.
  */
 public final class AgeClock {
   /** Smaller leaps count once they add up to this. */
