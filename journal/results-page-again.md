@@ -39,7 +39,7 @@ The plain page is two thirds tags, and those cost the tutorial's page only about
 | Giving the ranking its final bar from the start, as a limit on any better order | Scored docs fell from 216 to 117 for one word, but only from 575 to 515 for two, and from 659 to 574 for three |
 | Measuring the bound of `match: best` | It is often 1.3 to 1.6 times the score, since a code does not say which field has the word. A second code in the postings would mend that, and is a new format |
 | One branch for all tests of a near spelling's signature | About twice as slow, so it was undone |
-| Choosing a facet's 500 keywords by their numbers, and reading only the winners' text (`23653d50`) | That part fell from 42% of the plain page to 27%, and the ratio rose from 3.7 to 4.5, in one run each. It is a real gain for every facet of many keywords. It is not merged, and no test has been run on it |
+| Choosing a facet's 500 keywords by their numbers, and reading only the winners' text (`23653d50`) | That part fell from 42% of the plain page to 27%, and the ratio rose from 3.7 to 4.5, in one run each. It is a real gain for every facet of many keywords. It was left out untested, and [was tested and merged later](facet-leaders.md) |
 
 ## Wrong guesses
 
