@@ -76,3 +76,8 @@ So two columns run side by side, one with the default three shards and one with 
 
 The mend for the followers, and [those for searches in a fault](searches-in-a-fault.md), have run only on one machine and in the simulator. Both faults came from machines of uneven speed.
 The brief's size, 50 million items on 24 machines, is the smallest fleet that showed the second.
+
+## The half size again
+
+The question of the tails is still open, and so are the faults of a fleet, since that run on 24 machines was also cut off. One run of 450 million items on 192 machines answers both.
+It has a fixed script, which six machines rehearse first, and ends by itself within 40 minutes.
