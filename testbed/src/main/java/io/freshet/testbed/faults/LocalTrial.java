@@ -3,11 +3,13 @@ package io.freshet.testbed.faults;
 import com.google.common.net.HostAndPort;
 import io.freshet.testbed.faults.clients.Feature;
 import io.freshet.testbed.faults.history.Event;
+import io.freshet.testbed.faults.history.Group;
 import io.freshet.testbed.faults.outside.Outside;
 import io.freshet.testbed.faults.strike.Fault;
 import io.freshet.testbed.faults.strike.Nemesis;
 import io.freshet.testbed.faults.strike.Nodes;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +30,7 @@ record LocalTrial(
     try (Outside outside =
             new Outside(
                 HostAndPort.fromHost("127.0.0.1"), load.features().contains(Feature.CONNECTORS));
-        Nodes nodes = new Nodes(dir, layout, faults, outside.configuration(load.workload()));
+        Nodes nodes = new Nodes(dir, layout, faults, configuration(outside));
         Trial trial = new Trial(nodes.access(), outside, dir, nodes.disks())) {
       BiConsumer<String, List<Integer>> note =
           (what, victims) -> {
@@ -48,5 +50,15 @@ record LocalTrial(
           timed && faults.stream().allMatch(Fault::isTimed),
           traffic -> faults.forEach(fault -> nemesis.strike(fault, traffic, trial.crowd)));
     }
+  }
+
+  private String configuration(Outside outside) {
+    String yaml = outside.configuration(load.workload());
+    Path earlier = layout.earlier();
+    // 0.1.0 cannot turn off a lookup's audit. Only reused ids need this lookup, and an upgrade
+    // leaves them out.
+    return earlier != null && Files.exists(earlier.resolve("freshet-server-0.1.0.jar"))
+        ? Group.withoutOwnersLookup(yaml)
+        : yaml;
   }
 }

@@ -92,6 +92,10 @@ public enum Group {
         .replace("URL", lookupUrl);
   }
 
+  public static String withoutOwnersLookup(String configuration) {
+    return configuration.replaceFirst(" +lookup: \\{url: \"[^\"]*/owner\".*\n", "");
+  }
+
   /** Whether this version of a moderation or a creator is a takedown or a ban. */
   public static boolean hides(long version) {
     return version % 4 == 0;
