@@ -38,10 +38,9 @@ The terms were compared with those of the uncut run on 262,000 real runs and 2 m
 
 In a profile of one such node, the index's writer had 15% of the CPU, drains and merges 13%, the compilers 14%, and counting words for the scores 8%.
 The count takes about 4 s of CPU, and the first searches probably wait for it. Passing over more words that only one doc has (`7332dd75`) took it from 9.0 to 6.5% in one pair.
-Freshness was no better and scores would change, so that was not kept.
+Freshness was no better and scores would change, so that was not kept. Since those runs, [only each dictionary's commonest words are counted](scores-at-the-cut.md#counting-only-the-commonest-words).
 
 ## What is left
 
-- Count only each dictionary's commonest words, or count before the first search comes.
 - With real text a lexicon is too large to hand on, so each overlay learns its words again. The three text indexes could share one.
 - Each copy still analyzes and packs for itself. Sharing that was not built.

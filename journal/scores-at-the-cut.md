@@ -36,6 +36,43 @@ Tables are made only on demand, so a load followed by a search gets one of the w
 **A wrong guess:** that counting is always quick. Under texts of 100,000 distinct words each, a bystander's search waited 3 to 5 s for a
 table. Segments of such codes are now left out (`ec44c69`), and an overlay is no longer sorted to be counted (`deb813d`). One run afterwards had a longest search of 406 ms.
 
+## Counting only the commonest words
+
+New nodes that were sent a burst of long prose (`bench --mix prose --warm-up 0`) [missed the 5 s](real-text.md#on-a-cluster). Their searches waited for the count,
+which walked millions of rare words for a table of 12,000. The count also has room for only 300,000 words, and took the first that it met.
+A common word that came later was left out, and scored as a rare one.
+
+| Option | Outcome |
+|---|---|
+| Pass over more words that only one doc has (`7332dd75`) | The count fell from 9.0 to 6.5% of a node's CPU, and freshness was no better |
+| Count before the first search comes | Not tried here. One node does so during a load, but under a burst a young cluster soon outruns each table |
+| **Take about 25,000 words from each dictionary** | Chosen. One term in 256 is sampled, which gives the fewest docs that a word must have. Rarer terms are passed over by their counts alone |
+
+With six of eight CPUs also running busy loops, the worst source's freshness p99 was 14.7, 3.1 and 3.3 s before, and 2.4, 1.3 and 1.4 s after.
+The logs of those six runs were lost, and they were not repeated. The script is `bin/cold-prose` on `kept/cold-prose-runs`.
+
+The price is that a word loses its docs in each dictionary where it is rare. `WordCountTrial`, on `kept/word-count-trial`, compares a table with the true counts.
+It loads the JDK's 15,224 source files by package, so that segments differ in their words, or 6,000 texts of 1,000 words drawn by Zipf's law.
+Each cell has one run before and one after. Errors are those of a word's rarity, among the 5,001st to 10,000th commonest words.
+
+| Texts | Shards | Dictionaries | Mean error, % | Worst error, % | Of the 10,000 commonest, not listed | First search, ms |
+|---|---|---|---|---|---|---|
+| JDK | 1 | 26; 25 | 0.1; 0.7 | 13; 15 | 21; 124 | 922; 641 |
+| JDK, larger heap | 1 | 23; 23 | 0.5; 0.8 | 32; 15 | 158; 132 | 479; 286 |
+| JDK | 4 | 130; 129 | 0.0; 0.7 | 13; 16 | 3; 83 | 426; 473 |
+| JDK | 12 | 213; 216 | 0.0; 0.0 | 18; 25 | 7; 13 | 2,683; 2,041 |
+| Zipf | 1 | 20; 20 | 0.1; 2.2 | 1; 11 | 0; 0 | 509; 128 |
+| Zipf, larger heap | 1 | 15; 15 | 0.3; 1.5 | 2; 8 | 0; 0 | 230; 176 |
+| Zipf | 4 | 60; 67 | 0.2; 0.4 | 1; 4 | 0; 0 | 574; 587 |
+| Zipf | 12 | 116; 116 | 0.0; 0.0 | 0; 24 | 0; 1 | 3,086; 3,050 |
+
+Now the 5,000 commonest words were listed in every run, and none was off by more than 3.6%. Before, one run left out 36 of them, with errors of up to 54%.
+WANDS still scores 0.768 with `best` and 0.754 with `any`. All nodes still agree, since only the stored table is used.
+
+Small dictionaries gain nothing: one of up to 40,000 terms and 4,096 docs is still counted exactly, by its postings. The room for 300,000 words can still run out,
+if more than a dozen dictionaries have few words in common. A word that is rare in each of many large dictionaries is not listed, whatever its sum.
+Relevance on long texts was not measured, nor the burst on idle cores, nor a large old cluster.
+
 ## A field that is the query
 
 BM25 alone put an exact package name first 721 times in 1,000. A bonus for a whole field would loosen every bound, and a term for each whole field
