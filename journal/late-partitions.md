@@ -67,4 +67,6 @@ The gap is durable before the owner starts. A gateway that has not heard of it h
 The source first showed as `paused`, as with any gap. A tester's script for 0.4.0 then waited for ever for `running` before it filled the topic. So it now runs, and `status` lists the gap as a problem.
 An incremental snapshot's row was also taken for a sign of the end, though such a snapshot marks none.
 
+So were [changes that flowed beside it](bugs/changes-end-first-read-early.md). A change now proves an end only in a topic that has shown a snapshot's row.
+
 Release 0.4.0 noted no first reads. Its checkpoint has another key, which now counts as that note. A topic that did not exist under 0.4.0 has no checkpoint, and a backup of 0.4.0 is restored under the new keys, so those two may need the yes once.

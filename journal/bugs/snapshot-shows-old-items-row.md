@@ -63,7 +63,7 @@ It also opens it before a row can show that the log does not order against the i
 | The same, also when it brings one | Chosen |
 
 The price is one line of configuration after a first repair, truncation or backfill by snapshot. Until the gap opens, such sources also read each delete's item back. That was not timed.
-Values of other writers are outside the rule. They belong to the id until its delete is read, unless they quote a life.
+Values of other writers have [a narrower rule](lost-delete-keeps-other-writers-value.md).
 
 A whole snapshot or a complete import used to end that gap, though neither says whose a value is. Now only the configuration does.
 
@@ -90,8 +90,9 @@ Asking every gateway would be quicker than the wait, but needs the wait anyway f
 | 930 | The product's. A snapshot's row overtook a delete that was waiting behind an earlier one. Only an overtaking *insert* let a late delete end the old item's rows, so a row that MySQL's cascade had taken stayed. A snapshot's row now does too |
 | 539 | The model's. Before PostgreSQL's first commit, it gave an incremental snapshot's row a stream position past writes that were not committed, and so not streamed |
 
-After both mends, 1,500 seeds in each of 20 setups failed that check once: MariaDB with a life in the owner alone, at seed 1293, for a marked id. It is not mended.
-By reading, a delete that only the next life implied had replaced the mark of the real one, so the stream's own insert no longer ended a snapshot's row of the old item.
+After both mends, 1,500 seeds in each of 20 setups failed that check once: MariaDB with a life in the owner alone, at seed 1293, for a marked id.
+A delete that only the next life implied had replaced the mark of the real one, so the stream's own insert no longer ended a snapshot's row of the old item.
+The real delete's time and position were still stored, so such a change is now compared with those too. The suite runs that seed as well.
 
 `ModelDatabaseTest` now allows no item to show the stats of one whose delete event has been staged, except in compressed transactions and while the row is ahead of its stream.
 Before the fix, and without that last exception, ten setups failed by seed 7. It also plays unlogged cascades, with no lost events. `SnapshotLivesTest` and `RoundedSnapshotTest` have the parts that were mended earlier.

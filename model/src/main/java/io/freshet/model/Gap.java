@@ -25,6 +25,9 @@ public record Gap(
   /** The cause of a gap that lasts until a first read is known to have had every row. */
   public static final String UNPROVEN_READ = "unproven-read";
 
+  /** The cause of a gap that lasts while a source sends all its rows again. */
+  public static final String UNENDED_SNAPSHOT = "unended-snapshot";
+
   private static final int FORMAT = 1;
 
   /** A reload may spell the ids as before, and does not say which item a row is of. */
@@ -34,7 +37,12 @@ public record Gap(
 
   /** Whether no event was lost, and only what the events say is too little. */
   public boolean isOnlyADoubt() {
-    return cause.equals(REUSED_IDS) || cause.equals(UNPROVEN_READ);
+    return cause.equals(REUSED_IDS) || awaitsRows();
+  }
+
+  /** Whether the source's own events may yet end it. */
+  public boolean awaitsRows() {
+    return cause.equals(UNPROVEN_READ) || cause.equals(UNENDED_SNAPSHOT);
   }
 
   public Gap withAccepted(boolean isAccepted) {

@@ -126,7 +126,7 @@ public record Staleness(ClusterMap map, Watermarks marks, long now, ClusterMap l
       GroupSpec group = configuration.group(gap.group());
       if (group != null && gap.source().equals(status.name())) {
         // A program may wait for a source to run before it fills the source's topic.
-        isPaused |= !gap.cause().equals(Gap.UNPROVEN_READ);
+        isPaused |= !gap.awaitsRows();
         Instant since = Instant.ofEpochMilli(gap.openedAtMillis());
         open.add(
             new SourceStatus.OpenGap(group.name(), gap.reason(), since, gap.closes(configuration)));

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** Asks Kafka Connect about the Debezium connectors that fill a source's topics. */
@@ -67,7 +68,7 @@ final class ConnectCheck {
 
   boolean hasCommitted(Secrets secrets, Snapshot snapshot) throws IOException {
     Snapshot.Taken taken = snapshot.taken();
-    return hasCommitted(secrets, snapshot.topic(), _ -> taken) && taken.millis() != 0;
+    return hasCommitted(secrets, snapshot.topic(), _ -> taken, _ -> true) && taken.millis() != 0;
   }
 
   /**
@@ -76,8 +77,9 @@ final class ConnectCheck {
    *
    * @param takenAt the database's time of the snapshot, by the name that its events give their
    *     connector; unknown if any snapshot will do
+   * @param counts which offsets may show it
    */
-  boolean hasCommitted(Secrets secrets, String topic, Function<String, Snapshot.Taken> takenAt)
+  boolean hasCommitted(Secrets secrets, String topic, Function<String, Snapshot.Taken> takenAt, Predicate<JsonNode> counts)
       throws IOException {
     HttpService connect = new HttpService(address, secrets);
     List<Connector> writers = writersOf(topic, connectors(connect));
@@ -90,7 +92,7 @@ final class ConnectCheck {
       Snapshot.Taken taken = takenAt.apply(writer.settings().getOrDefault("topic.prefix", ""));
       if ((writer.isRunning() || !anyRuns)
           && connect.getBelow(path).findValues("offset").stream()
-              .noneMatch(offset -> isPast(offset, taken))) {
+              .noneMatch(offset -> counts.test(offset) && isPast(offset, taken))) {
         return false;
       }
     }
@@ -115,6 +117,11 @@ final class ConnectCheck {
             || (isOfTheLog
                 ? taken.isBeforeInBinaryLog(second, position)
                 : second >= taken.millis() / 1000));
+  }
+
+  /** Debezium keeps such a snapshot's progress in its offsets, for as long as it runs. */
+  static boolean hasNoIncrementalSnapshot(JsonNode offset) {
+    return !offset.hasNonNull("incremental_snapshot_collections");
   }
 
   private static List<Connector> writersOf(String topic, List<Connector> all) {

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A Kafka source's part in the {@link FirstReads}, as topics have no order among each other.
@@ -77,8 +79,17 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
     Map<Snapshot, SnapshotArrival> arrivals = new HashMap<>();
     boolean mayEndEarly = source.connectCheck == null;
     Backoff backoff = new Backoff(LOOK_PERIOD, Duration.ofSeconds(1));
+    Map<String, Snapshot.Taken> eventsAtStart = source.connectCheck == null ? Map.of() : tails.newestTimes();
     for (; !unproven.isVouchedFor() && !isAcceptedAsEmpty(tails); backoff.sleep()) {
-      boolean isPast = tails.isEveryPartitionPastSnapshot(source) || isDelivered(tails);
+      boolean looksPast = tails.isEveryPartitionPastSnapshot(source);
+      if (looksPast) {
+        awaitPresentEnds(tails);
+      }
+      // Without a snapshot's row, changes may be flowing beside an incremental snapshot.
+      boolean isPast =
+          snapshots.hasShownEveryTable()
+              ? looksPast || isDelivered(tails)
+              : isDelivered(tails) && isOnlyStreamingSince(eventsAtStart);
       if (isPast && haveArrived(tails, snapshots, arrivals)) {
         return;
       }
@@ -152,15 +163,20 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
 
   /** An offset from before a snapshot that other topics show says nothing of that snapshot. */
   private boolean isDelivered(TopicTails tails) {
-    ConnectCheck connect = source.connectCheck;
-    if (connect == null) {
-      return false;
-    }
-    Map<String, Snapshot.Taken> taken = tails.snapshotTimes();
+    return source.connectCheck != null && hasCommitted(tails.snapshotTimes(), _ -> true);
+  }
+
+  /** An offset from before those events may be from before an incremental snapshot's signal. */
+  private boolean isOnlyStreamingSince(Map<String, Snapshot.Taken> events) {
+    return hasCommitted(events, ConnectCheck::hasNoIncrementalSnapshot);
+  }
+
+  private boolean hasCommitted(Map<String, Snapshot.Taken> taken, Predicate<JsonNode> counts) {
+    ConnectCheck connect = requireNonNull(source.connectCheck);
     try {
       for (String topic : source.topics) {
         if (!connect.hasCommitted(
-            activity.secrets(), topic, name -> taken.getOrDefault(name, Snapshot.Taken.UNKNOWN))) {
+            activity.secrets(), topic, name -> taken.getOrDefault(name, Snapshot.Taken.UNKNOWN), counts)) {
           activity.problem(
               "waiting for Kafka Connect to commit the end of its snapshot. If all the connector's"
                   + " tables are empty, give it a heartbeat.interval.ms");

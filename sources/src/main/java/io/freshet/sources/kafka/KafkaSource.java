@@ -95,6 +95,7 @@ public final class KafkaSource implements Source {
   final EventReader reader;
   final PaddedIds paddedIds;
   final boolean isOnlyWriter;
+  final boolean reusesIdsWithoutLives;
   final boolean mayMissLives;
   final boolean isDebezium;
   final @Nullable ConnectCheck connectCheck;
@@ -150,7 +151,8 @@ public final class KafkaSource implements Source {
     readers = Settings.integer(block.get("readers"), 1, 256, 8);
     tables = tables(block);
     this.block = block;
-    mayMissLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
+    reusesIdsWithoutLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
+    mayMissLives = reusesIdsWithoutLives && ReuseOfIds.couldPassOnValues(configuration);
     connectCheck = block.get("connect").isGiven() ? new ConnectCheck(block.get("connect")) : null;
     isDebezium = Settings.text(block.get("format"), "").equals("debezium");
     paddedIds = PaddedIds.of(name, block.get("padded_ids"), configuration, isDebezium);
@@ -286,7 +288,9 @@ public final class KafkaSource implements Source {
     if (children != null) {
       return new ChildCopier(cluster, filled, activity, children::itemOfUnfit).ofChildRows();
     }
-    return isDebezium ? OldItemsRows.watch(cluster, filled.id()) : cluster;
+    return isDebezium
+        ? OldItemsRows.watch(OtherWritersValues.watch(cluster, this), filled.id())
+        : cluster;
   }
 
   @Override
@@ -457,15 +461,25 @@ public final class KafkaSource implements Source {
         context, new StoredCheck(context, group, () -> {}, null).passed(readings));
   }
 
-  /** Approves the sweeps that dead letters have asked about, and vouches for a first read. */
+  /**
+   * Approves the sweeps that dead letters have asked about, and vouches for a first read. If
+   * neither waits, it gives up a snapshot that has not ended.
+   */
   @Override
   public void resume(Context context) throws InterruptedException {
     UnprovenRead unproven = new UnprovenRead(this, filled, context);
     boolean isUnproven = unproven.isOpen();
+    boolean isAsking = Questions.approval(context, name).get() != null;
+    UnendedSnapshot unended =
+        new UnendedSnapshot(this, context, new SnapshotLog(this, context, () -> {}));
+    if (!isUnproven && !isAsking && unended.isOpen()) {
+      unended.giveUp();
+      return;
+    }
     if (isUnproven) {
       unproven.vouch();
     }
-    if (!isUnproven || Questions.approval(context, name).get() != null) {
+    if (!isUnproven || isAsking) {
       Questions.approve(context, name);
     }
   }

@@ -59,7 +59,7 @@ final class OldItemsRows implements WriteStep {
       return null;
     }
 
-    private static boolean endsWithItsItem(GroupSpec group) {
+    static boolean endsWithItsItem(GroupSpec group) {
       return group.link() == null && !group.many() && (!group.canHide() || group.required());
     }
 

@@ -25,10 +25,13 @@ final class ReuseOfIds {
   static boolean mayGoUnnoticed(Setting block, GroupSpec group, Configuration configuration) {
     return KafkaSource.flag(block.get("reuses_ids"), true)
         && group.id() == configuration.owner()
-        && !block.get("paths").get("life").isGiven()
-        && configuration.groups().stream()
+        && !block.get("paths").get("life").isGiven();
+  }
+
+  static boolean couldPassOnValues(Configuration configuration) {
+    return configuration.groups().stream()
             .anyMatch(
-                other -> other.id() != group.id() && other.inputs().isEmpty() && !other.canHide());
+                other -> other.id() != configuration.owner() && other.inputs().isEmpty() && !other.canHide());
   }
 
   /** Whether it is the owner's source, and lacks a life or has another table that does. */
@@ -61,7 +64,8 @@ final class ReuseOfIds {
 
   /** Either remedy ends the gap. */
   static void endGapIfRemedied(Context context, KafkaSource source) throws InterruptedException {
-    if (isUnguarded(context, source)) {
+    if (isUnguarded(context, source)
+        || !OtherWritersValues.groupsExposedBy(source, context.configuration()).isEmpty()) {
       return;
     }
     context

@@ -73,20 +73,30 @@ final class SnapshotLog {
     boolean hasJudged(Snapshot.Marker row) {
       return judged != null && !judged.last().isBefore(row);
     }
+
+    /** The first row of a snapshot with which its connector has started over, until its last. */
+    Snapshot.@Nullable Marker unendedStart() {
+      if (rows == null || rows.first() == null) {
+        return null;
+      }
+      Snapshot.Marker first = rows.first();
+      boolean isRepeated = !first.onDemand() && (judged != null || first.place().offset() != 0);
+      return isRepeated && rows.snapshot(topic) == null ? first : null;
+    }
   }
 
   private final KafkaSource source;
   private final Context context;
-  private final Runnable onEnd;
+  private final Runnable onMarker;
   private final String prefix;
 
   /** By key. It spares all but a few rows a call to the control group. */
   private final Map<String, Table> known = new HashMap<>();
 
-  SnapshotLog(KafkaSource source, Context context, Runnable onEnd) {
+  SnapshotLog(KafkaSource source, Context context, Runnable onMarker) {
     this.source = source;
     this.context = context;
-    this.onEnd = onEnd;
+    this.onMarker = onMarker;
     prefix = "sources/snapshots/" + source.name + "/" + source.group.id() + "/";
   }
 
@@ -129,8 +139,8 @@ final class SnapshotLog {
     Table before = known.get(key);
     if (before == null || !noting.apply(before).equals(before)) {
       Rows rows = update(topic, key, noting).rows();
-      if (rows != null && rows.last() != null) {
-        onEnd.run();
+      if (rows != null && (rows.first() != null || rows.last() != null)) {
+        onMarker.run();
       }
     }
   }
@@ -162,8 +172,7 @@ final class SnapshotLog {
   /** Whether each topic has shown a snapshot, and the last row of each table's first. */
   boolean hasEndedFirst() throws InterruptedException {
     List<Table> tables = List.copyOf(tables());
-    return tables.stream().map(Table::topic).toList().containsAll(source.topics)
-        && tables.size() >= source.tables.size()
+    return areAll(tables)
         && tables.stream()
             .allMatch(table ->
                 table.judged() != null || (table.rows() != null && table.rows().last() != null));
@@ -172,6 +181,25 @@ final class SnapshotLog {
   /** Whether a first row was read, which shows that this Debezium marks each table's last too. */
   boolean hasMarkedStart() throws InterruptedException {
     return tables().stream().anyMatch(each -> each.rows() != null && each.rows().first() != null);
+  }
+
+  /** When the newest repeated snapshot that still lacks its last row began; null if none does. */
+  @Nullable Long unendedSince() throws InterruptedException {
+    return tables().stream()
+        .flatMap(table -> Stream.ofNullable(table.unendedStart()))
+        .map(Snapshot.Marker::sentAt)
+        .max(Long::compare)
+        .orElse(null);
+  }
+
+  /** Whether each topic and listed table has shown a row of a snapshot that is not incremental. */
+  boolean hasShownEveryTable() throws InterruptedException {
+    return areAll(tables());
+  }
+
+  private boolean areAll(List<Table> tables) {
+    return tables.stream().map(Table::topic).toList().containsAll(source.topics)
+        && tables.size() >= source.tables.size();
   }
 
   Set<Snapshot.Marker> unjudgedEnds() throws InterruptedException {

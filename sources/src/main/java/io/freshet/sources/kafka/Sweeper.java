@@ -42,6 +42,7 @@ final class Sweeper {
   private final Gaps gaps;
   private final Questions questions;
   private final Reloads reloads;
+  private final UnendedSnapshot unended;
   private final DeadLetters letters;
   private final Stored<Questions.Approval> approval;
   private final AtomicLong calls = new AtomicLong();
@@ -69,6 +70,7 @@ final class Sweeper {
     letters = new DeadLetters(context, activity);
     approval = Questions.approval(context, source.name);
     snapshots = new SnapshotLog(source, context, this::noteChores);
+    unended = new UnendedSnapshot(source, context, snapshots);
   }
 
   /** Asks for a reload of the compacted topics that begins after this call. */
@@ -91,7 +93,7 @@ final class Sweeper {
     lastNameless = choresRead.incrementAndGet();
   }
 
-  /** Call it once a truncation or a snapshot's end is durable. */
+  /** Call it once a truncation or a snapshot's start or end is durable. */
   void noteChores() {
     choresRead.incrementAndGet();
   }
@@ -212,6 +214,7 @@ final class Sweeper {
       settleNamelessDeletes();
       settleTruncations(false);
       settleSnapshots();
+      unended.review();
       choresSettled = read;
     }
     if (call > answered) {
@@ -259,6 +262,7 @@ final class Sweeper {
       return false;
     }
     snapshots.noteJudged(next.snapshot);
+    unended.review();
     inQuestion = null;
     postponed.remove();
     return true;

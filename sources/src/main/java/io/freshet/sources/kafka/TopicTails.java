@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import tools.jackson.core.JacksonException;
@@ -29,7 +30,12 @@ final class TopicTails implements AutoCloseable {
    * @param mark its place in a snapshot, in Debezium's words
    */
   private record Tail(
-      TopicPartition partition, String connector, String mark, Snapshot.Taken taken) {
+      TopicPartition partition, String connector, String mark, Snapshot.Taken taken, boolean isInBinaryLog) {
+    /** MySQL's offsets are in whole seconds, and count as past only the second before their own. */
+    Snapshot.Taken reachedByOffset() {
+      return new Snapshot.Taken(Math.max(0, taken.millis() - (isInBinaryLog ? 1000 : 0)), 0);
+    }
+
     /** A snapshot's very first row may be its table's last. */
     boolean promisesMoreOfItsTable() {
       return mark.equals("true") || mark.equals("first_in_data_collection");
@@ -109,11 +115,21 @@ final class TopicTails implements AutoCloseable {
 
   /** When each connector took the newest snapshot whose rows end a partition of any source. */
   Map<String, Snapshot.Taken> snapshotTimes() {
-    return configuration.sources().keySet().stream()
-        .filter(this::isDebezium)
-        .flatMap(source -> tailsOf(source).stream())
+    return allTails()
         .filter(Tail::isOfSnapshot)
         .collect(Collectors.toMap(Tail::connector, Tail::taken, Snapshot.Taken::later));
+  }
+
+  /** For each connector, a time that its offset reaches with its newest event in any source. */
+  Map<String, Snapshot.Taken> newestTimes() {
+    return allTails()
+        .collect(Collectors.toMap(Tail::connector, Tail::reachedByOffset, Snapshot.Taken::later));
+  }
+
+  private Stream<Tail> allTails() {
+    return configuration.sources().keySet().stream()
+        .filter(this::isDebezium)
+        .flatMap(source -> tailsOf(source).stream());
   }
 
   private List<Tail> tailsOf(String source) {
@@ -142,7 +158,7 @@ final class TopicTails implements AutoCloseable {
               Columns.text(origin.path("name")),
               Columns.text(origin.path("snapshot")),
               new Snapshot.Taken(
-                  LogPosition.count(origin, "ts_ms"), inLog.showsStream() ? 0 : inLog.position())));
+                  LogPosition.count(origin, "ts_ms"), inLog.showsStream() ? 0 : inLog.position()), inLog.isInBinaryLog()));
     } catch (InvalidInputException | JacksonException e) {
       // It says nothing, and its own source keeps it as a dead letter.
     }

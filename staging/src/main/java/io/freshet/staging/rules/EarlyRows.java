@@ -155,7 +155,7 @@ public record EarlyRows(Step step, Sent deleteSent) {
     Cell cell = row.cell(group);
     boolean wasTheOldItems =
         (LogOrder.aheadUntil(before) != 0 || precedes(before.marks().valueAt(), lastDelete()))
-            && wasSentAsDelete(lastDelete())
+            && (wasSentAsDelete(lastDelete()) || precedesSentDelete(cell.marks().valueAt()))
             && isStated(cell)
             && cell.hasRow()
             && !new Tombstones(step).isKept(cell)
@@ -174,6 +174,14 @@ public record EarlyRows(Step step, Sent deleteSent) {
     return mark != null
         && mark.sourcePosition() <= deleteSent.position()
         && mark.sourceMillis() <= deleteSent.millis() + LogOrder.CLOCKS_MILLIS;
+  }
+
+  /** This holds even if a truncation, or a delete that a life implied, has replaced the mark. */
+  private boolean precedesSentDelete(Change.@Nullable Place change) {
+    return change != null
+        && change.sourcePosition() != 0
+        && change.sourcePosition() < deleteSent.position()
+        && change.sourceMillis() <= deleteSent.millis();
   }
 
   /** The row as this step's delete must see it: no early cell was inherited from the old item. */

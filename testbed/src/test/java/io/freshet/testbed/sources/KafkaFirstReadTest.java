@@ -247,6 +247,56 @@ class KafkaFirstReadTest extends KafkaFixture {
     expectNamed();
   }
 
+  private void streamVerdicts() {
+    for (int i = 1; i <= 5; i++) {
+      String change =
+          "{'op':'c','after':{'id':'n%d'},'source':{'name':'db','lsn':%1$d,'ts_ms':%1$d}}"
+              .formatted(i);
+      var _ = producer.send(new ProducerRecord<>(verdicts, 0, "n" + i, change.replace('\'', '"')));
+    }
+    producer.flush();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void changesBesideAnIncrementalSnapshotShowNoEnd(boolean hasReachedTheTable)
+      throws InterruptedException {
+    broker.createTopic(verdicts, 1);
+    row(topic, "a", "'title':'A'", "incremental");
+    if (hasReachedTheTable) {
+      row(verdicts, "z", "'state':'fine'", "incremental");
+    }
+    streamVerdicts();
+    startBoth("");
+    rig.expect("a", "catalog", "{'title':'A'}");
+    expectNamed();
+
+    rig.sources.resume("verdicts").join();
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+  }
+
+  @Test
+  void itemsWaitUntilConnectShowsNoIncrementalSnapshot() {
+    broker.createTopic(verdicts, 1);
+    row(topic, "a", "'title':'A'", "incremental");
+    row(topic, "b", "'title':'B'", "incremental");
+    streamVerdicts();
+    try (StandInConnect connect = new StandInConnect(verdicts)) {
+      // This offset is older than the topic's events, so it may be from before the signal.
+      connect.commit("{'ts_usec':4000}");
+      Set<String> served = startBoth(connect.setting());
+      connect.expectMoreQuestions();
+      connect.commit("{'ts_usec':5000,'incremental_snapshot_collections':'[{}]'}");
+      connect.expectMoreQuestions();
+      assertThat(served).isEmpty();
+      row(verdicts, "a", "'state':'taken_down'", "incremental");
+      connect.commit("{'ts_usec':5000}");
+
+      rig.expect("a", "catalog", "{'title':'A'}");
+      Rig.eventually(() -> assertThat(served).containsExactly("b "));
+    }
+  }
+
   @Test
   void topicThatAnEarlierReleaseHasReadIsNotNamed() throws InterruptedException {
     broker.createTopic(verdicts, 1);

@@ -34,6 +34,7 @@ class KafkaReloadTest extends KafkaFixture {
 
   private long clock = 1000;
   private String origin = "'table':'videos'";
+  private String columns = "'rev':1,'title':null";
   private final StandInConnect connect = new StandInConnect(topic);
   private final String catalog = WITHOUT_CONNECT + connect.setting();
 
@@ -196,7 +197,73 @@ class KafkaReloadTest extends KafkaFixture {
 
     assertThat(shown("d")).containsOnly("{}");
     assertThat(rig.letters("events")).isEmpty();
+    expectOnlyADoubt("last row");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repeatedSnapshotNamesItsSourceUntilItIsSweptOrGivenUp(boolean ends) throws Exception {
+    start(catalog);
+    snapshot("a", "b", "gone");
+    settle();
+    nextMoment();
+    row(0, "first", "a");
+    settle();
+    expectOnlyADoubt("last row");
+    restart(yaml(catalog));
+    settle();
+    expectOnlyADoubt("last row");
+    if (ends) {
+      row(1, "last", "b");
+    } else {
+      rig.sources.resume("events").join();
+      restart(yaml(catalog));
+    }
+    settle();
+
     assertThat(rig.gaps()).isEmpty();
+    assertThat(shown("gone")).containsOnly(ends ? "withdrawn" : "{}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in the snapshot", "before it", "after it"})
+  void otherWritersValueNamesTheSourceIfItsIdMayBeUsedAgain(String when) throws Exception {
+    start(catalog);
+    snapshotInLog("a", "b", "c");
+    settle();
+    rig.write(new Change.Put(ItemId.of("c"), rig.group("tags"), Version.of(1), Fields.EMPTY));
+    snapshotInLog("a", "b", "c");
+    settle();
+    assertThat(rig.gaps()).isEmpty();
+    switch (when) {
+      case "in the snapshot" -> {
+        columns = "'rev':2,'title':'another item'";
+        snapshotInLog("a", "b", "c");
+      }
+      case "before it" -> {
+        columns = "'rev':2,'title':'another item'";
+        insert(0, "c");
+        snapshotInLog("a", "b", "c");
+      }
+      default -> snapshotInLog("a", "b");
+    }
+    settle();
+    expectOnlyADoubt("paths.life");
+
+    restart(yaml(catalog + ", reuses_ids: false"));
+    expectNoGap();
+  }
+
+  private void snapshotInLog(String... ids) throws InterruptedException {
+    origin = "'table':'videos','lsn':" + (clock + 1);
+    snapshot(ids);
+    origin = "'table':'videos'";
+  }
+
+  private void expectOnlyADoubt(String reason) throws InterruptedException {
+    assertThat(rig.gaps())
+        .singleElement()
+        .matches(gap -> gap.accepted() && gap.isOnlyADoubt() && gap.reason().contains(reason));
   }
 
   @Test
@@ -226,7 +293,7 @@ class KafkaReloadTest extends KafkaFixture {
     connect.commit("{'ts_usec':1001000}");
     snapshot("a", "b", "c");
     connect.expectMoreQuestions();
-    assertThat(rig.gaps()).isNotEmpty().noneMatch(Gap::accepted);
+    assertThat(rig.gaps()).filteredOn(Gap::endsWithAReload).isNotEmpty().noneMatch(Gap::accepted);
 
     row(1, "true", "taken down in the gap");
     producer.flush();
@@ -367,16 +434,16 @@ class KafkaReloadTest extends KafkaFixture {
     send(
         partition,
         id,
-        "{'op':'r','after':{'id':'%s','rev':1,'title':null},'source':{%s,'snapshot':'%s','ts_ms':%d}}"
-            .formatted(id, origin, marker, clock));
+        "{'op':'r','after':{'id':'%s',%s},'source':{%s,'snapshot':'%s','ts_ms':%d}}"
+            .formatted(id, columns, origin, marker, clock));
   }
 
   private void insert(int partition, String id) {
     send(
         partition,
         id,
-        "{'op':'c','after':{'id':'%s','rev':1,'title':null},'source':{%s,'lsn':%d,'ts_ms':%3$d}}"
-            .formatted(id, origin, ++clock));
+        "{'op':'c','after':{'id':'%s',%s},'source':{%s,'lsn':%d,'ts_ms':%4$d}}"
+            .formatted(id, columns, origin, ++clock));
   }
 
   private void writeByHand(String id) {
