@@ -79,7 +79,11 @@ final class ConnectCheck {
    *     connector; unknown if any snapshot will do
    * @param counts which offsets may show it
    */
-  boolean hasCommitted(Secrets secrets, String topic, Function<String, Snapshot.Taken> takenAt, Predicate<JsonNode> counts)
+  boolean hasCommitted(
+      Secrets secrets,
+      String topic,
+      Function<String, Snapshot.Taken> takenAt,
+      Predicate<JsonNode> counts)
       throws IOException {
     HttpService connect = new HttpService(address, secrets);
     List<Connector> writers = writersOf(topic, connectors(connect));

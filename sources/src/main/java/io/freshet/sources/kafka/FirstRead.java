@@ -79,7 +79,8 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
     Map<Snapshot, SnapshotArrival> arrivals = new HashMap<>();
     boolean mayEndEarly = source.connectCheck == null;
     Backoff backoff = new Backoff(LOOK_PERIOD, Duration.ofSeconds(1));
-    Map<String, Snapshot.Taken> eventsAtStart = source.connectCheck == null ? Map.of() : tails.newestTimes();
+    Map<String, Snapshot.Taken> eventsAtStart =
+        source.connectCheck == null ? Map.of() : tails.newestTimes();
     for (; !unproven.isVouchedFor() && !isAcceptedAsEmpty(tails); backoff.sleep()) {
       boolean looksPast = tails.isEveryPartitionPastSnapshot(source);
       if (looksPast) {
@@ -176,7 +177,10 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
     try {
       for (String topic : source.topics) {
         if (!connect.hasCommitted(
-            activity.secrets(), topic, name -> taken.getOrDefault(name, Snapshot.Taken.UNKNOWN), counts)) {
+            activity.secrets(),
+            topic,
+            name -> taken.getOrDefault(name, Snapshot.Taken.UNKNOWN),
+            counts)) {
           activity.problem(
               "waiting for Kafka Connect to commit the end of its snapshot. If all the connector's"
                   + " tables are empty, give it a heartbeat.interval.ms");

@@ -17,7 +17,6 @@ import io.freshet.staging.Origin;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /**

@@ -30,8 +30,8 @@ final class ReuseOfIds {
 
   static boolean couldPassOnValues(Configuration configuration) {
     return configuration.groups().stream()
-            .anyMatch(
-                other -> other.id() != configuration.owner() && other.inputs().isEmpty() && !other.canHide());
+        .anyMatch(other ->
+            other.id() != configuration.owner() && other.inputs().isEmpty() && !other.canHide());
   }
 
   /** Whether it is the owner's source, and lacks a life or has another table that does. */

@@ -30,7 +30,11 @@ final class TopicTails implements AutoCloseable {
    * @param mark its place in a snapshot, in Debezium's words
    */
   private record Tail(
-      TopicPartition partition, String connector, String mark, Snapshot.Taken taken, boolean isInBinaryLog) {
+      TopicPartition partition,
+      String connector,
+      String mark,
+      Snapshot.Taken taken,
+      boolean isInBinaryLog) {
     /** MySQL's offsets are in whole seconds, and count as past only the second before their own. */
     Snapshot.Taken reachedByOffset() {
       return new Snapshot.Taken(Math.max(0, taken.millis() - (isInBinaryLog ? 1000 : 0)), 0);
@@ -158,7 +162,8 @@ final class TopicTails implements AutoCloseable {
               Columns.text(origin.path("name")),
               Columns.text(origin.path("snapshot")),
               new Snapshot.Taken(
-                  LogPosition.count(origin, "ts_ms"), inLog.showsStream() ? 0 : inLog.position()), inLog.isInBinaryLog()));
+                  LogPosition.count(origin, "ts_ms"), inLog.showsStream() ? 0 : inLog.position()),
+              inLog.isInBinaryLog()));
     } catch (InvalidInputException | JacksonException e) {
       // It says nothing, and its own source keeps it as a dead letter.
     }

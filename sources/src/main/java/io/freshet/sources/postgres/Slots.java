@@ -165,7 +165,7 @@ final class Slots {
             "its slot no longer has every unread change; a new snapshot will make up for that");
       }
     }
-    if (epoch != null && (rewound || !epoch.trail().server().equals(server))) {
+    if (epoch != null && (rewound || wasOnAnotherServer(epoch, system, server))) {
       noteLastCommitTime(replication, epoch, rewound);
     }
     // Only reading on could prove that a restarted server's log is the same.
@@ -189,7 +189,7 @@ final class Slots {
     if (epoch == null || epoch.phase() == Epoch.Phase.VOID) {
       return "it has no current one";
     }
-    if (!epoch.origin().startsWith(system.get(0) + "/" + system.get(1) + "/")) {
+    if (!isOfTimeline(epoch, system)) {
       return "the server changed";
     }
     if (rewound) {
@@ -205,6 +205,16 @@ final class Slots {
     return !epoch.trail().exact() && !epoch.trail().server().equals(server)
         ? "the server restarted while no connector knew how far it had read"
         : null;
+  }
+
+  private static boolean isOfTimeline(Epoch epoch, List<String> system) {
+    return epoch.origin().startsWith(system.get(0) + "/" + system.get(1) + "/");
+  }
+
+  /** An epoch of 0.2.0 names no server, and may have read any commit of its timeline. */
+  private static boolean wasOnAnotherServer(Epoch epoch, List<String> system, String server) {
+    String last = epoch.trail().server();
+    return last.isEmpty() ? !isOfTimeline(epoch, system) : !last.equals(server);
   }
 
   /** On a server that it has never read, an epoch has read nothing that was committed there. */

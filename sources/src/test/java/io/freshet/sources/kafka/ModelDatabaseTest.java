@@ -87,7 +87,8 @@ class ModelDatabaseTest {
               stats: {type: kafka, brokers: none, topic: stats, group: stats, format: debezium, paths: {%s}}
             """
                 .formatted(paths, paths.equals(OWNERS_LIFE) ? "" : paths));
-    for (int seed : IntStream.concat(IntStream.range(0, SEEDS), IntStream.of(539, 930, 1293)).toArray()) {
+    for (int seed :
+        IntStream.concat(IntStream.range(0, SEEDS), IntStream.of(539, 930, 1293)).toArray()) {
       Run run = new Run(configuration, brand, paths, cascades, new Random(seed));
       try {
         run.play();

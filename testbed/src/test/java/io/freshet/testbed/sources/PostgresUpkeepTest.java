@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.json.Json;
 import io.freshet.sources.Finding;
 import io.freshet.sources.Sources;
 import java.io.IOException;
@@ -12,7 +13,9 @@ import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Migrations, locks, settings and restores: what a database's operator does beside the connector.
@@ -41,6 +44,49 @@ class PostgresUpkeepTest extends PostgresFixture {
         "select pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) from pg_replication_slots where database = current_database()");
     rig.start();
     expectTitle("a", "skipped");
+  }
+
+  @Test
+  void commitsThatAnEpochWithoutATrailHasStagedKeepTheirOrder() throws SQLException {
+    sql("insert into videos values ('a', 'old')");
+    startWithoutAudit(yaml());
+    awaitSlot();
+    long epoch = rig.cell("a", "catalog").version().part(0);
+    String own = " from pg_replication_slots where database = current_database()";
+    String slot = query("select slot_name" + own).getFirst();
+    sql("select pg_copy_logical_replication_slot('%s', 'unconfirmed')".formatted(slot));
+    sql("update videos set name = 'first'");
+    sql("insert into videos values ('b', 'first')");
+    sql("update videos set name = 'second' where id = 'a'");
+    expectTitle("a", "second");
+    rig.stop();
+    Rig.eventually(() -> assertThat(query("select 1" + own + " and active")).isEmpty());
+    sql("select pg_drop_replication_slot('%s')".formatted(slot));
+    sql("select pg_copy_logical_replication_slot('unconfirmed', '%s')".formatted(slot));
+    sql("select pg_drop_replication_slot('unconfirmed')");
+    // As release 0.2.0 stored it.
+    String key = "sources/postgres/db";
+    JsonNode stored =
+        Json.MAPPER.readTree(
+            rig.node.metadata().get(key).join().orElseThrow().value().toByteArray());
+    stored
+        .withObject("/value")
+        .put("origin", stored.at("/value/origin").asString() + "0")
+        .remove(List.of("trail", "storage"));
+    rig.node.metadata().put(key, ByteString.copyFromUtf8(stored.toString())).join();
+    List<Change> sent = new CopyOnWriteArrayList<>();
+    rig.afterEachChange = change -> sent.add(change.unplaced());
+    rig.start();
+    sql("insert into videos values ('c', 'later')");
+    expectTitle("c", "later");
+
+    // Only an inherited change's version has five parts.
+    Rig.eventually(() ->
+        assertThat(List.copyOf(sent))
+            .filteredOn(Change.Versioned.class::isInstance)
+            .map(change -> ((Change.Versioned) change).version())
+            .anyMatch(version -> version.size() == 5 && version.part(0) == epoch));
+    expectTitle("a", "second");
   }
 
   @Test
