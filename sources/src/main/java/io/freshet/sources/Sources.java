@@ -9,6 +9,7 @@ import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
 import io.freshet.model.Change;
 import io.freshet.model.Gap;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -234,6 +235,12 @@ public final class Sources implements AutoCloseable {
       if (open.isEmpty()) {
         var _ = current.blocks.source(source);
       } else if (current.blocks.sources.containsKey(source)) {
+        if (open.stream().allMatch(gap -> gap.isOnlyADoubt() && gap.accepted())) {
+          // Each such reason names its own remedy.
+          throw new InvalidInputException(
+              "source %s stops no search, and accepting its gap would not end it: %s"
+                  .formatted(source, open.getFirst().reason()));
+        }
         gaps.accept(source);
       } else {
         // A source that was removed makes no reload.

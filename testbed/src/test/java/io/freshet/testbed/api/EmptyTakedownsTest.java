@@ -1,6 +1,7 @@
 package io.freshet.testbed.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.awaitility.Awaitility.await;
 
 import io.freshet.cli.cluster.LocalCluster;
@@ -14,6 +15,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Sources that can hide items, but have nothing to say, hold none up. Debezium's need a yes. */
 @Timeout(300)
@@ -61,9 +63,10 @@ class EmptyTakedownsTest {
         for (String source : new String[] {"blocks", "captured"}) {
           await()
               .atMost(Duration.ofMinutes(1))
-              .untilAsserted(() ->
-                  assertThat(node.get("/v1/status").json().path("problems").toString())
-                      .contains(source + " is running", "freshet sources resume " + source));
+              .untilAsserted(() -> expectRunningWithOneProblem(node, source));
+          var refused = node.command("sources", "accept-gap", source);
+          assertThat(refused.exitCode()).isNotZero();
+          assertThat(refused.err()).contains("freshet sources resume " + source);
           assertThat(node.command("sources", "resume", source).exitCode()).isZero();
         }
         expectTheItem(node);
@@ -85,6 +88,18 @@ class EmptyTakedownsTest {
         .yaml(yaml)
         .jvmOptions("-Xmx512m")
         .start();
+  }
+
+  private static void expectRunningWithOneProblem(Caller node, String source) {
+    assertThat(node.get("/v1/sources").json().path("sources"))
+        .filteredOn(each -> each.path("name").asString().equals(source))
+        .singleElement()
+        .matches(each -> each.path("state").asString().equals("running"));
+    assertThat(node.get("/v1/status").json().path("problems"))
+        .map(JsonNode::asString)
+        .filteredOn(problem -> problem.startsWith("source " + source))
+        .singleElement(STRING)
+        .contains("freshet sources resume " + source);
   }
 
   private static void expectTheItem(Caller node) {

@@ -350,7 +350,7 @@ record ClusterStatus(
   private static List<String> sourceProblems(List<SourceStatus> sources) {
     List<String> problems = new ArrayList<>();
     for (SourceStatus source : sources) {
-      if (!SourceStatus.isCurrent(source) || !source.gaps().isEmpty()) {
+      if (!SourceStatus.isCurrent(source)) {
         String state = source.state().equals("snapshot") ? "taking a snapshot" : source.state();
         String detail = source.detail().isEmpty() ? "" : ": " + source.detail();
         problems.add("source " + source.name() + " is " + state + detail);
