@@ -70,3 +70,6 @@ An incremental snapshot's row was also taken for a sign of the end, though such 
 So were [changes that flowed beside it](bugs/changes-end-first-read-early.md). A change now proves an end only in a topic that has shown a snapshot's row.
 
 Release 0.4.0 noted no first reads. Its checkpoint has another key, which now counts as that note. A topic that did not exist under 0.4.0 has no checkpoint, and a backup of 0.4.0 is restored under the new keys, so those two may need the yes once.
+
+`status` listed this gap twice, once as a gap and once as its running source's detail. It now lists it once.
+`accept-gap` answered "Accepted" for it, and changed nothing. It is now refused if each of the source's gaps is only a doubt, and quotes the reason, which names the remedy.

@@ -1,6 +1,7 @@
 package io.freshet.client;
 
 import io.freshet.client.rotation.Urgency;
+import io.freshet.client.rotation.Waits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +89,7 @@ public final class ChangeWriter implements AutoCloseable {
    */
   public CompletableFuture<WriteResult> write(Change change) {
     try {
-      room.acquire(weight(change));
+      awaitRoom(weight(change));
     } catch (InterruptedException e) {
       throw FreshetException.interrupted();
     }
@@ -148,6 +150,17 @@ public final class ChangeWriter implements AutoCloseable {
     CompletableFuture<WriteResult> result = new CompletableFuture<>();
     lane.queue.add(new Waiting(change, result, System.nanoTime(), ownFailures.get()));
     return result;
+  }
+
+  private void awaitRoom(int bytes) throws InterruptedException {
+    // Unlike the untimed form, this lets no caller pass those that wait.
+    if (!room.tryAcquire(bytes, 0, TimeUnit.SECONDS)) {
+      var _ =
+          Waits.managed(() -> {
+            room.acquire(bytes);
+            return bytes;
+          });
+    }
   }
 
   private static int weight(Change change) {

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,42 @@ class ChangeWriterTest {
     outcome.complete("applied");
     client.close();
     server.stop(0);
+  }
+
+  @Test
+  void callsThatFillTheCommonPoolAreAnswered() {
+    assertThat(onEachWorkerOfTheCommonPool(() -> client.call(Request.of("GET", "/"))))
+        .succeedsWithin(Duration.ofSeconds(20));
+  }
+
+  @Test
+  void writesThatFillTheCommonPoolFindRoom() {
+    outcome.complete("applied");
+    Change large = Change.put("a", "catalog", Version.of(1), Map.of("text", "x".repeat(1 << 20)));
+    Runnable writes =
+        () -> {
+          for (int i = 0; i <= 16; i++) {
+            var _ = writer.write(large);
+          }
+        };
+    assertThat(onEachWorkerOfTheCommonPool(writes)).succeedsWithin(Duration.ofSeconds(20));
+  }
+
+  private static CompletableFuture<Void> onEachWorkerOfTheCommonPool(Runnable work) {
+    int workers = ForkJoinPool.getCommonPoolParallelism();
+    CountDownLatch begun = new CountDownLatch(workers);
+    Runnable together =
+        () -> {
+          begun.countDown();
+          while (begun.getCount() > 0) {
+            Thread.onSpinWait();
+          }
+          work.run();
+        };
+    return CompletableFuture.allOf(
+        Stream.generate(() -> CompletableFuture.runAsync(together))
+            .limit(workers)
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Test

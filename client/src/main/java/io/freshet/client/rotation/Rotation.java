@@ -149,7 +149,7 @@ public final class Rotation {
       start(gateways.get(pick()));
       try {
         while (true) {
-          Attempt<T> attempt = ended.poll(TICK, NANOSECONDS);
+          Attempt<T> attempt = Waits.managed(() -> ended.poll(TICK, NANOSECONDS));
           T answer = attempt == null ? lookAtOpenAttempts() : settle(attempt);
           if (answer != null) {
             return new Result<>(answer, tried.size());

@@ -527,7 +527,7 @@ paths:
   /v1/sources/{source}/accept-gap:
     post:
       operationId: acceptGap
-      summary: Serves viewers in spite of a source's present gaps. Replies go on naming the source.
+      summary: Serves viewers in spite of a source's present gaps. Replies go on naming the source. Refused if each gap is only a doubt, which stops no search.
       x-roles: [admin]
       parameters: [{$ref: "#/components/parameters/source"}]
       responses:
