@@ -76,7 +76,7 @@ class EmptyTakedownsTest {
         Caller node = new Caller(fresh.url(0));
         var restore = CompletableFuture.supplyAsync(() -> node.command("restore", backup));
         expectTheItem(node);
-        assertThat(restore.join().exitCode()).isZero();
+        assertThat(restore.join().exitCode()).as(restore.join().toString()).isZero();
         expectTheItem(node);
       }
     }
