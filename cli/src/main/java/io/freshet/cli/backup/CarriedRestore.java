@@ -3,6 +3,7 @@ package io.freshet.cli.backup;
 import com.google.common.base.Stopwatch;
 import io.freshet.cli.CommandException;
 import io.freshet.client.FreshetClient;
+import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
 import io.freshet.server.backup.folder.Manifest;
 import io.freshet.server.backup.job.Movers;
@@ -55,12 +56,23 @@ final class CarriedRestore implements PointLoader.Carrier {
         () -> {
           narrator.show(tally.read());
           if (sinceReport.elapsed().compareTo(REPORT_GAP) > 0) {
-            mark(new LoadedParts("", tally.read().rows()));
+            reportProgress(tally.read().rows());
             requireWanted();
             sinceReport.reset().start();
           }
         });
     narrator.tell(tally.notes());
+  }
+
+  private void reportProgress(long lines) {
+    try {
+      mark(new LoadedParts("", lines));
+    } catch (FreshetException e) {
+      // The job may have had the last part and gone on. If not, the next part is refused too.
+      if (!e.code().equals("conflict")) {
+        throw e;
+      }
+    }
   }
 
   private void requireWanted() {
