@@ -9,7 +9,7 @@ If every worker of Java's common pool called the Java client, as in a parallel s
 
 `EmptyTakedownsTest` failed twice, and no output was kept. It runs a restore by `supplyAsync`.
 A new rule for Debezium's first reads was suspected, wrongly: the test passed 19 times of 19 on six or ten cores, and failed 4 times of 4 on two.
-There the pool has one worker, and a thread dump showed it waiting for the restore's first answer. That the first two failures had this cause is inferred.
+There the pool has one worker, and a thread dump showed it waiting for the restore's first answer. Whether the first two failures had this cause or [the next](late-report-fails-restore.md) is not known.
 
 ## The cause
 

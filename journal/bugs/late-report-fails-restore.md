@@ -17,4 +17,4 @@ So the command failed if a report came after that, and before it had read the an
 ## The fix
 
 The command passes over that refusal of a report. If the configuration has really changed during the load, the next part's mark is refused as well, and fails the command as before.
-`SlowRestoreTest` holds the marks' answers back in a relay.
+`SlowRestoreTest` holds the marks' answers back in a relay. With the fix, `EmptyTakedownsTest` passed 10 times of 10 on two cores.
