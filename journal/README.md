@@ -20,10 +20,11 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Slower than 0.4.0](slower-than-0.4.0.md) | What did the new features cost the main job? Up to a fifth of its changes, since won back. |
 | [Many cores](many-cores.md) | What limits a large node? Its loop. Nothing of the mend is in the product yet. |
 | [Wide runs](wide-runs.md) | What do a search and a change cost on a fleet, before there is anything to rank? |
-| [The largest run](largest-run.md) | Do power cuts, a full migration and a load of 450 million items work on real machines? |
+| [The largest run](largest-run.md) | Do power cuts, a full migration and 450 million items work on real machines? The answers are right, and the tails are too long. |
 | [One shard or three](one-shard-or-three.md) | How many shards should three small machines have? Still three. |
 | **Writes** | |
 | [Loading a fleet](loading-a-fleet.md) | What keeps a first load from growing with the shards? |
+| [Slow followers](slow-followers.md) | Should a load wait for one? No: it copies the store, and catches up. |
 | [Atomic writes](atomic-writes.md) | How do one transaction's changes to an item show together? |
 | [Child tables](child-tables.md) | How do many rows fill one group's lists? |
 | [Two hops](two-hops.md) | How does a network's ban reach its creators' videos? |
@@ -115,6 +116,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Equivalent text](equivalent-text.md) | How does text that Unicode counts as equal match alike? One normal form, and stems without accents. |
 | [Finding what was meant](finding-what-was-meant.md) | Which ranking finds the most? Every one that was tried, and how the page is shaped. |
 | [The results page](results-page.md) | What made a whole page, and the dearest kinds of search, cheaper? |
+| [Cheaper facets](facet-leaders.md) | Why does a cheaper facet make the results page's ratio worse? |
 | [The results page again](results-page-again.md) | What is left of its cost? |
 | [Search copies](search-copies.md) | Does each copy index, or copy segments? Each indexes; copying saved too little. |
 | [Vectors](vector-index.md) | HNSW, or a log of quantized vectors? The log, for its cheap writes. |
@@ -168,5 +170,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Containers](containers.md) | How does a new pod avoid waiting for an absent peer? Its note stays on the machine. |
 | [Outside assumptions](outside-assumptions.md) | Do the libraries, the new code and the defaults do what was assumed? Ten times they did not. |
 | [The promise check](promise-check.md) | How are the promises judged from outside? From what clients sent and got back while nodes failed. |
+| [The last run of the known cases](last-cases.md) | Are the faults of earlier releases still mended? |
+| [Ages by two clocks](ages-by-two-clocks.md) | How does a node notice that its machine was suspended? |
 | [The manual's check](manual-check.md) | Where did a model that was new to the project stumble? |
 | [Flaky tests](flaky-tests.md) | Which tests failed by chance, and why? |

@@ -72,12 +72,63 @@ On one of them a second rehearsal had begun just before, and ran for 121 s.
 The last two rows of the column's table above were bad, and two of that build's changes were then taken out. Whether that was enough has not been seen, and only machines that really have 8 GiB can say.
 So two columns run side by side, one with the default three shards and one with a single shard.
 
+**It does not.** Each run of `54fc9b70` began when its load of 7.1 million items ended, and was offered 5,000 searches a second. Every check of the answers passed.
+
+| Shards | Load, items a second | Searches answered a second; failed in all | Search p99 | Freshness p99; worst | Bulk rows a second | Machines' CPU over the searches |
+|---|---|---|---|---|---|---|
+| 3 | 14,531 | 4,178; 1,088,720 | 76 s, since the load fell behind | 657 ms; 7.3 s, and over 5 s only in the first 4 s | 2,000 | 1,220 µs |
+| 1 | 11,944 | 4,931; 78,928 | 7.3 s, from a backlog in the last two minutes. The median was 148 ms | 1,224 ms; 2.8 s | 1,403 | 1,037 µs |
+
+Six cores give 1,200 µs for each of 5,000 searches, so these machines had nothing to spare.
+
 ## Do slow followers come back, and does a fleet now bear its faults?
 
 The mend for the followers, and [those for searches in a fault](searches-in-a-fault.md), have run only on one machine and in the simulator. Both faults came from machines of uneven speed.
 The brief's size, 50 million items on 24 machines, is the smallest fleet that showed the second.
 
+**The followers [came back](slow-followers.md).** `b4c6f819` loaded about 62,500 items a second. For the next 15 minutes it answered all 3,000 searches a second, beside 20,000 changes and 11,200 bulk rows, on 28 of 48 cores.
+Search p99 was 139 ms, and freshness p99 about 320 ms and 649 ms at worst. Every check passed.
+The run with faults was lost, since the machine that drove it was shut down again.
+
 ## The half size again
 
 The question of the tails is still open, and so are the faults of a fleet, since that run on 24 machines was also cut off. One run of 450 million items on 192 machines answers both.
 It has a fixed script, which six machines rehearse first, and ends by itself within 40 minutes.
+
+**The answers were right, and the tails do not hold.** The build was `96e0c8c8`, with 64 shards and eight load machines. The run took 204 core-hours with its rehearsal.
+
+| The load | |
+|---|---|
+| From the nodes' start to a healthy cluster | 35 s |
+| The first eight minutes | About 800,000 items a second |
+| Until the slowest shard's last item | About 12.5 minutes |
+| Until every copy had caught up | 14.9 minutes, which is 505,000 items a second |
+| Least free disk afterwards | 10 GB |
+
+Traffic began 30 s later, with 40,000 changes and 5,000 searches a second, and 111,000 bulk rows offered. In its first minute, which was not timed, 12,277 searches were refused. The next three minutes:
+
+| | Must at full size | Measured |
+|---|---|---|
+| Searches that failed | None | None of 901,160 |
+| Search median; p99; slowest | p99 150 ms | 182 ms; **563 ms**; 1.4 s |
+| Freshness of the worst source: median; p99; worst | p99 500 ms | 358 ms; **1,134 ms**; 1.7 s |
+| From the acknowledgement until searchable, p99 | | 339 ms |
+| Bulk rows a second | 111,000 | **87,600**, so this half of the import would take 19 minutes |
+| Busy cores | | 163 of 384 |
+| All of that CPU over the searches | 72 ms for 128 shards | 33 ms for 64 |
+
+**I expected the fleet to run out of CPU, as a lone column does, and it did not.** The median machine was 46% busy, and only two were over 70%, at 78 and 91%.
+Hardly any page was read from the disk. Most of a change's delay came before its acknowledgement, whose p99 was 797 ms: a batch waits for its slowest shard, as a search does.
+The hosts took 3% of the median machine's time, and up to 25% of others'. I did not find out whether that, the two busy machines or pauses set the tail, since no profile was taken.
+
+Then came 290 s with faults. I had fixed their rate at 3,000 searches a second beforehand, in case 5,000 overloaded the fleet, so **these rows had less than the full traffic**.
+
+| | Must | Worst freshness | Slowest search |
+|---|---|---|---|
+| The 45 s before any fault | | 522 ms | 436 ms |
+| One machine frozen for 20 s | 1 s; 500 ms | 915 ms | **559 ms** |
+| A zone of 64 frozen for 20 s | 3 s; 1.5 s | **3.6 s** | **2.9 s** |
+| All 192 killed, and started at once | 60 s | Under 5 s again after **68 s** | Refusals ended after about 85 s |
+
+234,480 searches failed, and the nodes' logs show refusals only after the kill. The restarted fleet did not collapse.
+Over both runs 59 million writes were accepted, none of 6.3 million checked values went back, and 16,000 sampled items had the right final state after each.

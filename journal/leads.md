@@ -5,8 +5,6 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | Area | Suspected |
 |---|---|
 | Kafka | A delete that is unread in another partition ends the old item's groups only when it arrives. Inferring it earlier destroyed sound data |
-| | The mark for reused ids covers only Debezium's own tables. Another writer's value stays on an id whose delete was lost, unless it quotes a life |
-| | `ModelDatabaseTest`'s older check of a deleted item's stats fails at seeds 539 and 930, for ids whose source replies name by then. The suite runs 150 seeds |
 | | A hole of one offset still passes for a transaction's marker, if the stored value has no record left to look for |
 | | An early row of a reused id is kept only if both groups come from Debezium, and the delete is more than a lone tombstone |
 | | `replay --as-new` of a late copy of an old `create` revives the item with its first values |
@@ -17,7 +15,6 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | A stored padded id's takedown closes searches only at the next scan. That scan reads all of staging for each source, unpaced |
 | | In a compressed MySQL transaction, a change can pass for a copy if the one before it was never staged |
 | | In a random workload with placeholders and duplicates, 16 of 800 items were still wrong after two replays, each with a letter |
-| | A source may not be named as stale between a repeated snapshot's first and last row |
 | | With `tables`, a late row of an unlisted table is under no truncation's floor |
 | Reloads | A mark is a full change: about 23 µs of CPU a row, a notice in the feed, and a row in the next backup. A side key would avoid the last two |
 | | A sweep scans shards in turn, and one consumer reloads a topic. Nothing above a million rows was run |

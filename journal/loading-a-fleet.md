@@ -74,5 +74,5 @@ Its sender took 0.27 of a core at 15,000 to 18,500 items a second. Passing files
 | Let the builder's staging replica rest too, and copy the store | It is a third of the builder's work. But the shard would hold its rows on two stores for the whole load |
 | Let the builder assemble from its own staging replica | It would save about as much in the network as fetching and building cost |
 | Let the fastest machine build, and move the leadership to the next | A tenth by estimate, but the planner would move it back |
-| Let a load wait for a staging follower that cannot keep up | With one held to a third of a core, the load went on at 31,000 to 34,000 items a second, and that follower began to copy the store. By estimate, that costs the slowest real machines about as much time as waiting would. `bench` now waits for such a copy too |
+| Let a load wait for a staging follower that cannot keep up | With one held to a third of a core, the load went on at 31,000 to 34,000 items a second, and that follower began to copy the store. By estimate, that costs the slowest real machines about as much time as waiting would. `bench` now waits for such a copy too. It was [tried later](slow-followers.md) |
 | Keep fewer loaded rows in the cache, since marking is 4 to 6% of a real builder | It would free about 90 MB of a live gigabyte |

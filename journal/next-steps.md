@@ -4,8 +4,8 @@ What the models that worked on each area would do next, and the traps that they 
 
 | Area | Next | Traps |
 |---|---|---|
-| Wrong answers | Trace [the scores that differed](bugs/scores-differ-at-a-switch.md). Without `connect`, a first read of takedowns still trusts ten seconds of silence. It needs the sweep's rule: ask for a yes, or name the source. | That would ask on every new cluster that has few takedowns. |
-| The brief's size | It holds without faults. Find why losing one machine of a shard refuses searches. Then run the full size, whose load should take about 12 minutes. | Sample every machine during the run, since the slowest shard decides. A load machine of four cores has sent 25,000 items a second. |
+| Wrong answers | What is left is what a topic cannot show, which the README's limits list. Connect's offsets might show skipped changes before a new snapshot's first row. | Each new mark needs a way to end, also after a restore. |
+| The full size | [Half of it](largest-run.md#the-half-size-again) misses the tails with most of its cores idle. Find out which machines the slow searches and batches wait for, and why. The 24 machines have not had their faults since [searches in a fault](searches-in-a-fault.md) were mended. | Sample every machine during the run, since the slowest shard decides. Script the whole run, so that it ends and saves its results unattended. |
 | A dense column | The first minute after a load or a start is still bad: save the kept filters with the index, and warm the HTTP path. A request's packets cost about as much as its ranking, so try HTTP/2. | Note each machine's speed. Small shards hide faults of `FilterCache`, so time sorted searches on a large one. |
 | Room | A second index doubles the columns. Values are still stored twice a machine. | Erasure rewrites every index each 15 days, which was not tried on a full machine. |
 | First loads | [One copy builds](building-once.md), and with one shard it is the limit while the other two idle. Splits, second indexes and loads beside live writes are still built three times. | A shard has one open search copy meanwhile. |
@@ -16,4 +16,4 @@ What the models that worked on each area would do next, and the traps that they 
 | Sources | A snapshot is limited by the cluster's load, and not by its connector. Run the connectors' freshness with 50 million items. | Only events for which `isPlain()` holds may be read on other nodes. |
 | The schema | A child's change should not rewrite its family. Debezium's transactions are not atomic. | Whatever a node stores needs a step in `Purger`. |
 | The results page | It costs [about four times](results-page.md) a plain page, and every gain that they share raises that. | The ranking was chosen among about 100 settings on WANDS alone. |
-| The last check | Run [the rest of the fault list](promise-check.md#the-check-of-050-which-did-not-end) on quiet cores, the timed runs above all. Freeze fixtures of 0.5.0. | Starved nodes miss the 5 s without any fault. |
+| The last check | Freeze fixtures of 0.5.0. [The promise check](promise-check.md) lists the runs that were not made. | Starved nodes miss the 5 s without any fault. |

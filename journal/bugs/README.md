@@ -25,6 +25,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [bad-sector-never-heals](bad-sector-never-heals.md) | One unreadable sector in a store was never healed: each copy from a peer was abandoned, and the replica flapped every second. |
 | 1 | [ban-starved-by-later-parent-writes](ban-starved-by-later-parent-writes.md) | A ban did not reach a large creator's items for as long as the creator's row went on changing. |
 | 1 | [batch-of-adds-kills-all-nodes](batch-of-adds-kills-all-nodes.md) | One request of small `add` lines beside a 150 KB value ran every replica out of heap, again at each restart. |
+| 1 | [changes-end-first-read-early](changes-end-first-read-early.md) | If an incremental snapshot filled a topic of takedowns, streamed changes ended its first read early. Taken-down items were then served in unmarked replies. |
 | 1 | [child-row-before-creation](child-row-before-creation.md) | Under a reused id, another table's row was dropped if it was written before the owner's, even in the same transaction. |
 | 1 | [column-to-array-wedges](column-to-array-wedges.md) | Changing a column from text to text[] stopped the source for good. |
 | 1 | [compressed-backlog-kills-every-node](compressed-backlog-kills-every-node.md) | A backlog of large, well compressed Kafka events exhausted the heap of one node after another. |
@@ -150,6 +151,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [bytea-output-renames-items](bytea-output-renames-items.md) | A change of the server's `bytea_output` gave every item another id, so deletes were missed and takedowns lifted. |
 | 2 | [catch-up-waits-on-a-cut-link](catch-up-waits-on-a-cut-link.md) | With one assembler, a catch-up that went into a freshly cut link kept its shard's changes from becoming searchable until its timeout of 15 s. |
 | 2 | [cli-without-locale-garbles-words](cli-without-locale-garbles-words.md) | With no LANG, the command garbled non-ASCII arguments and answered for other words. |
+| 2 | [client-starves-common-pool](client-starves-common-pool.md) | If every worker of Java's common pool called the Java client, as in a parallel stream, none got its answer, and each call waited for its timeout. |
 | 2 | [column-pages-double-together](column-pages-double-together.md) | When items all over the catalog gained values, the index's pages doubled at once and spent the reserve, so every takedown that added a value was `throttled`. |
 | 2 | [compacted-reinsert-keeps-old-groups](compacted-reinsert-keeps-old-groups.md) | If compaction takes an item's unread delete, and leaves the next insert or an update with a higher version, the new item keeps the old one's other groups. |
 | 2 | [compaction-during-first-read-loses-delete](compaction-during-first-read-loses-delete.md) | A Debezium delete that was compacted away during the first read of a topic was missed. |
@@ -208,6 +210,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [feed-parents-exhaust-heap](feed-parents-exhaust-heap.md) | Readers of `/v1/feed/records` ran a node out of heap when small items were linked to many large parents. |
 | 2 | [feed-records-show-banned-creators-items-visible](feed-records-show-banned-creators-items-visible.md) | `/v1/feed/records` called a banned creator's items `visible` after the ban was acknowledged. |
 | 2 | [filter-cuts-vector-recall](filter-cuts-vector-recall.md) | Vector recall fell to 39% under a filter that rejects the target's own cluster, and to 32% for a target unlike the stored vectors. |
+| 2 | [follower-stuck-after-copy](follower-stuck-after-copy.md) | After a long copy of the store, a leader could stop sending entries to that follower, until the leader changed. |
 | 2 | [fork-below-commit-unseen](fork-below-commit-unseen.md) | After a wrong `vouch`, a leader could count a follower of the other history towards its majority, and no check fired. |
 | 2 | [fork-remedy-leaves-cluster-dead](fork-remedy-leaves-cluster-dead.md) | After "has forked" on three nodes, the surviving history was down for good, and the manual's remedy could not work. |
 | 2 | [garbled-debezium-takedown-served](garbled-debezium-takedown-served.md) | A Debezium event that could not be read did not withhold its item, although its key named it. |
@@ -269,6 +272,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [lookup-overtakes-delete](lookup-overtakes-delete.md) | A lookup overtook a delete, so a new item under the id kept all the old item's values. |
 | 2 | [lookup-still-lifts-imported-takedown](lookup-still-lifts-imported-takedown.md) | A lookup's `deleted` reply at the stored version lifted an imported takedown. |
 | 2 | [loosening-change-reveals-without-yes](loosening-change-reveals-without-yes.md) | A loosening change of configuration revealed, with no yes, an item that was hidden during its build. |
+| 2 | [lost-delete-keeps-other-writers-value](lost-delete-keeps-other-writers-value.md) | If Debezium lost an item's delete and the id was used again, the new item showed the values that other writers had given the old one, in unmarked replies. |
 | 2 | [machine-lost-at-founding](machine-lost-at-founding.md) | A machine that was lost during the first placement left its shards unstarted. |
 | 2 | [many-parents-in-one-entry](many-parents-in-one-entry.md) | A round with many large parents, or a split's last fill with large dead letters, could pass the 8 MiB of a log entry and stop its leader. |
 | 2 | [many-shards-direct-memory](many-shards-direct-memory.md) | A node with over about 170 search replicas stopped for want of direct memory after a few small edits. |
@@ -321,6 +325,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [release-overtakes-mended-title](release-overtakes-mended-title.md) | A transaction that mended a title, lifted its takedown, and touched the row again could serve the old title without the takedown. |
 | 2 | [renamed-source-respells-ids](renamed-source-respells-ids.md) | If a PostgreSQL source got a new name together with a second `citext` table, its items were renamed with no question asked, which lifts their takedowns. |
 | 2 | [renewal-makes-revoked-key-first-admin](renewal-makes-revoked-key-first-admin.md) | After a renewal of the certificate without `node/`, whatever key `admin.key` held became the first admin's, and went on working once it was revoked. |
+| 2 | [repeated-snapshot-unnamed](repeated-snapshot-unnamed.md) | Between the first and the last row of a repeated snapshot, replies did not name the source, though rows that had been changed or deleted unseen were still served. |
 | 2 | [replaced-table-misses-events](replaced-table-misses-events.md) | When a table was replaced, the DELETEs and INSERTs that the slot still held for the old one were thrown away. |
 | 2 | [replay-after-complete-import](replay-after-complete-import.md) | Replaying a Kafka dead letter from before an `import --complete` can still bring back a row that the import lacked, if the group can hide items, the import's fence was undated, or a backup was restored since. |
 | 2 | [replay-brings-swept-row-back](replay-brings-swept-row-back.md) | After `import --complete`, replaying an earlier Kafka dead letter brought back a row that the import lacked. |
@@ -394,6 +399,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [stopped-node-address-captures-new-cluster](stopped-node-address-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if the emptied machine of a node that was stopped without a drain was a seed of the new one. |
 | 2 | [stored-padded-id-misses-takedown](stored-padded-id-misses-takedown.md) | An item that 0.4.0 had stored under a padded `char(n)` id from Debezium was hidden only by a takedown with the padding, and nothing said so. |
 | 2 | [string-lists-cut-at-commas](string-lists-cut-at-commas.md) | Under `--list-separator 'FIELD=,'`, a string of JSON Lines or Parquet such as `[451,7]` was cut at its commas with its brackets on, and `[]` became a keyword. |
+| 2 | [suspended-machine-misses-marks](suspended-machine-misses-marks.md) | A machine that woke from a suspension gave stale replies without a mark, and took a revoked key for up to 2 s more. |
 | 2 | [sweep-keeps-value-of-recreated-item](sweep-keeps-value-of-recreated-item.md) | A sweep kept another group's value whose row was gone, if its item was deleted or created during the reload. |
 | 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | Without Kafka Connect's address, a repeated snapshot's rows were withdrawn until they came, if Debezium sent nothing to their partitions for ten seconds after its last row. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
@@ -425,6 +431,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [update-changes-untouched-json](update-changes-untouched-json.md) | The Java client's `update` rounded long numbers in a `json` field that its function never touched. |
 | 2 | [updated-then-deleted-parent-bans-items](updated-then-deleted-parent-bans-items.md) | A parent with a generated column, whose row was updated and then deleted before it was read, hid all its items for good, though it was never banned. |
 | 2 | [upgrade-keeps-stale-split-copies](upgrade-keeps-stale-split-copies.md) | After the upgrade, copies that 0.2.0 had left in a split shard were served twice, and outlived a takedown. |
+| 2 | [upgrade-replays-staged-commits](upgrade-replays-staged-commits.md) | After an upgrade from 0.2.0 under load, reads of a PostgreSQL group went back for about four seconds. |
 | 2 | [vector-count-500](vector-count-500.md) | A vector search with `"limit": 0` answered 500 wherever no node had over a quarter of the shards. |
 | 2 | [vector-merge-hides-damage](vector-merge-hides-damage.md) | A merge gave a damaged vector file a new checksum, so the damage was never found and its items were missed for good. |
 | 2 | [version-overflow-poisons-log](version-overflow-poisons-log.md) | A staging version of 2^63-1 made the next patch a log entry that stopped every replica, at every start. |
@@ -504,6 +511,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [late-delete-fails-the-simulator](late-delete-fails-the-simulator.md) | The simulator did not know that a delete which loses to a bulk row still ends the earlier item, and reported the ended values as lost. |
 | 3 | [late-findings-pass-for-none](late-findings-pass-for-none.md) | If an auditor did not answer within a second, `status` left out the damaged copies that it knew of. |
 | 3 | [late-placeholder-of-old-item-false-letter](late-placeholder-of-old-item-false-letter.md) | A deleted item's update with a placeholder became a dead letter, if the id's next creation was read first. |
+| 3 | [late-report-fails-restore](late-report-fails-restore.md) | `freshet restore` could exit with 1 and ask to be run again, though the cluster had every part and the restore went on to its end. |
 | 3 | [late-value-below-first-announcement-stored](late-value-below-first-announcement-stored.md) | Where an import had overtaken a delete, and a group was announced both before and after it, the deleted item's late value was stored for the new item. |
 | 3 | [late-verdict-condemns-new-replica](late-verdict-condemns-new-replica.md) | With two staging copies, a folder from before its node held a shard could be put back unnoticed, and a later restart then gave up the whole replica that had joined on it. |
 | 3 | [local-node-seems-stopped-at-start](local-node-seems-stopped-at-start.md) | A local cluster could fail to start with "node 0 has stopped" and an empty log, though the node ran. |
