@@ -120,6 +120,8 @@ Traffic began 30 s later, with 40,000 changes and 5,000 searches a second, and 1
 **I expected the fleet to run out of CPU, as a lone column does, and it did not.** The median machine was 46% busy, and only two were over 70%, at 78 and 91%.
 Hardly any page was read from the disk. Most of a change's delay came before its acknowledgement, whose p99 was 797 ms: a batch waits for its slowest shard, as a search does.
 The hosts took 3% of the median machine's time, and up to 25% of others'. I did not find out whether that, the two busy machines or pauses set the tail, since no profile was taken.
+Both busy machines may still have been compacting: one had been among the last to catch up, and the other took its leadership back only after this run.
+The compiler is a further suspect. [A fleet with few items](wide-runs.md#what-do-relays-and-fewer-rounds-save) had 499 ms in its second minute, and 155 ms two minutes later, so three minutes were too short to show a settled fleet.
 
 Then came 290 s with faults. I had fixed their rate at 3,000 searches a second beforehand, in case 5,000 overloaded the fleet, so **these rows had less than the full traffic**.
 
@@ -132,3 +134,7 @@ Then came 290 s with faults. I had fixed their rate at 3,000 searches a second b
 
 234,480 searches failed, and the nodes' logs show refusals only after the kill. The restarted fleet did not collapse.
 Over both runs 59 million writes were accepted, none of 6.3 million checked values went back, and 16,000 sampled items had the right final state after each.
+
+## The brief's size for 30 minutes, with faults
+
+The half size had no time for a killed or an emptied machine, which is where searches were refused. So 24 machines run those, and the other faults, at their full traffic.
