@@ -568,7 +568,7 @@ Timed runs had eight cores to themselves. The models that were changing the code
 |---|---|---|
 | `kill-all-in-split`, 12c682a6 | **13 replies lacked an overdue change, and were not marked.** A source that caught up lost its mark once staging had its backlog, before the cut did | Mended in 4a7d43db |
 | `kill-all-in-split`, 53c9c4d0; `rolling-upgrade`, 62293493 | The check put up to six jobs on eight cores, which left a node 0.4 of a core. In the first the nodes kept electing, and the Java client gave up 21 times. In the second the cluster was not healthy in 120 s. No answer was wrong | Both passed with two jobs on those cores. Nothing in the product was changed for it |
-| `random-in-splits --workload sight`, 5936e1ad | The machine's wall clock jumped by 16 s within 0.1 s of its monotonic clock, probably since the whole machine was paused. The cluster's time followed after 0.3 s. Until then, replies showed scheduled items as of the earlier time, and 45 were blamed for having no mark | Not mended, and not run again. Marks go by monotonic clocks, so they miss a pause that stops those on every node |
+| `random-in-splits --workload sight`, 5936e1ad | The machine's wall clock jumped by 16 s within 0.1 s of its monotonic clock, probably since the whole machine was paused. The cluster's time followed after 0.3 s. Until then, replies showed scheduled items as of the earlier time, and 45 were blamed for having no mark | Marks went by monotonic clocks alone, so they missed a pause that stopped those on every node. Mended in d7f74bba |
 | `kill-all --items 100000`, `upgrade` from 0.3.0 | Stopped on 5936e1ad | |
 
 One of the other models also ran `search-flood` three times on four shared cores. It failed twice, at 6.3 and 5.2 s, and passed once.
@@ -605,6 +605,33 @@ So the three known issues give no unmarked wrong answer now. But in both of Debe
 | `TokenTest`; the fault runs' `Recorder` | As strict |
 | `HubsTest` allows a range of new hubs, where it asked for one number | Looser at that step and tighter at the one before. It judges no answer |
 | The promise of one ranking at one cut now excepts a change that needs no second index, such as a `weight` | **Narrower** |
+
+## The last check of 0.5.0
+
+Other models that wrote none of the product's code repeated the check after the last fixes.
+
+### A check that was cut off: 54fc9b70, seed 7309
+
+The machine was reset and the logs were lost, so only a note remains. It does not name the runs that passed. Of 56 runs, **54 passed, one failed and one had no verdict.**
+
+| Run | What happened | Later |
+|---|---|---|
+| `upgrade` from 0.2.0 | **[Reads went back](bugs/upgrade-replays-staged-commits.md)** | Mended |
+| `upgrade` from 0.1.0 | That release refused the test's configuration for its `audit_per_second` | For 0.1.0 alone, the test now leaves out the owner's lookup, which only reused ids need |
+
+### The repeat: seed 1180
+
+The build was 96e0c8c8 with two more commits: the mend of that upgrade, and the one that names a Debezium source during a repeated snapshot.
+So it has the later changes to the Raft transport after a store's copy (5e241f56), to facets and to the clock of ages (d7f74bba).
+
+The runs are not yet complete. So far `upgrade` from 0.3.0 and 0.4.0, `wiped-disk`, `old-snapshot`, `crash-in-transfer` and `kill-all` have passed.
+
+| Failed | What happened |
+|---|---|
+| `upgrade` from 0.2.0, with seeds 7309 and 1180 | 3,212 and 3,459 replies' values lacked a connector's overdue change, with no mark. The histories were judged again with every finding printed. All were replies of the **0.2.0 nodes**, and the last ended 14 s before the new release started. `stale_sources` is new in 0.5.0, so the check asks of the old release what it never promised. The two runs shared eight cores, on which the old connectors fell over 10 s behind. No read went back, and no other promise broke |
+| `upgrade` from 0.1.0 | One paging cursor of 0.1.0, for a search without words, got HTTP 400 after the upgrade, with the advice to start again. Such a cursor has no hash of its order, which 0.2.0 added, so every one is refused. The check excuses only cursors that are ordered by words. No other promise broke |
+
+None of the three was run again, and the check's rules were not changed for them.
 
 ## What it does not show
 
