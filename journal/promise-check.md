@@ -568,7 +568,7 @@ Timed runs had eight cores to themselves. The models that were changing the code
 |---|---|---|
 | `kill-all-in-split`, 12c682a6 | **13 replies lacked an overdue change, and were not marked.** A source that caught up lost its mark once staging had its backlog, before the cut did | Mended in 4a7d43db |
 | `kill-all-in-split`, 53c9c4d0; `rolling-upgrade`, 62293493 | The check put up to six jobs on eight cores, which left a node 0.4 of a core. In the first the nodes kept electing, and the Java client gave up 21 times. In the second the cluster was not healthy in 120 s. No answer was wrong | Both passed with two jobs on those cores. Nothing in the product was changed for it |
-| `random-in-splits --workload sight`, 5936e1ad | The machine's wall clock jumped by 16 s within 0.1 s of its monotonic clock, probably since the whole machine was paused. The cluster's time followed after 0.3 s. Until then, replies showed scheduled items as of the earlier time, and 45 were blamed for having no mark | Marks went by monotonic clocks alone, so they missed a pause that stopped those on every node. Mended in d7f74bba |
+| `random-in-splits --workload sight`, 5936e1ad | The machine's wall clock jumped by 16 s within 0.1 s of its monotonic clock, probably since the whole machine was paused. The cluster's time followed after 0.3 s. Until then, replies showed scheduled items as of the earlier time, and 45 were blamed for having no mark | Marks went by monotonic clocks alone, so they missed a pause that stopped those on every node. [Mended](bugs/suspended-machine-misses-marks.md) in d7f74bba |
 | `kill-all --items 100000`, `upgrade` from 0.3.0 | Stopped on 5936e1ad | |
 
 One of the other models also ran `search-flood` three times on four shared cores. It failed twice, at 6.3 and 5.2 s, and passed once.
