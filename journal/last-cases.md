@@ -1,10 +1,15 @@
 # The last run of the known cases
 
-A model that wrote none of the fixes ran the known cases on 96e0c8c8 with two more commits, those that name a source during a repeated snapshot and keep the order of 0.2.0's staged commits.
-It ran four to seven at a time, on ten cores of a busy machine.
+Two models that wrote none of the fixes ran all 251 known cases, four to seven at a time, on ten or twelve cores of a busy machine.
+242 were plainly right, and the other nine are right by a copy. Two new cases showed [wrong answers](#wrong-answers).
 
-**This pass is not complete.** It was reported early, because of the wrong answer below. By then 138 of the 251 cases had ended, and 129 of them were plainly right.
-They include all 24 that were open in 0.4.0, and all others that use Kafka. Among the 113 that had not ended is `late-after-first-load`, which needs ten idle cores.
+| Build | Cases |
+|---|---|
+| 96e0c8c8 with two more commits, which name a source during a repeated snapshot and keep the order of 0.2.0's staged commits | 199. They include all 24 that were open in 0.4.0, and all others that use Kafka |
+| ea8bbfd5 | The 51 about searches and writes |
+| ea8bbfd5 with the mend of the restore below | `late-after-first-load`, alone on idle cores. Its slowest item took 1.0 s |
+
+The runner ended early once, and five cases that were under way had no recorded verdict. Their logs ended in a right result, and they were run again. No failed case was run again unchanged.
 
 ## Cases that needed a copy
 
@@ -20,14 +25,19 @@ Each copy is right on this build, and shows the original bug on the release that
 | `restore-uses-stale-kafka-checkpoint` | It waits for more files than the backup writes | One changes the group at the first request for rows, and another as the command starts | 0.3.0 has none of 100 takedowns |
 | `restore-rerun-refused-after-last-step` | The nodes now do the last step | Kills the command once the cluster has opened, and also counts the items | Not run, since its trigger is a new request |
 | `recreated-topic-forgotten` | The new topic opens a gap, so gets answer 503 | Accepts the gap, and requires the mark as well as the dead letter | 0.3.0 has no letter |
+| `console-failed-cancel-freezes-jobs` | Cancel now asks first | Says yes, and also requires the refusal on the page | 0.3.0 shows the ended job as running 30 s later |
 
-`console-failed-cancel-freezes-jobs` reached no verdict, and is not settled.
+## Wrong answers
 
-## A wrong answer
+Each of these was run once on each build.
 
-A backup that is taken in the middle of Debezium's repeated snapshot loses that snapshot's sweep. The first cluster named its source, and withdrew a deleted row at the snapshot's end.
-The restored cluster read the same last rows, and still served the deleted row a minute later. It named no source, and was healthy. With a backup from just before the snapshot, the row was withdrawn. Each was run once.
-[The fix's entry](bugs/repeated-snapshot-unnamed.md) had listed this as left over.
+**A backup from the middle of Debezium's repeated snapshot lost that snapshot's sweep.** The restored cluster served a deleted row, named no source, and was healthy. With a backup from just before the snapshot, the row was withdrawn.
+Two variants failed on ea8bbfd5 too. In one, the snapshot's other rows come after the restore. In the other, the backup holds the sweep's open question, and a yes after the restore withdrew nothing.
+All three are right with [the mend](bugs/repeated-snapshot-unnamed.md) that backs up the markers of snapshots.
+
+**A yes to a sweep withdraws nothing once the broker has dropped the snapshot's rows.** This was seen with that mend in place, and was open when this entry was written.
+A repeated snapshot had 300 of 2,000 rows, so the sweep asked. The broker then dropped the topic's events, which had all been read. `sources resume` succeeded, and all 2,000 items stayed served in unmarked replies under a healthy status.
+When the broker kept the events, the same yes left 300 items.
 
 ## Changed tests, by reading
 
@@ -36,3 +46,6 @@ The restored cluster read the same last rows, and still served the deleted row a
 | `ModelDatabaseTest` | Stricter, by one more seed |
 | `KafkaReloadTest.snapshotThatMayBePartialWithdrawsNothing` | As strict. It expects exactly the new mark where it expected no gap |
 | `KafkaReloadTest.gapOfTakedownsEndsOnlyOnceEveryPartitionHasItsRows` | As strict about the loss. It overlooks marks of doubt in the middle, and still requires no gap at the end |
+| `EmptyTakedownsTest` | Stricter. It still requires `running` and the remedy, and now also a single problem and the refusal of `accept-gap` |
+| The fault tests' configuration for 0.1.0 (7f49789a) | As strict. The lookup that it leaves out has answers only for reused ids, which an `upgrade` already left out. Other releases keep it |
+| `ChangeWriterTest`, `CommonWordsTest`, `SlowRestoreTest`, `KafkaFirstReadTest`, `PostgresUpkeepTest`, `RestoreTest` | They only gain tests |
