@@ -9,6 +9,7 @@ import io.freshet.sources.kafka.CheckpointStore;
 import io.freshet.sources.kafka.Doubts;
 import io.freshet.sources.kafka.Epochs;
 import io.freshet.sources.kafka.Floors;
+import io.freshet.sources.kafka.SavedSnapshots;
 import io.freshet.sources.postgres.IdSpelling;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
@@ -25,8 +26,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The sources' part in a backup and a restore: checkpoints, gaps, spellings of ids and dead
- * letters, as JSON. Its methods block. A restore calls them before the sources are configured.
+ * The sources' part in a backup and a restore: checkpoints, snapshots, gaps, spellings of ids and
+ * dead letters, as JSON. Its methods block. A restore calls them before the sources are configured.
  */
 public final class SourceBackups {
   private static final int LETTERS_PER_PAGE = 500;
@@ -57,6 +58,22 @@ public final class SourceBackups {
   public void restoreCheckpoint(String source, JsonNode value) throws InterruptedException {
     Checkpoint.Saved saved = Json.MAPPER.treeToValue(value, Checkpoint.Saved.class);
     new CheckpointStore(context.metadata(), source).save(saved);
+  }
+
+  /**
+   * Where Debezium's snapshots begin and end. Read it after the checkpoint, which may have passed
+   * their rows, and before the gaps, the letters and the rows, which their sweeps change.
+   */
+  public Optional<JsonNode> snapshots(String source) throws InterruptedException {
+    GroupSpec group = groupOfTopics(source);
+    return group == null ? Optional.empty() : SavedSnapshots.read(context, source, group);
+  }
+
+  public void restoreSnapshots(String source, JsonNode value) throws InterruptedException {
+    GroupSpec group = configuration.group(value.path("group").asString(""));
+    if (group != null) {
+      SavedSnapshots.restore(context, source, group, value);
+    }
   }
 
   private @Nullable GroupSpec groupOfTopics(String source) {

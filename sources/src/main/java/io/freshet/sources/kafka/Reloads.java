@@ -147,6 +147,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
         return false;
       }
       Result result = settle(sweep, tally, trust, snapshot.name(), "Debezium's snapshot");
+      log.noteSettled(snapshot);
       if (result != Result.NOTHING_DONE) {
         log.noteSwept(snapshot);
         end(log.mendedAmong(open.stream().filter(Gap::endsWithAReload).toList()), result);

@@ -8,10 +8,11 @@ import io.freshet.sources.kafka.ReadEvent.Trait;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,21 +68,65 @@ final class SnapshotLog {
 
   /**
    * @param judged its last snapshot that was swept, asked about or found to be of no use
+   * @param start the first row of the last snapshot with which its connector started
+   * @param settled the first row of its last snapshot that was swept or left to an operator
    */
   record Table(
-      String topic, @Nullable Rows rows, @Nullable Snapshot judged, @Nullable Snapshot swept) {
+      String topic,
+      @Nullable Rows rows,
+      @Nullable Snapshot judged,
+      @Nullable Snapshot swept,
+      Snapshot.@Nullable Marker start,
+      Snapshot.@Nullable Marker settled) {
+    static Table unread(String topic) {
+      return new Table(topic, null, null, null, null, null);
+    }
+
     boolean hasJudged(Snapshot.Marker row) {
       return judged != null && !judged.last().isBefore(row);
     }
 
-    /** The first row of a snapshot with which its connector has started over, until its last. */
+    Table with(ReadEvent row, Snapshot.Marker marker, LongSupplier oldest) {
+      if (hasJudged(marker)) {
+        return this;
+      }
+      Rows before = rows != null ? rows : new Rows(oldest.getAsLong(), null, null, false);
+      boolean starts = row.is(Trait.FIRST_OF_SNAPSHOT) && !marker.onDemand();
+      return new Table(
+          topic,
+          before.with(row, marker, oldest),
+          judged,
+          swept,
+          starts ? Rows.later(start, marker) : start,
+          settled);
+    }
+
+    Table withJudged(Snapshot snapshot) {
+      boolean hasNext = rows != null && !snapshot.equals(rows.snapshot(topic));
+      return new Table(topic, hasNext ? rows : null, snapshot, swept, start, settled);
+    }
+
+    Table withSwept(Snapshot snapshot) {
+      return new Table(topic, rows, judged, snapshot, start, settled);
+    }
+
+    Table withSettled(Snapshot snapshot) {
+      return new Table(topic, rows, judged, swept, start, Rows.later(settled, snapshot.first()));
+    }
+
+    /** Whether a whole snapshot waits for the {@link Sweeper}, whose work names the source. */
+    boolean awaitsJudgement() {
+      return rows != null && rows.snapshot(topic) != null;
+    }
+
+    /** The row with which its connector has started over, until a snapshot has made up for that. */
     Snapshot.@Nullable Marker unendedStart() {
-      if (rows == null || rows.first() == null) {
+      if (start == null || awaitsJudgement() || (settled != null && !settled.isBefore(start))) {
         return null;
       }
-      Snapshot.Marker first = rows.first();
-      boolean isRepeated = !first.onDemand() && (judged != null || first.place().offset() != 0);
-      return isRepeated && rows.snapshot(topic) == null ? first : null;
+      boolean isRepeated =
+          start.place().offset() != 0 || (judged != null && judged.first().isBefore(start));
+      return isRepeated ? start : null;
     }
   }
 
@@ -97,7 +142,11 @@ final class SnapshotLog {
     this.source = source;
     this.context = context;
     this.onMarker = onMarker;
-    prefix = "sources/snapshots/" + source.name + "/" + source.group.id() + "/";
+    prefix = prefixOf(source.name, source.group.id());
+  }
+
+  static String prefixOf(String source, int group) {
+    return "sources/snapshots/" + source + "/" + group + "/";
   }
 
   /** An incremental snapshot has no first row and no last, so it is never known to be whole. */
@@ -127,15 +176,7 @@ final class SnapshotLog {
     String topic = row.event().topic();
     String key = keyOf(topic, row.inStream().table());
     Snapshot.Marker marker = markerOf(row, sentAt);
-    UnaryOperator<Table> noting =
-        table -> {
-          if (table.hasJudged(marker)) {
-            return table;
-          }
-          Rows rows =
-              table.rows() != null ? table.rows() : new Rows(oldest.getAsLong(), null, null, false);
-          return new Table(topic, rows.with(row, marker, oldest), table.judged(), table.swept());
-        };
+    UnaryOperator<Table> noting = table -> table.with(row, marker, oldest);
     Table before = known.get(key);
     if (before == null || !noting.apply(before).equals(before)) {
       Rows rows = update(topic, key, noting).rows();
@@ -153,7 +194,7 @@ final class SnapshotLog {
     String key = keyOf(row.event().topic(), row.inStream().table());
     if (!known.containsKey(key)) {
       Table stored = new Stored<>(context.metadata(), key, Table.class).get();
-      known.put(key, stored != null ? stored : new Table(row.event().topic(), null, null, null));
+      known.put(key, stored != null ? stored : Table.unread(row.event().topic()));
     }
     Table table = requireNonNull(known.get(key));
     return table.hasJudged(markerOf(row, sentAt))
@@ -183,13 +224,28 @@ final class SnapshotLog {
     return tables().stream().anyMatch(each -> each.rows() != null && each.rows().first() != null);
   }
 
-  /** When the newest repeated snapshot that still lacks its last row began; null if none does. */
-  @Nullable Long unendedSince() throws InterruptedException {
+  /** The first row of the newest repeated snapshot that nothing has made up for; null if none. */
+  Snapshot.@Nullable Marker unendedStart() throws InterruptedException {
     return tables().stream()
         .flatMap(table -> Stream.ofNullable(table.unendedStart()))
-        .map(Snapshot.Marker::sentAt)
-        .max(Long::compare)
+        .max(Comparator.comparingLong(Snapshot.Marker::sentAt))
         .orElse(null);
+  }
+
+  /**
+   * Whether a snapshot that was read from this time on is settled, and none has shown its end in
+   * vain or still waits. Markers that are absent show nothing.
+   */
+  boolean isSettledSince(long millis) throws InterruptedException {
+    boolean any = false;
+    for (Table table : tables()) {
+      Snapshot.Marker end = table.rows() == null ? null : table.rows().last();
+      if (table.awaitsJudgement() || (end != null && end.readAt() >= millis)) {
+        return false;
+      }
+      any |= table.settled() != null && table.settled().readAt() >= millis;
+    }
+    return any;
   }
 
   /** Whether each topic and listed table has shown a row of a snapshot that is not incremental. */
@@ -225,17 +281,16 @@ final class SnapshotLog {
   }
 
   void noteJudged(Snapshot snapshot) throws InterruptedException {
-    update(
-        snapshot,
-        table -> {
-          boolean hasNext =
-              table.rows() != null && !snapshot.equals(table.rows().snapshot(table.topic()));
-          return new Table(table.topic(), hasNext ? table.rows() : null, snapshot, table.swept());
-        });
+    update(snapshot, table -> table.withJudged(snapshot));
   }
 
   void noteSwept(Snapshot snapshot) throws InterruptedException {
-    update(snapshot, table -> new Table(table.topic(), table.rows(), table.judged(), snapshot));
+    update(snapshot, table -> table.withSwept(snapshot));
+  }
+
+  /** Call it once the rows that it lacks are withdrawn, or an operator has been asked. */
+  void noteSettled(Snapshot snapshot) throws InterruptedException {
+    update(snapshot, table -> table.withSettled(snapshot));
   }
 
   /** A gap names no table, so each of the source's needs a snapshot that makes up for it. */
@@ -256,13 +311,21 @@ final class SnapshotLog {
   }
 
   private List<Table> tables() throws InterruptedException {
-    List<Table> tables = new ArrayList<>();
+    return List.copyOf(tablesUnder(context.metadata(), prefix).values());
+  }
+
+  /** By the rest of their keys. */
+  static Map<String, Table> tablesUnder(Metadata metadata, String prefix)
+      throws InterruptedException {
+    Map<String, Table> tables = new LinkedHashMap<>();
     for (String after = prefix; ; ) {
-      List<Metadata.Entry> page = Task.await(context.metadata().list(prefix, after, PAGE));
+      List<Metadata.Entry> page = Task.await(metadata.list(prefix, after, PAGE));
       if (page.isEmpty()) {
         return tables;
       }
-      page.forEach(entry -> tables.add(Stored.decode(entry, Table.class)));
+      for (Metadata.Entry entry : page) {
+        tables.put(entry.key().substring(prefix.length()), Stored.decode(entry, Table.class));
+      }
       after = page.getLast().key();
     }
   }
@@ -275,7 +338,7 @@ final class SnapshotLog {
       throws InterruptedException {
     Table table =
         new Stored<>(context.metadata(), key, Table.class)
-            .update(now -> change.apply(now != null ? now : new Table(topic, null, null, null)));
+            .update(now -> change.apply(now != null ? now : Table.unread(topic)));
     known.put(key, table);
     return table;
   }

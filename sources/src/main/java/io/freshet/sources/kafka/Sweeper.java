@@ -260,6 +260,9 @@ final class Sweeper {
       return true;
     } else if (inQuestion == null || questions.isOpen(next.snapshot.nameOfArrival())) {
       return false;
+    } else {
+      // An operator has said no.
+      snapshots.noteSettled(next.snapshot);
     }
     snapshots.noteJudged(next.snapshot);
     unended.review();

@@ -4,25 +4,37 @@ import io.freshet.model.Gap;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The gap that names a source from a repeated snapshot's first row until its sweep. A connector
  * that starts over has skipped changes, and only the whole snapshot makes up for them. The gap
- * closes nothing.
+ * closes nothing. It ends only on evidence: a snapshot that is no older has been swept or left to
+ * an operator, or an operator has given up.
  */
 record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshots) {
   /** Opens or ends the gap. Only the {@link Sweeper}'s thread calls it. */
   void review() throws InterruptedException {
-    Long begun = snapshots.unendedSince();
-    if (begun != null && !begun.equals(givenUp().get())) {
+    Snapshot.Marker start = snapshots.unendedStart();
+    if (start != null && !Objects.equals(givenUp().get(), start.sentAt())) {
       String reason =
-          ("Debezium has begun a new snapshot, so rows may be outdated or deleted until its last"
-                  + " row has come. If that will never come, run `freshet sources resume %s`")
+          ("Debezium has begun a new snapshot, so rows may be outdated or deleted until it has been"
+                  + " read from its first to its last row, and swept. If that will never be, have"
+                  + " Debezium take another, or run `freshet sources resume %s`")
               .formatted(source.name);
-      context.gaps().openAccepted(source.name, source.group.id(), Gap.UNENDED_SNAPSHOT, reason);
-    } else if (isOpen() && snapshots.endingAt(snapshots.unjudgedEnds()).isEmpty()) {
-      context.awaitSearchable(source.group.id());
-      context.gaps().end(gaps());
+      int group = source.group.id();
+      // It is dated by the row, so that this very snapshot is no older than the gap.
+      context
+          .gaps()
+          .add(new Gap(source.name, group, Gap.UNENDED_SNAPSHOT, reason, start.readAt(), true));
+      return;
+    }
+    for (Gap gap : gaps()) {
+      if (context.configuration().group(gap.group()) == null
+          || (gap.group() == source.group.id() && snapshots.isSettledSince(gap.openedAtMillis()))) {
+        context.awaitSearchable(source.group.id());
+        context.gaps().end(List.of(gap));
+      }
     }
   }
 
@@ -32,16 +44,20 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
 
   /** Takes an operator's word that the snapshots begun so far will not end. */
   void giveUp() throws InterruptedException {
-    Long begun = snapshots.unendedSince();
-    if (begun != null) {
-      givenUp().update(_ -> begun);
+    Snapshot.Marker start = snapshots.unendedStart();
+    if (start != null) {
+      givenUp().update(_ -> start.sentAt());
     }
     context.gaps().end(gaps());
   }
 
   private Stored<Long> givenUp() {
-    String key = "sources/given-up/" + source.name + "/" + source.group.id();
-    return new Stored<>(context.metadata(), key, Long.class);
+    return givenUp(context, source.name, source.group.id());
+  }
+
+  /** When the first row of the last snapshot that was given up was sent. */
+  static Stored<Long> givenUp(Context context, String source, int group) {
+    return new Stored<>(context.metadata(), "sources/given-up/" + source + "/" + group, Long.class);
   }
 
   private List<Gap> gaps() throws InterruptedException {

@@ -606,6 +606,73 @@ class RestoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotThatABackupInterruptedIsSweptAfterTheRestore(boolean hadLastRow) throws Exception {
+    Path backup = dir.resolve("backup");
+    String groups = "owner: catalog\ngroups: {catalog: {fields: {title: text}}}\n";
+    try (KafkaBroker broker = new KafkaBroker();
+        var producer = broker.producer()) {
+      // The second partition stays quiet, so the sweep waits for it to show a later change.
+      broker.createTopic("rows", 2);
+      String source =
+          "sources: {cdc: {type: kafka, brokers: '%s', topic: rows, group: catalog, format: debezium}}"
+              .formatted(broker.address());
+      try (LocalCluster old = start("old", groups + source)) {
+        Caller node = new Caller(old.url(0));
+        producer.send(debeziumEvent(0, "a", "first", 1000)).get();
+        producer.send(debeziumEvent(0, "gone", "true", 1000)).get();
+        producer.send(debeziumEvent(0, "b", "last", 1000)).get();
+        awaitCurrent(node, "a", "b", "gone");
+        producer.send(debeziumEvent(0, "a", "first", 2000)).get();
+        if (hadLastRow) {
+          producer.send(debeziumEvent(0, "b", "last", 2000)).get();
+        }
+        await()
+            .atMost(Duration.ofSeconds(90))
+            .untilAsserted(() ->
+                assertThat(
+                        node.get("/v1/backup/state")
+                            .json()
+                            .path("state")
+                            .findValuesAsString("next"))
+                    .containsExactly(hadLastRow ? "5" : "4", "0"));
+        assertThat(node.command("backup", backup).exitCode()).isZero();
+      }
+      if (!hadLastRow) {
+        producer.send(debeziumEvent(0, "b", "last", 2000)).get();
+      }
+      producer.send(debeziumEvent(1, "later", "false", 3000)).get();
+      // The restored group gets another id.
+      String other = groups.replace("{catalog:", "{other: {fields: {n: long}}, catalog:");
+      try (LocalCluster fresh = start("new", other)) {
+        Caller node = new Caller(fresh.url(0));
+        Caller.Run restore = node.command("restore", backup);
+        assertThat(restore.exitCode()).as(restore.err()).isZero();
+        assertThat(node.get("/v1/items/gone").status()).isEqualTo(404);
+        awaitCurrent(node, "a", "b", "later");
+      }
+    }
+  }
+
+  private static ProducerRecord<String, String> debeziumEvent(
+      int partition, String id, String snapshot, long at) {
+    String value =
+        "{'op':'%s','after':{'id':'%s'},'source':{'table':'t','snapshot':'%s','lsn':%d,'ts_ms':%4$d}}"
+            .formatted(snapshot.equals("false") ? "c" : "r", id, snapshot, at);
+    return new ProducerRecord<>("rows", partition, id, value.replace('\'', '"'));
+  }
+
+  private static void awaitCurrent(Caller node, String... ids) {
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .untilAsserted(() -> {
+          JsonNode reply = node.send("POST", "/v1/search", "{'fields':[]}").json();
+          assertThat(reply.findValuesAsString("id")).containsExactlyInAnyOrder(ids);
+          assertThat(reply.path("stale_sources")).isEmpty();
+        });
+  }
+
   @Test
   void owedLinkOfAnItemThatWasNeverWrittenOnlyKeepsItHidden() throws Exception {
     try (JsonServer service = new JsonServer(_ -> new JsonServer.Reply(503, Map.of()))) {

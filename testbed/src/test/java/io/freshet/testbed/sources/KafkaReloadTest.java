@@ -226,6 +226,65 @@ class KafkaReloadTest extends KafkaFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"lost markers", "a blocking snapshot", "dropped rows"})
+  void repeatedSnapshotThatWasNotSweptNamesItsSourceUntilAnotherIs(String why) throws Exception {
+    start(catalog);
+    snapshot("a", "b", "gone");
+    settle();
+    nextMoment();
+    row(0, "first", "a");
+    settle();
+    switch (why) {
+      case "lost markers" -> {
+        rig.stop();
+        for (var entry : rig.node.metadata().list("sources/snapshots/", "", 10).join()) {
+          rig.node.metadata().delete(entry.key()).join();
+        }
+        rig.start();
+        row(1, "last", "b");
+      }
+      case "a blocking snapshot" -> {
+        origin += BLOCKING;
+        snapshot("a", "b");
+        origin = "'table':'videos'";
+      }
+      default -> {
+        row(0, "true", "c");
+        settle();
+        dropEventsBefore(0, 4);
+        row(1, "last", "b");
+      }
+    }
+    settle();
+    restart(yaml(catalog));
+    settle();
+    assertThat(shown("gone")).containsOnly("{}");
+    expectOnlyADoubt("last row");
+
+    snapshot("a", "c", "b");
+    expectNoGap();
+    assertThat(shown("gone", "a")).containsExactly("withdrawn", "{}");
+  }
+
+  @Test
+  void unendedSnapshotOfOneGroupOutlastsItsSourcesTurnToAnother() throws Exception {
+    start(catalog);
+    snapshot("a", "b", "gone");
+    settle();
+    nextMoment();
+    row(0, "first", "a");
+    settle();
+    restart(yaml(catalog.replace("group: catalog", "group: tags")));
+    snapshot("a", "b");
+    settle();
+
+    assertThat(shown("gone")).containsOnly("{}");
+    expectOnlyADoubt("last row");
+    rig.sources.resume("events").join();
+    assertThat(rig.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"in the snapshot", "before it", "after it"})
   void otherWritersValueNamesTheSourceIfItsIdMayBeUsedAgain(String when) throws Exception {
     start(catalog);
@@ -461,7 +520,10 @@ class KafkaReloadTest extends KafkaFixture {
   }
 
   private void dropEvents(int partition) throws Exception {
-    long end = send(partition, "lost", "{}").get().offset() + 1;
+    dropEventsBefore(partition, send(partition, "lost", "{}").get().offset() + 1);
+  }
+
+  private void dropEventsBefore(int partition, long end) throws Exception {
     try (Admin admin = broker.admin()) {
       admin
           .deleteRecords(

@@ -25,8 +25,9 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What a backup holds beside its rows: checkpoints, gaps, spellings of ids, API keys, dead letters
- * and writers' windows. Restoring an entry twice is harmless. The methods block.
+ * What a backup holds beside its rows: checkpoints, markers of snapshots, gaps, spellings of ids,
+ * API keys, dead letters and writers' windows. Restoring an entry twice is harmless. The methods
+ * block.
  */
 public final class BackupState {
   private static final String CHECKPOINT = "checkpoint";
@@ -37,6 +38,7 @@ public final class BackupState {
   private static final String KEY = "key";
   private static final String LETTER = "letter";
   private static final String READ = "read";
+  private static final String SNAPSHOTS = "snapshots";
   private static final String SPELLING = "spelling";
   private static final String WRITER = "writer";
 
@@ -92,6 +94,9 @@ public final class BackupState {
         sources
             .checkpoint(source)
             .ifPresent(value -> entries.add(new Entry(CHECKPOINT, source, value)));
+        sources
+            .snapshots(source)
+            .ifPresent(value -> entries.add(new Entry(SNAPSHOTS, source, value)));
         sources.epoch(source).ifPresent(value -> entries.add(new Entry(EPOCH, source, value)));
         sources
             .spelling(source)
@@ -150,6 +155,7 @@ public final class BackupState {
           case LETTER ->
               letters.computeIfAbsent(entry.name(), _ -> new ArrayList<>()).add(entry.value());
           case READ -> sources.restoreFirstRead(entry.name(), entry.value());
+          case SNAPSHOTS -> sources.restoreSnapshots(entry.name(), entry.value());
           case SPELLING -> sources.restoreSpelling(entry.name(), entry.value());
           case WRITER -> distribute(entry, windows);
           default ->
@@ -166,6 +172,7 @@ public final class BackupState {
                           KEY,
                           LETTER,
                           READ,
+                          SNAPSHOTS,
                           SPELLING,
                           WRITER)));
         }
