@@ -146,6 +146,9 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
           && (tally.missing() > 0 || mayLackTakedowns)) {
         return false;
       }
+      if (tally != null && tally.gone() > 0 && log.mayBeATail(snapshot)) {
+        trust = Trust.NONE;
+      }
       Result result = settle(sweep, tally, trust, snapshot.name(), "Debezium's snapshot");
       log.noteSettled(snapshot);
       if (result != Result.NOTHING_DONE) {

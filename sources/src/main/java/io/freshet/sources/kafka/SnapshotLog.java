@@ -280,6 +280,14 @@ final class SnapshotLog {
     return each(Table::judged);
   }
 
+  /** Whether it is a last row alone, which may have followed rows of which no marker is kept. */
+  boolean mayBeATail(Snapshot snapshot) throws InterruptedException {
+    String key = keyOf(snapshot.topic(), snapshot.table());
+    Table table = new Stored<>(context.metadata(), key, Table.class).get();
+    return snapshot.first().equals(snapshot.last())
+        && (table == null || table.judged() == null);
+  }
+
   void noteJudged(Snapshot snapshot) throws InterruptedException {
     update(snapshot, table -> table.withJudged(snapshot));
   }

@@ -236,11 +236,9 @@ class KafkaReloadTest extends KafkaFixture {
     settle();
     switch (why) {
       case "lost markers" -> {
-        rig.stop();
-        for (var entry : rig.node.metadata().list("sources/snapshots/", "", 10).join()) {
-          rig.node.metadata().delete(entry.key()).join();
-        }
-        rig.start();
+        restartWithoutMarkers();
+        row(0, "true", "c");
+        settle();
         row(1, "last", "b");
       }
       case "a blocking snapshot" -> {
@@ -264,6 +262,31 @@ class KafkaReloadTest extends KafkaFixture {
     snapshot("a", "c", "b");
     expectNoGap();
     assertThat(shown("gone", "a")).containsExactly("withdrawn", "{}");
+  }
+
+  @Test
+  void lastRowAloneIsNoWholeSnapshotWhereMarkersAreLost() throws Exception {
+    start(catalog);
+    snapshot("a", "b");
+    settle();
+    nextMoment();
+    row(0, "first", "a");
+    settle();
+    restartWithoutMarkers();
+    row(0, "last", "b");
+    settle();
+
+    assertThat(shown("a", "b")).containsOnly("{}");
+    rig.expectState("events", "paused", "may be partial");
+  }
+
+  /** As after the restore of an earlier release's backup. */
+  private void restartWithoutMarkers() {
+    rig.stop();
+    for (var entry : rig.node.metadata().list("sources/snapshots/", "", 10).join()) {
+      rig.node.metadata().delete(entry.key()).join();
+    }
+    rig.start();
   }
 
   @Test
