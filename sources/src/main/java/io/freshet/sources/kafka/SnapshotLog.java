@@ -284,8 +284,7 @@ final class SnapshotLog {
   boolean mayBeATail(Snapshot snapshot) throws InterruptedException {
     String key = keyOf(snapshot.topic(), snapshot.table());
     Table table = new Stored<>(context.metadata(), key, Table.class).get();
-    return snapshot.first().equals(snapshot.last())
-        && (table == null || table.judged() == null);
+    return snapshot.first().equals(snapshot.last()) && (table == null || table.judged() == null);
   }
 
   void noteJudged(Snapshot snapshot) throws InterruptedException {
