@@ -126,6 +126,9 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
             "source {} skips the sweep of a snapshot, as {} may have dropped some of its rows",
             source.name,
             snapshot.topic());
+        if (approved) {
+          new UnendedSnapshot(source, context, log).openAfterSkippedSweep();
+        }
         return true;
       }
       boolean isWhole =

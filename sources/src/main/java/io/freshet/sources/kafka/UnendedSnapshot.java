@@ -38,6 +38,16 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
     }
   }
 
+  /** A question names the source only until its yes, so a yes that sweeps nothing leaves this. */
+  void openAfterSkippedSweep() throws InterruptedException {
+    String reason =
+        ("Debezium's snapshot could not be swept, as the broker may have dropped its rows, so"
+                + " deleted rows may be served. Have Debezium take another, or run `freshet sources"
+                + " resume %s` again to keep them")
+            .formatted(source.name);
+    context.gaps().openAccepted(source.name, source.group.id(), Gap.UNENDED_SNAPSHOT, reason);
+  }
+
   boolean isOpen() throws InterruptedException {
     return !gaps().isEmpty();
   }

@@ -280,6 +280,33 @@ class KafkaReloadTest extends KafkaFixture {
     rig.expectState("events", "paused", "may be partial");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void yesToASnapshotWhoseRowsAreDroppedLeavesItsSourceNamed(boolean takesAnother)
+      throws Exception {
+    start(catalog);
+    snapshot("a", "b", "gone", "gone2", "gone3");
+    settle();
+    snapshot("a", "b");
+    rig.expectState("events", "paused", "Most of the group's items");
+    dropEventsBefore(0, 4);
+    dropEventsBefore(1, 3);
+    rig.sources.resume("events").join();
+    rig.expectState("events", "running", "");
+    restart(yaml(catalog));
+    settle();
+    assertThat(shown("gone")).containsOnly("{}");
+    expectOnlyADoubt("could not be swept");
+
+    if (takesAnother) {
+      snapshot("a", "b", "gone2", "gone3");
+    } else {
+      rig.sources.resume("events").join();
+    }
+    expectNoGap();
+    assertThat(shown("gone", "a")).containsExactly(takesAnother ? "withdrawn" : "{}", "{}");
+  }
+
   /** As after the restore of an earlier release's backup. */
   private void restartWithoutMarkers() {
     rig.stop();
