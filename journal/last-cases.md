@@ -35,7 +35,7 @@ Each of these was run once on each build.
 Two variants failed on ea8bbfd5 too. In one, the snapshot's other rows come after the restore. In the other, the backup holds the sweep's open question, and a yes after the restore withdrew nothing.
 All three are right with [the mend](bugs/repeated-snapshot-unnamed.md) that backs up the markers of snapshots.
 
-**A yes to a sweep withdraws nothing once the broker has dropped the snapshot's rows.** This was seen with that mend in place, and was open when this entry was written.
+**A yes to a sweep withdraws nothing once the broker has dropped the snapshot's rows.** This was seen with that mend in place, and [was mended afterwards](bugs/repeated-snapshot-unnamed.md#a-late-yes-swept-nothing).
 A repeated snapshot had 300 of 2,000 rows, so the sweep asked. The broker then dropped the topic's events, which had all been read. `sources resume` succeeded, and all 2,000 items stayed served in unmarked replies under a healthy status.
 When the broker kept the events, the same yes left 300 items.
 

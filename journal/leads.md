@@ -18,7 +18,7 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | With `tables`, a late row of an unlisted table is under no truncation's floor |
 | Reloads | A mark is a full change: about 23 µs of CPU a row, a notice in the feed, and a row in the next backup. A side key would avoid the last two |
 | | A sweep scans shards in turn, and one consumer reloads a topic. Nothing above a million rows was run |
-| | A backup does not hold a snapshot's markers, so a snapshot that was under way is not swept after a restore, and its gap stays |
+| | Restores in the middle of a first or a blocking snapshot, or of a repeated one to another number of shards, were reasoned through and not run |
 | | No test shows that the end of a gap waits for the cut |
 | PostgreSQL | A frozen primary delayed the promoted standby's commits by 32 to 47 s |
 | | A log entry that has rewritten 8 MB may part two rows that can hide. After a table is replaced, a parent's pardon is not ordered with its items' rows |

@@ -47,7 +47,11 @@ a sweep was skipped because the broker had dropped rows, or the source turned to
 The tests are `RestoreTest.snapshotThatABackupInterruptedIsSweptAfterTheRestore`, and in `KafkaReloadTest` `repeatedSnapshotThatWasNotSweptNamesItsSourceUntilAnotherIs`,
 `lastRowAloneIsNoWholeSnapshotWhereMarkersAreLost` and `unendedSnapshotOfOneGroupOutlastsItsSourcesTurnToAnother`. Each failed before the change.
 
+## A late yes swept nothing
+
+A question names its source only until it is answered. If the broker had dropped the snapshot's rows by then, the yes closed the question and withdrew nothing, and a second model saw 1,700 deleted rows served unmarked.
+Such a yes now opens the same gap, dated by the yes. `KafkaReloadTest.yesToASnapshotWhoseRowsAreDroppedLeavesItsSourceNamed` failed before the change.
+
 ## What is left
 
 Before a table's first row is read, its topic does not show the loss. Releases up to 0.4.0 kept no markers, so a snapshot that is under way at an upgrade, or in their backup, is neither swept nor named.
-A yes that comes after the broker has dropped the snapshot's rows closes its question, and the skipped sweep shows only in the log.
