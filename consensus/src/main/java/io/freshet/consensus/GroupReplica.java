@@ -51,6 +51,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   private final StoreTrouble trouble;
   private final LastVoter lastVoter;
   private final VoterLag lag = new VoterLag();
+  private final SlowVoters slowVoters = new SlowVoters();
   private final Function<KeyValueStore, M> machines;
   private final List<Runnable> listeners = new ArrayList<>();
 
@@ -96,6 +97,11 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   @Override
   public boolean hasLogToSpare() {
     return running != null && running.raft().heapLog().hasRoomToSpare();
+  }
+
+  @Override
+  public boolean isOutrunningAVoter() {
+    return slowVoters.areAwaited();
   }
 
   @Override
@@ -200,6 +206,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
       startOver();
       return;
     }
+    slowVoters.tick(running.raft());
     running.tick(heapBudget);
     if (running != null && lag.tick(running.raft())) {
       changed();

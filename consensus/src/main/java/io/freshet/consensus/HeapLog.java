@@ -40,6 +40,15 @@ final class HeapLog {
     return bytes < lastBudget / 4;
   }
 
+  /** Whether an entry is still kept, but those after it take over half of the budget. */
+  boolean isInOlderHalf(long index) {
+    long after = 0;
+    for (long next = index + 1; index >= first && next <= state.lastApplied(); next++) {
+      after += size(next);
+    }
+    return after > lastBudget / 2;
+  }
+
   /** Call it for every entry, as it is applied. */
   void applied(long index) {
     bytes += size(index);

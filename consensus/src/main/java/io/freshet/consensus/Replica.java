@@ -52,6 +52,9 @@ public interface Replica<M extends StateMachine<R>, R> {
    */
   boolean hasLogToSpare();
 
+  /** Whether entries that can wait should, lest a slow voter need a copy of the whole store. */
+  boolean isOutrunningAVoter();
+
   /**
    * Sets the nodes that should be the voters. While this replica leads, it works towards them one
    * safe step at a time: it adds a node that has opened the group as a learner, promotes it once it

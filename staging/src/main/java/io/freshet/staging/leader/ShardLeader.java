@@ -404,7 +404,9 @@ public final class ShardLeader {
       return pacer.fanOutRoom();
     }
     long now = env.loop().nanoTime();
-    return pacer.awaitsStraggler(now) ? 0 : Math.min(pacer.bulkRoom(), bulkRate.room(now));
+    return pacer.awaitsStraggler(now) || replica.isOutrunningAVoter()
+        ? 0
+        : Math.min(pacer.bulkRoom(), bulkRate.room(now));
   }
 
   private boolean waitsForTick(long bulkRoom) {
