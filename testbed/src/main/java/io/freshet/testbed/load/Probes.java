@@ -113,6 +113,9 @@ final class Probes {
 
     private final Map<Probe, Long> acknowledgedAt = new ConcurrentHashMap<>();
 
+    /** When the last search for each value began, once a search by id has shown its probe. */
+    private final Map<Probe, Long> soughtAt = new ConcurrentHashMap<>();
+
     private long issued;
     private volatile boolean allSent;
     private final AtomicLong recentNanos = new AtomicLong();
@@ -222,11 +225,23 @@ final class Probes {
               probe.source().equals(Source.TAKEDOWN)
                   ? hit == null
                   : shows(hit, write.group(), write.version());
-          if (shown && waiting.containsKey(probe)) {
+          if (shown && waiting.containsKey(probe) && claimSearch(probe)) {
             confirmations.start(() -> confirm(node, probe));
           }
         }
       }
+    }
+
+    private boolean claimSearch(Probe probe) {
+      long now = System.nanoTime();
+      Long last = soughtAt.putIfAbsent(probe, now);
+      if (last == null) {
+        window.timeSince("shown_by_id", acknowledgedAt.getOrDefault(probe, now));
+        return true;
+      }
+      return System.getenv("SEEK_ONCE") == null
+          || (now - last >= Math.max(OVERDUE.toNanos(), recentNanos.get())
+              && soughtAt.replace(probe, last, now));
     }
 
     private void confirm(int node, Probe probe) {
