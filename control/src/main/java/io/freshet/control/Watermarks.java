@@ -5,7 +5,7 @@ import java.util.Map;
 
 /**
  * The moments as of which a node knows each shard's cut and each source to be current, in
- * milliseconds of its loop's clock. The truth may be later, and is never earlier.
+ * milliseconds of its {@link io.freshet.runtime.AgeClock}. The truth may be later, and is never earlier.
  *
  * @param shards by number: the cut holds all that the shard had acknowledged by then
  * @param oldestShard the earliest of those, among the shards that serve

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.control.node.WatermarkExchange;
 import io.freshet.model.Gap;
+import io.freshet.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,7 +26,21 @@ class WatermarksTest {
 
   private void prove(int shard) {
     WatermarkExchange exchange = cluster.control(prover).watermarks();
-    exchange.proveShard(shard, Duration.ofMillis(exchange.now()).toNanos());
+    exchange.proveShard(shard, cluster.world.node(prover).environment().loop().nanoTime());
+  }
+
+  private void proveForTwoSeconds(int shard) {
+    for (int step = 0; step < 5; step++) {
+      prove(shard);
+      cluster.world.runFor(Duration.ofMillis(400));
+    }
+  }
+
+  private void assertLagsStayAtLeast(int shard, Duration least) {
+    for (int step = 0; step < 100; step++) {
+      assertThat(lags(shard)).allMatch(lag -> lag >= least.toMillis());
+      cluster.world.runFor(Duration.ofMillis(50));
+    }
   }
 
   private List<Long> lags(int shard) {
@@ -68,6 +83,63 @@ class WatermarksTest {
       assertThat(lags(0)).allMatch(lag -> lag >= 8000);
     }
     assertThat(lags(0)).allMatch(lag -> lag < 30_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40})
+  void proofsAgeWhileEveryMachineIsSuspended(int size) {
+    start(size);
+    proveForTwoSeconds(0);
+    Duration sleep = Duration.ofSeconds(16);
+    cluster.running().forEach(node -> cluster.world.node(node).jumpClock(sleep));
+
+    assertLagsStayAtLeast(0, sleep);
+    proveForTwoSeconds(0);
+    assertThat(lags(0)).allMatch(lag -> lag < 2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40})
+  void proofsAgeWhileOneMachineIsSuspended(int size) {
+    start(size);
+    Duration sleep = Duration.ofSeconds(16);
+    for (String node : List.of(prover, cluster.controlLeader())) {
+      proveForTwoSeconds(0);
+      assertThat(lags(0)).allMatch(lag -> lag < 2000);
+      cluster.world.node(node).suspendFor(sleep);
+      assertLagsStayAtLeast(0, sleep);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40})
+  void leaderWhoseClocksBothStoodStillBelievesNoProofFromItsFuture(int size) {
+    start(size);
+    proveForTwoSeconds(0);
+    SimulatedNode leader = cluster.world.node(cluster.controlLeader());
+    cluster.world.node(prover).environment().loop().repeat(Duration.ofMillis(50), () -> prove(0));
+    leader.suspendFor(Duration.ofSeconds(16));
+    leader.jumpClock(Duration.ofSeconds(-16));
+    assertLagsStayAtLeast(0, Duration.ofMillis(-200));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40})
+  void wrongWallClockNeitherMarksOtherNodesNorDatesAProofAhead(int size) {
+    start(size);
+    proveForTwoSeconds(0);
+    for (String node : List.of(prover, cluster.controlLeader())) {
+      for (int hours : new int[] {1, -2, 1}) {
+        cluster.world.node(node).jumpClock(Duration.ofHours(hours));
+        for (int step = 0; step < 40; step++) {
+          prove(0);
+          cluster.world.runFor(Duration.ofMillis(50));
+          assertThat(lags(0)).allMatch(lag -> lag >= 0);
+          assertThat(lags(0)).filteredOn(lag -> lag > 3000).hasSizeLessThan(2);
+        }
+        assertThat(lags(0)).allMatch(lag -> lag < 2000);
+      }
+    }
   }
 
   @ParameterizedTest

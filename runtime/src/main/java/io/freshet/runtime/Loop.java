@@ -28,7 +28,7 @@ public interface Loop extends Executor {
   /** A monotonic clock, for any thread. */
   long nanoTime();
 
-  /** The time of day, for any thread. It may jump, so it is only shown and never decides. */
+  /** The time of day, for any thread. It may jump either way. */
   long wallMillis();
 
   /** For use on the loop only. */

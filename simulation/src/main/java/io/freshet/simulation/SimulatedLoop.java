@@ -17,7 +17,7 @@ final class SimulatedLoop implements Loop {
   private final SimulatedNode node;
   private final RandomGenerator random;
   private final Processor processor;
-  private final long nanoOffset;
+  private long nanoOffset;
   private final List<Event> held = new ArrayList<>();
   private boolean alive = true;
   private boolean paused;
@@ -153,6 +153,10 @@ final class SimulatedLoop implements Loop {
 
   void pause() {
     paused = true;
+  }
+
+  void leaveUncounted(Duration time) {
+    nanoOffset -= time.toNanos();
   }
 
   void resume() {

@@ -131,6 +131,14 @@ public final class SimulatedNode {
     loop().resume();
   }
 
+  /** Runs the world while this machine sleeps. Only its wall clock counts that time. */
+  public void suspendFor(Duration time) {
+    pause();
+    world.runFor(time);
+    loop().leaveUncounted(time);
+    resume();
+  }
+
   /** Moves the time of day, forward or back. */
   public void jumpClock(Duration by) {
     wallOffsetMillis += by.toMillis();

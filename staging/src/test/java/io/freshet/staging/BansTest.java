@@ -224,6 +224,23 @@ class BansTest {
     cluster.eventually(() -> cluster.provenLag().toSeconds() < 3);
   }
 
+  @Test
+  void copiesAreLateIfEveryMachineWasSuspendedOnTheirWay() {
+    link("ada", 30);
+    cluster.world.runFor(Duration.ofSeconds(5));
+    int home = homeOf("ada");
+    cluster.index = notice -> notice.getShard() == home ? notice.getSequence() : 0;
+    Duration sleep = Duration.ofSeconds(16);
+
+    cluster.write(List.of(creator("ada", 1, "Ada", "ok")));
+    cluster.map().nodes().keySet().forEach(id -> cluster.world.node(id.address()).jumpClock(sleep));
+    cluster.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.provenLagOf(home)).isGreaterThan(sleep);
+    cluster.index = null;
+    cluster.eventually(() -> cluster.provenLag().toSeconds() < 3);
+  }
+
   private int homeOf(String creator) {
     return cluster.map().shardOf(Parents.id(CREATOR, ItemId.of(creator).utf8()));
   }

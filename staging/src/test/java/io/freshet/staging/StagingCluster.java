@@ -140,6 +140,11 @@ final class StagingCluster {
     return Duration.ofMillis(watermarks.now() - watermarks.known().oldestShard());
   }
 
+  Duration provenLagOf(int shard) {
+    WatermarkExchange watermarks = controls[0].watermarks();
+    return Duration.ofMillis(watermarks.now() - watermarks.known().ofShard(shard));
+  }
+
   StagingService service(int node) {
     return services[node];
   }

@@ -7,6 +7,7 @@ import io.freshet.control.Watermarks;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Lags;
 import io.freshet.control.wire.Proofs;
+import io.freshet.runtime.AgeClock;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps a node's {@link Watermarks}. Proofs go up to the control leader with the heartbeats, and
@@ -33,7 +35,9 @@ public final class WatermarkExchange {
   /** How long proofs are repeated, and a peer's clock is taken not to have drifted. */
   private static final long KEPT_MILLIS = 30_000;
 
-  /** The peer's clock is at least {@code ahead} of this node's. */
+  private static final long MOST_DRIFT_MILLIS = 200;
+
+  /** The peer's clock is at least {@code ahead} of this node's loop, whose clock never leaps. */
   private record PeerClock(long id, long ahead, long heardAt) {}
 
   private record Proof(long asOf, long gotAt) {
@@ -43,6 +47,7 @@ public final class WatermarkExchange {
   }
 
   private final Loop loop;
+  private final AgeClock ages;
   private final Supplier<Layout> layout;
   private final long clock;
   private final Map<NodeId, PeerClock> peers = new HashMap<>();
@@ -58,6 +63,7 @@ public final class WatermarkExchange {
    */
   public WatermarkExchange(Loop loop, Supplier<Layout> layout, long clock) {
     this.loop = loop;
+    this.ages = new AgeClock(loop);
     this.layout = layout;
     this.clock = clock;
   }
@@ -69,7 +75,11 @@ public final class WatermarkExchange {
 
   /** The time by the watermarks' clock, for any thread. */
   public long now() {
-    return millis(loop.nanoTime());
+    return millis(ages.nanoTime());
+  }
+
+  private long momentOf(long loopNanos) {
+    return millis(ages.at(loopNanos));
   }
 
   private static long millis(long nanos) {
@@ -86,7 +96,7 @@ public final class WatermarkExchange {
   }
 
   public void proveShard(int shard, long currentAsOfNanos) {
-    keep(shardProofs, shard, millis(currentAsOfNanos));
+    keep(shardProofs, shard, momentOf(currentAsOfNanos));
   }
 
   private <K> void keep(Map<K, Proof> proofs, K key, long asOf) {
@@ -95,7 +105,7 @@ public final class WatermarkExchange {
 
   /** What goes with a heartbeat. It is empty until the peer has answered one. */
   Proofs proofsFor(NodeId node) {
-    ownSources.get().forEach((source, nanos) -> keep(sourceProofs, source, millis(nanos)));
+    ownSources.get().forEach((source, nanos) -> keep(sourceProofs, source, momentOf(nanos)));
     long expired = now() - KEPT_MILLIS;
     peers.values().removeIf(peer -> peer.heardAt < expired);
     shardProofs.values().removeIf(proof -> proof.gotAt < expired);
@@ -104,9 +114,10 @@ public final class WatermarkExchange {
     if (peer == null) {
       return Proofs.getDefaultInstance();
     }
+    long ahead = peer.ahead + millis(-ages.leaptNanos());
     Proofs.Builder proofs = Proofs.newBuilder().setClock(peer.id);
-    shardProofs.forEach((shard, proof) -> proofs.putShards(shard, proof.asOf + peer.ahead));
-    sourceProofs.forEach((source, proof) -> proofs.putSources(source, proof.asOf + peer.ahead));
+    shardProofs.forEach((shard, proof) -> proofs.putShards(shard, proof.asOf + ahead));
+    sourceProofs.forEach((source, proof) -> proofs.putSources(source, proof.asOf + ahead));
     return proofs.build();
   }
 
@@ -119,16 +130,26 @@ public final class WatermarkExchange {
 
   /** Takes a heartbeat's proofs, and gives what goes with its reply. */
   public Lags answer(Proofs proofs, boolean asLeader) {
-    if (proofs.getClock() == clock && asLeader) {
-      long timeAsOf = millis(timeAsOfNanos.getAsLong());
+    boolean fits = fitsOwnClock(proofs);
+    if (fits && asLeader) {
+      long timeAsOf = momentOf(timeAsOfNanos.getAsLong());
       raise(
           shard -> Math.min(timeAsOf, proofs.getShardsOrDefault(shard, NEVER)),
           source -> proofs.getSourcesOrDefault(source, NEVER));
-    } else if (proofs.getClock() == clock) {
+    } else if (fits) {
       proofs.getShardsMap().forEach((shard, asOf) -> keep(shardProofs, shard, asOf));
       proofs.getSourcesMap().forEach((source, asOf) -> keep(sourceProofs, source, asOf));
     }
     return lags(known, now());
+  }
+
+  /** A proof from the future shows that this clock has stood still since the sender read it. */
+  private boolean fitsOwnClock(Proofs proofs) {
+    long latest = now() + MOST_DRIFT_MILLIS;
+    return proofs.getClock() == clock
+        && Stream.concat(
+                proofs.getShardsMap().values().stream(), proofs.getSourcesMap().values().stream())
+            .allMatch(asOf -> asOf <= latest);
   }
 
   private Lags lags(Watermarks marks, long now) {
@@ -157,8 +178,8 @@ public final class WatermarkExchange {
 
   /** Takes the reply to a heartbeat that was sent at {@code askedAt}, after its deltas. */
   void heard(NodeId node, Lags lags, long askedAt) {
-    long now = now();
-    peers.put(node, new PeerClock(lags.getClock(), lags.getNow() - now - 1, now));
+    long ahead = lags.getNow() - millis(loop.nanoTime()) - 1;
+    peers.put(node, new PeerClock(lags.getClock(), ahead, now()));
     raise(
         shard ->
             shard < lags.getShardCount()

@@ -12,6 +12,7 @@ import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.AgeClock;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
@@ -82,6 +83,7 @@ public final class Keys {
 
   private final Metadata metadata;
   private final Loop loop;
+  private final AgeClock clock;
   private final Stored firstAdmin;
   private final SavedKeys saved;
   private volatile Copy copy;
@@ -102,14 +104,15 @@ public final class Keys {
       Environment environment, ClusterView cluster, Metadata metadata, String firstAdminDigest) {
     this.metadata = metadata;
     this.loop = environment.loop();
+    clock = new AgeClock(loop);
     firstAdmin =
         new Stored(
             new Grant(FIRST_ADMIN, Set.of(Permission.ADMIN), Set.of()), firstAdminDigest, false);
     saved = new SavedKeys(environment, firstAdminDigest);
-    copy = new Copy(saved.read(firstAdmin.grant()), loop.nanoTime() - MAX_AGE.toNanos(), true);
+    copy = new Copy(saved.read(firstAdmin.grant()), clock.nanoTime() - MAX_AGE.toNanos(), true);
     refresh = completedFuture(copy);
     askedAt = copy.readAt();
-    ages = new KeyAges(loop);
+    ages = new KeyAges(clock);
     revocations = new Revocations(environment, cluster, ages, new OwnKnowledge());
     loop.execute(() -> {
       // So that an outage soon after the first start finds keys saved.
@@ -152,14 +155,14 @@ public final class Keys {
 
   private CompletableFuture<Optional<Grant>> lookUp(String digest) {
     Copy known = copy;
-    long now = loop.nanoTime();
+    long now = clock.nanoTime();
     if (!known.byDigest().containsKey(digest)) {
       return readSince(now).thenCompose(_ -> findAmongPeers(digest));
     }
     long age = now - known.readAt();
     Duration maxAge = known.reachable() ? MAX_AGE : MAX_AGE_IN_OUTAGE;
     if (age >= maxAge.toNanos()) {
-      return refresh().thenCompose(_ -> findAmongPeers(digest));
+      return readSince(now - maxAge.toNanos() + 1).thenCompose(_ -> findAmongPeers(digest));
     }
     if (age >= REFRESH_AGE.toNanos()) {
       refresh();
@@ -170,7 +173,7 @@ public final class Keys {
   /** Looks in the copy. If that is doubtful, the other nodes must have been asked lately. */
   private CompletableFuture<Optional<Grant>> findAmongPeers(String digest) {
     Copy known = copy;
-    long age = loop.nanoTime() - askedAt;
+    long age = clock.nanoTime() - askedAt;
     CompletableFuture<Void> asked = CompletableFuture.allOf();
     if (!known.reachable()
         && known.byDigest().containsKey(digest)
@@ -183,7 +186,7 @@ public final class Keys {
 
   private synchronized CompletableFuture<Void> askPeers() {
     if (asking.isDone()) {
-      long now = loop.nanoTime();
+      long now = clock.nanoTime();
       asking = revocations.askAbout(copy.byDigest().keySet()).thenRun(() -> askedAt = now);
     }
     return asking;
@@ -192,7 +195,7 @@ public final class Keys {
   private final class OwnKnowledge implements Revocations.Own {
     @Override
     public CompletableFuture<List<String>> lacking(List<String> digests) {
-      return (copy.reachable() ? readSince(loop.nanoTime()) : completedFuture(copy))
+      return (copy.reachable() ? readSince(clock.nanoTime()) : completedFuture(copy))
           .thenApply(read ->
               digests.stream()
                   .filter(digest -> read.reachable() && !read.byDigest().containsKey(digest))
@@ -357,7 +360,7 @@ public final class Keys {
     if (known.readAt() - time >= 0) {
       return completedFuture(known);
     }
-    Duration wait = GAP_FOR_UNKNOWN_KEYS.minusNanos(loop.nanoTime() - known.readAt());
+    Duration wait = GAP_FOR_UNKNOWN_KEYS.minusNanos(clock.nanoTime() - known.readAt());
     return wait.isPositive()
         ? Futures.onLoop(loop, () -> Futures.delay(loop, wait).thenCompose(_ -> readSince(time)))
         : refresh()
@@ -366,7 +369,7 @@ public final class Keys {
 
   private synchronized CompletableFuture<Copy> refresh() {
     if (refresh.isDone()) {
-      long startedAt = loop.nanoTime();
+      long startedAt = clock.nanoTime();
       revokedDuringRead.clear();
       refresh =
           readAll()

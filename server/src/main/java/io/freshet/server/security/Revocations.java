@@ -105,7 +105,7 @@ final class Revocations {
   /** Completes once the nodes that can be reached have said which of these keys are revoked. */
   CompletableFuture<Void> askAbout(Set<String> digests) {
     List<NodeId> nodes = informants();
-    long askedAt = env.loop().nanoTime();
+    long askedAt = ages.nowNanos();
     int first = nextNode.getAndAdd(MOST_NODES_ASKED);
     StringValue question = StringValue.of(String.join(",", digests));
     return CompletableFuture.allOf(

@@ -67,6 +67,15 @@ class KeysTest {
   }
 
   @Test
+  void revocationBindsANodeWhoseMachineWasSuspended() {
+    String secret = here.create(READER).join();
+    assertThat(elsewhere.check(secret).join()).isPresent();
+    here.revoke("site").join();
+    world.node("elsewhere").suspendFor(Duration.ofSeconds(16));
+    assertThat(world.await(elsewhere.check(secret))).isEmpty();
+  }
+
+  @Test
   void requestsAndGuessesDoNotEachCostARead() {
     for (int request = 0; request < 1000; request++) {
       assertThat(here.check(ADMIN).join()).isPresent();
@@ -227,6 +236,22 @@ class KeysTest {
     metadata.down = false;
     world.runFor(Duration.ofSeconds(1));
     assertThat(both).allMatch(keys -> world.await(keys.check(ADMIN)).isPresent());
+  }
+
+  @Test
+  void theLeaseRunsOutWhileTheMachineIsSuspended() {
+    here.check(ADMIN).join();
+    metadata.down = true;
+    world.node("here").suspendFor(Keys.LEASE.plusSeconds(1));
+    assertServesOnlyRecovery(here);
+  }
+
+  @Test
+  void aWrongWallClockRefusesNoKey() {
+    for (int hours : new int[] {0, 1, -2, 1}) {
+      world.node("here").jumpClock(Duration.ofHours(hours));
+      assertThat(world.await(here.check(ADMIN))).isPresent();
+    }
   }
 
   @Test

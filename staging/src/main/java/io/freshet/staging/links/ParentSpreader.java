@@ -7,6 +7,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.AgeClock;
 import io.freshet.runtime.Loop;
 import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.rules.LinkRules;
@@ -218,6 +219,7 @@ public final class ParentSpreader {
   private record Lane(int target, boolean urgent, boolean paced) {}
 
   private final Loop loop;
+  private final AgeClock ages;
   private final Shard shard;
   private final int home;
   private final IntSupplier shardsInMap;
@@ -256,6 +258,7 @@ public final class ParentSpreader {
       Runnable wake) {
     this.unserved = unserved;
     this.loop = loop;
+    this.ages = new AgeClock(loop);
     this.shard = shard;
     this.home = home;
     this.shardsInMap = shardsInMap;
@@ -465,9 +468,10 @@ public final class ParentSpreader {
 
   /** Once it is finished here, only the items' shards can say that a change is not served yet. */
   private void dateIfLate(int group, long sequence) {
-    long age = loop.nanoTime() - shard.changes().dateNanos(sequence, startedAtNanos);
-    if (age > LATE.toNanos()) {
-      unserved.add(group, sequence, age, shardCount);
+    long changedAt = shard.changes().dateNanos(sequence, startedAtNanos);
+    if (ages.nanoTime() - ages.at(changedAt) > LATE.toNanos()) {
+      // Other shards take this age on trust, so no wall clock may add to it.
+      unserved.add(group, sequence, loop.nanoTime() - changedAt, shardCount);
     }
   }
 
