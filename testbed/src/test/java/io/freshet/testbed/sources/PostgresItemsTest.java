@@ -494,6 +494,21 @@ class PostgresItemsTest extends PostgresFixture {
   }
 
   @Test
+  void pardonPassesAnEarlierEditOfAnItem() {
+    startWithABannedCreator();
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    CompletableFuture<Void> gate =
+        rig.holdBack(change -> change.id().toString().equals("a") && reached.complete(null));
+    sql("update videos set name = 'mended'");
+    Rig.eventually(() -> assertThat(reached).isDone());
+    sql("update creators set state = 'fine' where id = 'pardoned'");
+    Rig.eventually(() -> assertThat(rig.appliedTo("pardoned")).isNotEmpty());
+    assertThat(rig.appliedTo("a")).isEmpty();
+    gate.complete(null);
+    Rig.eventually(() -> assertThat(rig.appliedTo("a")).isNotEmpty());
+  }
+
+  @Test
   void parentsBanPrecedesItsItemsAndItsPardonFollowsThem() {
     startWithABannedCreator();
     sql(
