@@ -1,6 +1,7 @@
 package io.freshet.search.index.terms;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The terms of a segment or an overlay at one moment, for any thread. It has replaced docs too. */
@@ -21,10 +22,16 @@ public interface Dictionary {
   /** A cursor before the first term. */
   TermCursor terms();
 
-  /** A cursor that cannot seek, and may give the terms in any order. It sorts nothing. */
-  default TermCursor termsInAnyOrder() {
+  /**
+   * A cursor that cannot seek, and sorts nothing. It may give the terms in any order, and may pass
+   * over those that fewer docs have.
+   */
+  default TermCursor commonTerms(int fewestDocs) {
     return terms();
   }
+
+  /** About how many docs have a term, for one term in so many. */
+  IntStream sampleDocCounts(int stride);
 
   long termCount();
 

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -178,7 +179,22 @@ final class DiskSegment implements Segment.Contents, Dictionary, TermList, Retir
 
   @Override
   public TermCursor terms() {
-    return new Cursor();
+    return new Cursor(0);
+  }
+
+  @Override
+  public TermCursor commonTerms(int fewestDocs) {
+    return new Cursor(fewestDocs);
+  }
+
+  @Override
+  public IntStream sampleDocCounts(int stride) {
+    return IntStream.range(0, termCount / stride)
+        .map(i -> (int) (longAt(placeOfSample(i * stride / TERMS_PER_SAMPLE)) >>> Integer.SIZE));
+  }
+
+  private long placeOfSample(int number) {
+    return file.get(LONG, samples + (long) Long.BYTES * number);
   }
 
   @Override
@@ -244,12 +260,17 @@ final class DiskSegment implements Segment.Contents, Dictionary, TermList, Retir
   private final class Cursor extends TermCursor {
     private final long end = (samples - terms) / Long.BYTES;
     private final BytesRefBuilder term = new BytesRefBuilder();
+    private final int fewestDocs;
     private long[] key = {};
     private long place;
     private long next;
 
     /** The one at which the last seek began to step. */
     private int sample;
+
+    Cursor(int fewestDocs) {
+      this.fewestDocs = fewestDocs;
+    }
 
     /** Reads a term's key, and returns the next term's place. */
     private long readKey(long at) {
@@ -261,8 +282,10 @@ final class DiskSegment implements Segment.Contents, Dictionary, TermList, Retir
       return at + longs + 1;
     }
 
-    private long placeOfSample(int number) {
-      return file.get(LONG, samples + (long) Long.BYTES * number);
+    private void passOverRareTerms() {
+      for (long head; next < end && (head = longAt(next)) >>> Integer.SIZE < fewestDocs; ) {
+        next += Keys.size((int) head) + 1;
+      }
     }
 
     private int compareAt(long at, long[] wanted) {
@@ -312,6 +335,9 @@ final class DiskSegment implements Segment.Contents, Dictionary, TermList, Retir
 
     @Override
     public @Nullable BytesRef next() {
+      if (fewestDocs > 1) {
+        passOverRareTerms();
+      }
       if (next == end) {
         return null;
       }

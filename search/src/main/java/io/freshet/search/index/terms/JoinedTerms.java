@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.LSBRadixSorter;
 import org.apache.lucene.util.packed.PackedInts;
@@ -144,6 +145,11 @@ final class JoinedTerms implements Dictionary {
   @Override
   public TermList termList() {
     return sources[0].termList();
+  }
+
+  @Override
+  public IntStream sampleDocCounts(int stride) {
+    return Arrays.stream(sources).flatMapToInt(source -> source.sampleDocCounts(stride));
   }
 
   /** That of its largest source. */

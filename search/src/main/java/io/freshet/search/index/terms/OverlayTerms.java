@@ -3,6 +3,7 @@ package io.freshet.search.index.terms;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +50,15 @@ final class OverlayTerms implements Dictionary {
   }
 
   @Override
-  public TermCursor termsInAnyOrder() {
+  public TermCursor commonTerms(int fewestDocs) {
     return new Cursor(
-        Arrays.stream(extent.termIds(), 0, extent.termCount()).map(lexicon::entryOf).toArray());
+        Arrays.stream(extent.termIds(), 0, extent.termCount()).filter(id -> pool.docsSoFar(id) >= fewestDocs).map(lexicon::entryOf).toArray());
+  }
+
+  @Override
+  public IntStream sampleDocCounts(int stride) {
+    return IntStream.range(0, extent.termCount() / stride)
+        .map(i -> requireNonNull(pool.find(extent.termIds()[i * stride], extent)).count);
   }
 
   @Override

@@ -113,6 +113,11 @@ final class PostingPool {
     touched = sum;
   }
 
+  /** How many docs have a term of some view. That may include docs that came after the view. */
+  int docsSoFar(int id) {
+    return countOf(states[id]);
+  }
+
   /** Docs come in their order. */
   void addKeyword(int id, int doc) {
     long[] known = states;

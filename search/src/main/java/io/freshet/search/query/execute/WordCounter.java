@@ -36,8 +36,8 @@ final class WordCounter {
   /** A rarer word would find no place in the table. */
   private static final int MOST_DOCS_PER_POSTING = 16_000;
 
-  /** Past this many, a segment's words that only one doc has are passed over. */
-  private static final int MANY_WORDS = 100_000;
+  /** About a hundred samples then fall among the words that a dictionary offers. */
+  private static final int WORDS_PER_SAMPLE = 256;
 
   /**
    * No language has so many different words for each doc, beyond a first vocabulary. Such a segment
@@ -80,7 +80,7 @@ final class WordCounter {
       counted += segment.docs().size();
       if (segment.maxDoc() <= MOST_DOCS_COUNTED_EXACTLY
           && segment.dictionary().termCount() <= MOST_WORDS_COUNTED_EXACTLY) {
-        counter.count(segment.dictionary(), term -> holders(segment, term));
+        counter.count(segment.dictionary(), 1, term -> holders(segment, term));
       } else {
         segment
             .shares()
@@ -91,8 +91,8 @@ final class WordCounter {
       }
     }
     shares.forEach((part, share) -> {
-      int fewest = Math.max(leastDocs.getOrDefault(part, 1), part.termCount() > MANY_WORDS ? 2 : 1);
-      counter.count(part, term -> term.docFreq() < fewest ? 0 : term.docFreq() * share);
+      int fewest = Math.max(leastDocs.getOrDefault(part, 1), fewestDocsOffered(part));
+      counter.count(part, fewest, term -> term.docFreq() < fewest ? 0 : term.docFreq() * share);
     });
     float least = counter.leastCountOffered();
     Census census = new Census(docs, FieldLengths.sample(all, DOCS_SAMPLED_FOR_LENGTHS));
@@ -107,6 +107,16 @@ final class WordCounter {
     return census.commonest();
   }
 
+  /**
+   * What keeps a dictionary to about twice as many words as a table holds. Long texts have millions
+   * of rarer ones, and searches may be waiting for the count.
+   */
+  private static int fewestDocsOffered(Dictionary dictionary) {
+    int[] rising = dictionary.sampleDocCounts(WORDS_PER_SAMPLE).sorted().toArray();
+    int leftOut = rising.length - MOST_WORDS_OFFERED / WORDS_PER_SAMPLE;
+    return leftOut > 0 ? rising[leftOut - 1] + 1 : 1;
+  }
+
   /** A word must have more than this to be among the few that a table could hold. */
   private float leastCountOffered() {
     float[] rising = Arrays.copyOf(counts, words.size());
@@ -114,8 +124,8 @@ final class WordCounter {
     return rising.length > MOST_WORDS_OFFERED ? rising[rising.length - MOST_WORDS_OFFERED - 1] : 0;
   }
 
-  private void count(Dictionary dictionary, ToDoubleFunction<TermCursor> holders) {
-    TermCursor cursor = dictionary.termsInAnyOrder();
+  private void count(Dictionary dictionary, int fewestDocs, ToDoubleFunction<TermCursor> holders) {
+    TermCursor cursor = dictionary.commonTerms(fewestDocs);
     int walked = 0;
     for (BytesRef term = cursor.next(); term != null; term = cursor.next()) {
       if (walked++ % WORDS_BETWEEN_CHECKS == 0) {
