@@ -52,7 +52,10 @@ final class OverlayTerms implements Dictionary {
   @Override
   public TermCursor commonTerms(int fewestDocs) {
     return new Cursor(
-        Arrays.stream(extent.termIds(), 0, extent.termCount()).filter(id -> pool.docsSoFar(id) >= fewestDocs).map(lexicon::entryOf).toArray());
+        Arrays.stream(extent.termIds(), 0, extent.termCount())
+            .filter(id -> pool.docsSoFar(id) >= fewestDocs)
+            .map(lexicon::entryOf)
+            .toArray());
   }
 
   @Override
