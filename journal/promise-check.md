@@ -437,6 +437,8 @@ The two nodes that could have brought that peer up to date were waiting for the 
 
 ## The check of 0.5.0, which did not end
 
+This was the first of three checks of 0.5.0. [The last](#the-last-check-of-050) has the runs nearest to the released code.
+
 A model that wrote none of the code ran it, and then mended what it found. **No run lost an acknowledged write or served a wrong value, but a quarter of the list was not run.**
 Builds and other tests shared the machine's 32 cores, mostly at a load average of 115 to 330. Timed runs had six of those cores, and had precedence on them only after the first 24 minutes.
 Most untimed runs skipped the rehearsal. The code changed meanwhile, so the runs are of many builds from baaff20a on. [Only a few](#on-the-frozen-code) are of the frozen code.
@@ -621,17 +623,51 @@ The machine was reset and the logs were lost, so only a note remains. It does no
 
 ### The repeat: seed 1180
 
-The build was 96e0c8c8 with two more commits: the mend of that upgrade, and the one that names a Debezium source during a repeated snapshot.
-So it has the later changes to the Raft transport after a store's copy (5e241f56), to facets and to the clock of ages (d7f74bba).
+Of 26 runs, **21 passed, 3 failed and 2 were stopped without a verdict. 40 of the 61 faults were not run.** No verdict showed a lost write, a wrong value or a read that went back.
+The 24 runs that ended held 5.1 million applied changes and 489,000 answered reads.
 
-The runs are not yet complete. So far `upgrade` from 0.3.0 and 0.4.0, `wiped-disk`, `old-snapshot`, `crash-in-transfer` and `kill-all` have passed.
+The first build was 96e0c8c8 with the two commits that later landed as da995c75 and 76d225e6. So it has the mend of that upgrade, and the changes to the Raft transport after a store's copy (5e241f56),
+to facets and to the clock of ages (d7f74bba). The second build was e30aa1a4. Later commits, among them those to Kafka's snapshots from 7856314d on, were in neither.
 
-| Failed | What happened |
+| Build | How it ran | Passed |
+|---|---|---|
+| The first | Two runs at a time on eight cores | `upgrade` from 0.3.0 and from 0.4.0 |
+| The first | Mostly two at a time, and without the rehearsal | `wiped-disk`, `crash-in-transfer`, `old-snapshot`, `old-files`, `old-unseen`, `damaged-store`, `failing-store`, `kill-all`, `reboot-all`, `clock-jumps`, `crash-in-move`, `random`, `random-in-splits --workload sight` |
+| e30aa1a4 | Alone on eight cores | `kill-all-in-split`. Timed: `kill-shard-leader`, `freeze-shard-leader`, `freeze-control-leader`, `kill-connector` and `freeze-search`, with 2.2 s at worst |
+
+These are all the runs that did not pass. All were of the first build.
+
+| Run | What happened |
 |---|---|
-| `upgrade` from 0.2.0, with seeds 7309 and 1180 | 3,212 and 3,459 replies' values lacked a connector's overdue change, with no mark. The histories were judged again with every finding printed. All were replies of the **0.2.0 nodes**, and the last ended 14 s before the new release started. `stale_sources` is new in 0.5.0, so the check asks of the old release what it never promised. The two runs shared eight cores, on which the old connectors fell over 10 s behind. No read went back, and no other promise broke |
-| `upgrade` from 0.1.0 | One paging cursor of 0.1.0, for a search without words, got HTTP 400 after the upgrade, with the advice to start again. Such a cursor has no hash of its order, which 0.2.0 added, so every one is refused. The check excuses only cursors that are ordered by words. No other promise broke |
+| `upgrade` from 0.2.0, with seeds 7309 and 1180 | **Failed.** 3,212 and 3,459 times a reply lacked a connector's overdue change, and had no mark. The histories were judged again with every finding printed. All were replies of the 0.2.0 nodes, and the last ended 14 s before the new release started. `stale_sources` is new in 0.5.0, so the check asks of the old release what it never promised. The two runs shared eight cores, on which the old connectors fell over 10 s behind. No read went back, and no other promise broke |
+| `upgrade` from 0.1.0, with the test's new configuration | **Failed.** One paging cursor of 0.1.0, for a search without words, got HTTP 400 after the upgrade, with the advice to start again. Such a cursor lacks the hash of its order that 0.2.0 added, so by the code every one is refused. The check excuses only cursors that are ordered by words. No other promise broke |
+| `kill-all-in-split`, `lost-index` | Each had healed and restored its backup, and was stopped after 600 s by the script that started it. It was probably judging its history, which took the later `kill-all-in-split` over two minutes. On crowded cores they had needed 87 and 112 s to become healthy after their last fault. `lost-index` was not run again |
 
-None of the three was run again, and the check's rules were not changed for them.
+No failed run was repeated, and no rule of the check was changed. The test's configuration for 0.1.0 has had no second author's review.
+
+These faults were not run:
+`none`, `split`, `search-flood`, `large-replies`, `freeze-each-staging`, `kill-control-leader`, `kill-assembler`, `freeze-assembler`, `freeze-connector`, `kill-search`, `kill-builder`,
+`kill-majority`, `rolling-restart`, `rolling-upgrade`, `kill-postgres`, `kill-kafka`, `lose-slot`, `overload`, `slow-clock-and-kill`, `crash-in-rebuild`, `restart-drained`, `crash-in-split`,
+`freeze-in-split`, `old-unseen-rebooted`, `damaged-log`, `damaged-index`, `full-disk`, `failing-disk`, `isolate-shard-leader`, `isolate-control-leader`, `mute-leader`, `deafen-leader`,
+`cut-one-link`, `cut-links-in-turn`, `cut-all-links`, `partition-in-move`, `mute-in-move`, `deafen-in-move`, `partition-in-election`, `isolate-in-split`.
+Nor was any run made with `--wide` or `--separate-roles`, or with the workloads `corrections`, `children` and `sweeps`.
+
+### The simulator
+
+On the first build, **2,009 of 2,010** seeds from 1180000 on passed. They covered every scenario but `overload`, `uneven` and `fleet`. All but 170 were of `random`, `snapshot`, `old-disk`, `power-cut`, `one-down` and `ambush`.
+
+**Seed 1180981 of `old-disk` on three nodes failed** `served-exactly-at-the-cut`. A replay that printed the item's answers showed this order:
+
+| Sequence | Change |
+|---|---|
+| 187 | A bulk row writes the group `quality` at version 3 |
+| 333 | A bulk row writes the owner at version 11, and so overtakes a delete at version 10 |
+| 415 | The row of `quality` comes again, and is answered `duplicate` |
+| 449 | The delete arrives. It is answered `superseded`, and drops `quality`, which keeps 3 as its floor |
+
+That is [the documented rule](../docs/deletes.md#writes-that-arrive-around-the-delete), since the value was written while the owner's version was below the delete's.
+But `LateDeletes` excuses only changes that were sent before the overtaking row was answered, so it takes the duplicate for a later write. By this reading the checker is wrong, and the product is right.
+The checker was not changed, so that seed still fails on that build.
 
 ## What it does not show
 
