@@ -138,3 +138,20 @@ Over both runs 59 million writes were accepted, none of 6.3 million checked valu
 ## The brief's size for 30 minutes, with faults
 
 The half size had no time for a killed or an emptied machine, which is where searches were refused. So 24 machines run those, and the other faults, at their full traffic.
+
+One run of `276c9cca` loaded 69,000 items a second. It then had 20,000 changes, 11,200 bulk rows and 3,000 searches a second. All 57 million writes were accepted, and every check of the answers passed.
+
+**Without faults it holds.** In its first minute, which was not timed, 1,576 searches were refused. In the next 17 minutes none failed, their p99 was 93 ms, and freshness p99 was 234 ms and 833 ms at worst. 23 of the 48 cores were busy.
+The last 13 minutes had these faults. The refusals are counted from the nodes' logs.
+
+| Fault | Worst freshness | Slowest search | Searches refused | Then |
+|---|---|---|---|---|
+| One machine frozen for 20 s | 322 ms | 313 ms | None | |
+| A zone frozen for 20 s | 1.4 s | **1.8 s** | About 1,900 | |
+| One node killed, and started at once | 718 ms | 345 ms | None | It was ready within 39 s, and ranked as many batches as before from then on |
+| One node emptied | 1.3 s | 2.1 s | About 3,500, in the 20 s after it began to take requests | Its search copy was current after 188 s. **Its staging copy was not after 310 s,** when the next fault came |
+| All killed | 75 s | 8.4 s | 249,003 failed in the whole run | Changes took under 5 s again after **72 s**, and refusals ended after about 100 s |
+
+**The mends for searches in a fault helped.** A lost machine no longer refused searches, though these machines also had more to spare than the earlier ones.
+The emptied node's disk went on filling at about 25 MB a second until the last fault, so its copy was probably slow and not stuck. It was a voter again 377 s after it had been emptied.
+It takes requests after a minute whether or not its search copy is there, and the refusals came just then.

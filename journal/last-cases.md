@@ -49,3 +49,7 @@ When the broker kept the events, the same yes left 300 items.
 | `EmptyTakedownsTest` | Stricter. It still requires `running` and the remedy, and now also a single problem and the refusal of `accept-gap` |
 | The fault tests' configuration for 0.1.0 (7f49789a) | As strict. The lookup that it leaves out has answers only for reused ids, which an `upgrade` already left out. Other releases keep it |
 | `ChangeWriterTest`, `CommonWordsTest`, `SlowRestoreTest`, `KafkaFirstReadTest`, `PostgresUpkeepTest`, `RestoreTest` | They only gain tests |
+
+## On the final code
+
+The model that mended the late yes ran the 24 cases that were open in 0.4.0 and the four new ones again, on `70dfe034`. All were right, `debezium-new-server-changes-dropped` by its two copies.

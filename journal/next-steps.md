@@ -5,7 +5,7 @@ What the models that worked on each area would do next, and the traps that they 
 | Area | Next | Traps |
 |---|---|---|
 | Wrong answers | What is left is what a topic cannot show, which the README's limits list. Connect's offsets might show skipped changes before a new snapshot's first row. | Each new mark needs a way to end, also after a restore. |
-| The full size | [Half of it](largest-run.md#the-half-size-again) misses the tails with most of its cores idle. Find out which machines the slow searches and batches wait for, and why. The 24 machines have not had their faults since [searches in a fault](searches-in-a-fault.md) were mended. | Sample every machine during the run, since the slowest shard decides. Script the whole run, so that it ends and saves its results unattended. |
+| The full size | [Half of it](largest-run.md#the-half-size-again) misses the tails with most of its cores idle. Find out which machines the slow searches and batches wait for, and why. Find out why an emptied node's staging copy took over five minutes. After a kill of all, opening a dense index takes 30 to 40 s of the 70. | Sample every machine during the run, since the slowest shard decides. Script the whole run, so that it ends and saves its results unattended. |
 | A dense column | The first minute after a load or a start is still bad: save the kept filters with the index, and warm the HTTP path. A request's packets cost about as much as its ranking, so try HTTP/2. | Note each machine's speed. Small shards hide faults of `FilterCache`, so time sorted searches on a large one. |
 | Room | A second index doubles the columns. Values are still stored twice a machine. | Erasure rewrites every index each 15 days, which was not tried on a full machine. |
 | First loads | [One copy builds](building-once.md), and with one shard it is the limit while the other two idle. Splits, second indexes and loads beside live writes are still built three times. | A shard has one open search copy meanwhile. |
@@ -16,4 +16,4 @@ What the models that worked on each area would do next, and the traps that they 
 | Sources | A snapshot is limited by the cluster's load, and not by its connector. Run the connectors' freshness with 50 million items. | Only events for which `isPlain()` holds may be read on other nodes. |
 | The schema | A child's change should not rewrite its family. Debezium's transactions are not atomic. | Whatever a node stores needs a step in `Purger`. |
 | The results page | It costs [about four times](results-page.md) a plain page, and every gain that they share raises that. | The ranking was chosen among about 100 settings on WANDS alone. |
-| The last check | Freeze fixtures of 0.5.0. [The promise check](promise-check.md) lists the runs that were not made. | Starved nodes miss the 5 s without any fault. |
+| The last check | Freeze fixtures of 0.5.0. Mend three checks: `upgrade` asks for marks from releases that have none, and does not excuse a cursor of 0.1.0, and the simulator's `LateDeletes` takes a duplicate for a later write. [The promise check](promise-check.md) lists the runs that were not made. | Starved nodes miss the 5 s without any fault. |
