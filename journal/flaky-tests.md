@@ -11,6 +11,9 @@ Two clusters of three nodes overlap in 15 of 5,000 picks, and the suite starts c
 `Ports.claim` now holds the UDP port of the same number, which no server here uses. Lock files would need a shared folder that every user may write, and a range for each fork would not keep two suites apart.
 A process keeps its last 100 claims, so the range does not fill up.
 
+`StaleRepliesTest` later failed once, because another process had taken the port of a node that it had killed. `GrowthTest` was running just then, and it gave its fourth and fifth node ports that nobody had claimed.
+That it took this very port is inferred, since its own were not logged. It now claims the ports of all five first.
+
 ## Ordering the longest classes first
 
 It was not done. The testbed's 124 classes took 5,102 s on five JVMs, so no order could end before 1,020 s, and the module took 1,194 s with its compilation.

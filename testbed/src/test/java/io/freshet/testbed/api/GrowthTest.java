@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.LocalClusterBuilder;
+import io.freshet.cli.cluster.Ports;
 import io.freshet.testbed.api.Caller.Answer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +38,8 @@ class GrowthTest {
   void threeNodesGrowToFiveAndEveryAnswerStaysRight() throws Exception {
     LocalClusterBuilder builder =
         LocalCluster.builder(dir.resolve("cluster")).yaml(Caller.YAML).jvmOptions("-Xmx256m");
-    try (LocalCluster first = builder.nodes(3).start()) {
+    // A cluster claims ports only for the nodes that it starts with.
+    try (LocalCluster first = builder.port(Ports.free(5).first()).nodes(3).start()) {
       List<Caller> nodes = first.urls().stream().map(Caller::new).toList();
       Caller node = nodes.getFirst();
       String token = load(node);
