@@ -16,4 +16,4 @@ What the models that worked on each area would do next, and the traps that they 
 | Sources | A snapshot is limited by the cluster's load, and not by its connector. Run the connectors' freshness with 50 million items. | Only events for which `isPlain()` holds may be read on other nodes. |
 | The schema | A child's change should not rewrite its family. Debezium's transactions are not atomic. | Whatever a node stores needs a step in `Purger`. |
 | The results page | It costs [about four times](results-page.md) a plain page, and every gain that they share raises that. | The ranking was chosen among about 100 settings on WANDS alone. |
-| The last check | Freeze fixtures of 0.5.0. Mend three checks: `upgrade` asks for marks from releases that have none, and does not excuse a cursor of 0.1.0, and the simulator's `LateDeletes` takes a duplicate for a later write. [The promise check](promise-check.md) lists the runs that were not made. | Starved nodes miss the 5 s without any fault. |
+| The last check | Freeze fixtures of 0.5.0. Mend three checks: `upgrade` asks for marks from releases that have none, and does not excuse a cursor of 0.1.0, and the simulator's `LateDeletes` takes a duplicate for a later write. Trace [the five runs that failed on a crowded machine](promise-check.md#the-other-faults-seed-6127). | Starved nodes miss the 5 s without any fault. |

@@ -656,7 +656,31 @@ The checking model ran 21 faults on 70dfe034, four at a time on eight cores each
 | Disks | `old-unseen-rebooted`, `damaged-log`, `damaged-index`, `lost-index` |
 | Several nodes | `kill-majority`, `rolling-upgrade` (from the same build) |
 
-Another 20 faults were not run. Nor was any run made with `--wide` or `--separate-roles`, or with the workloads `corrections`, `children` and `sweeps`.
+### The other faults: seed 6127
+
+The leading model, which did write product code, started the other 20 faults and five variants on 4c07964d. That commit has the product and the checker of 70dfe034.
+Of these 25 runs, **20 passed and 5 failed, all five on time.** No verdict showed a lost write, a wrong value, a read that went back or a stale reply without its mark.
+
+| How it ran | Passed |
+|---|---|
+| Four at a time, on eight cores each | `none`, `split`, `large-replies`, `freeze-each-staging`, `kill-control-leader`, `failing-disk`, `full-disk`, `kill-builder`, `rolling-restart`, `overload`, `slow-clock-and-kill`, `restart-drained`, `crash-`, `freeze-` and `isolate-in-split`, and `random` with the workloads `corrections`, `children` and `sweeps` |
+| Two at a time, on 16 cores each | `freeze-search --wide`, `kill-assembler --separate-roles --tls` |
+
+The five that failed ran four at a time too. The host had taken about 15% of the time that the machine wanted to run since its start.
+To tell a slow machine from a slower product, each was run exactly once more, alone, with the same seed and again on eight cores.
+
+| Run | Beside three others: **failed** | Alone: passed | Time that the host took in the second run |
+|---|---|---|---|
+| `freeze-assembler` | The worst change, from PostgreSQL, took **38.5 s** | 3.5 s | 2% |
+| `kill-search` | **11.9 s** | 2.3 s | 18% |
+| `kill-assembler` | **10.5 s** | 1.5 s | 11% |
+| `search-flood` | **5.5 s** | 4.2 s | 9% |
+| `crash-in-rebuild` | The second index did not serve alone **within 120 s**. The logs show its switch near the run's end | In time. The worst change took 9.4 s, which this fault does not judge | 2% |
+
+So these failures depend on what else the machine runs. The host's share alone does not explain them, since `kill-search` passed at 18%. The runs also shared a disk, and perhaps physical cores. That was not measured.
+Nothing was mended, and the second runs do not cancel the first.
+
+One lead is left. In the failed `freeze-assembler`, the sound nodes refused searches for about ten seconds, mostly with `no search replica of shard 0 answered`, and named only the frozen node as slow. It was not traced why their own replicas did not answer.
 
 ### The simulator
 
