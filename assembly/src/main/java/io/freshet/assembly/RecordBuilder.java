@@ -47,7 +47,7 @@ public final class RecordBuilder {
     }
     this.deciding =
         configuration.groups().stream()
-            .filter(group -> isNeeded(group) || group.canHide())
+            .filter(group -> isNeeded(group) || group.hasHideWhen())
             .toList();
   }
 
@@ -216,7 +216,7 @@ public final class RecordBuilder {
       if (cell.isWithdrawn() && group.id() == configuration.owner()) {
         return "it is withdrawn: the source of " + group.name() + " was found to lack it";
       }
-      if ((group.canHide() || isNeeded(group)) && lacksCopy(group, cell)) {
+      if ((group.hasHideWhen() || isNeeded(group)) && lacksCopy(group, cell)) {
         return "the copy of its parent in %s did not fit: the item would pass its limit of size, or a node is short of memory"
             .formatted(group.name());
       }
@@ -226,27 +226,27 @@ public final class RecordBuilder {
       if (group.required() && lacksRow(group, row)) {
         return "it needs " + group.name() + ", whose source has no row for it";
       }
-      if (group.canHide()
+      if (group.hasHideWhen()
           && cell.owed() != null
           && (!group.serveStale() || cell.waitsForNextLife())) {
         return "a newer value of " + group.name() + ", which could hide it, is owed";
       }
-      if (group.canHide()
+      if (group.hasHideWhen()
           && group.link() != null
           && cell.owed() != null
           && cell.version() == null) {
         return "its parent in " + group.name() + ", which could hide it, has not been read yet";
       }
-      if (group.canHide() && awaitsFirstDerivation(group, row)) {
+      if (group.hasHideWhen() && awaitsFirstDerivation(group, row)) {
         return group.name() + ", which could hide it, has not been derived yet";
       }
-      if (group.canHide() && awaitsFirstInput(group, row)) {
+      if (group.hasHideWhen() && awaitsFirstInput(group, row)) {
         return "what " + group.name() + " follows from, which could hide it, has not been read yet";
       }
       if (matches(group, cell)) {
         return "it matches the hide_when of " + group.name();
       }
-      if (group.canHide() && cell.marks().lineage().hasTakedown()) {
+      if (group.hasHideWhen() && cell.marks().lineage().hasTakedown()) {
         return "an earlier item with its id is still taken down in " + group.name();
       }
     }
@@ -254,7 +254,9 @@ public final class RecordBuilder {
   }
 
   private static boolean matches(GroupSpec group, Cell cell) {
-    return group.canHide() && cell.version() != null && group.hides(requireNonNull(cell.fields()));
+    return group.hasHideWhen()
+        && cell.version() != null
+        && group.hides(requireNonNull(cell.fields()));
   }
 
   /** Its parent was read, and yet it has no value. */

@@ -150,10 +150,10 @@ public final class Reveals {
 
   private static boolean hidesLess(GroupSpec was, @Nullable GroupSpec now) {
     if (now == null) {
-      return was.required() || was.canHide();
+      return was.required() || was.hasHideWhen();
     }
     return (was.required() && !now.required())
-        || (was.canHide() && now.serveStale() && !was.serveStale())
+        || (was.hasHideWhen() && now.serveStale() && !was.serveStale())
         || was.fields().stream()
             .anyMatch(field -> !hiding(now, field.name()).containsAll(hiding(was, field.name())));
   }

@@ -8,6 +8,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.InvalidInputException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -48,7 +49,7 @@ public record Configuration(
   private static final List<Restoring> STEPS = List.of(Restoring.values());
 
   public Configuration {
-    groups = new Groups(groups);
+    groups = new Groups(groups, schedule);
   }
 
   public @Nullable GroupSpec group(String name) {
@@ -117,14 +118,32 @@ public record Configuration(
     return holder != null && holder.link() != null ? holder : null;
   }
 
-  /** Whether a change of the group can take an item out of search. */
-  public boolean decidesWhatIsServed(GroupSpec group) {
+  /**
+   * The ids of the group's fields whose values can hide an item: those of {@code hide_when} and
+   * {@code serve}, and the links and inputs that lead to them.
+   */
+  public Set<Integer> hidingFields(GroupSpec group) {
+    return ((Groups) groups).hiding().of(group.id());
+  }
+
+  /** Whether the group has {@link #hidingFields}, so that losing a value could reveal an item. */
+  public boolean valueCanHide(GroupSpec group) {
+    return !hidingFields(group).isEmpty();
+  }
+
+  /**
+   * Whether an item may be hidden for want of the group's row: it is the owner, is required, or
+   * leads to a group that is.
+   */
+  public boolean absenceHides(GroupSpec group) {
     return group.id() == owner
-        || group.canHide()
         || group.required()
-        || schedule.reads(group.id())
-        || groups.stream()
-            .anyMatch(other -> other.dependsOn(group.id()) && decidesWhatIsServed(other));
+        || dependents().stream().anyMatch(other -> other.required() && follows(other, group.id()));
+  }
+
+  /** Whether a value of the group, or its absence, can take an item out of search. */
+  public boolean decidesWhatIsServed(GroupSpec group) {
+    return valueCanHide(group) || absenceHides(group);
   }
 
   /** The number of the index that queries use. */
@@ -171,7 +190,7 @@ public record Configuration(
   public int[] groupsSentWhole() {
     return indexes().stream()
         .flatMap(index ->
-            index.groups.stream().filter(group -> group.canHide() || index.isRetyped(group)))
+            index.groups.stream().filter(group -> group.hasHideWhen() || index.isRetyped(group)))
         .mapToInt(GroupSpec::id)
         .distinct()
         .toArray();

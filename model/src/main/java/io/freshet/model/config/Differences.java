@@ -62,10 +62,10 @@ final class Differences {
         rebuildIf(true, "restore group " + group.name());
       } else if (group.required()) {
         rebuildIf(true, "add required group " + group.name());
-      } else if (group.link() != null && group.canHide()) {
+      } else if (group.link() != null && group.hasHideWhen()) {
         // A ban can reach only the items whose links are indexed, which the build waits for.
         rebuildIf(true, "add linked group " + group.name() + ", which can hide items");
-      } else if (group.derive() != null && group.canHide() && !group.serveStale()) {
+      } else if (group.derive() != null && group.hasHideWhen() && !group.serveStale()) {
         // Every record that is indexed was built without its verdict.
         rebuildIf(true, "add derived group " + group.name() + ", which can hide items");
       } else {

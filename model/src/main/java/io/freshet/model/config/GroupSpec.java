@@ -187,14 +187,15 @@ public record GroupSpec(
 
   /** Whether a parent's value that hides its items stands when the parent's row is deleted. */
   public boolean keepsBans() {
-    return link != null && canHide() && !deletePardons;
+    return link != null && hasHideWhen() && !deletePardons;
   }
 
-  public boolean canHide() {
+  /** Other values can hide an item too, which {@link Configuration#valueCanHide} knows of. */
+  public boolean hasHideWhen() {
     return !hideWhen.isEmpty();
   }
 
-  /** Whether this value of the group hides its item. */
+  /** Whether the group's {@code hide_when} lists this value. */
   public boolean hides(Fields value) {
     for (Map.Entry<Integer, Set<Object>> rule : hideWhen.entrySet()) {
       Object held = value.get(rule.getKey());

@@ -13,8 +13,10 @@ final class Groups extends AbstractList<GroupSpec> implements RandomAccess {
   private final @Nullable GroupSpec[] byId;
   private final Map<String, GroupSpec> byName = new HashMap<>();
   private final List<GroupSpec> dependents;
+  private final HidingFields hiding;
 
-  Groups(List<GroupSpec> groups) {
+  Groups(List<GroupSpec> groups, Schedule schedule) {
+    hiding = new HidingFields(groups, schedule);
     all = groups.toArray(GroupSpec[]::new);
     byId = new GroupSpec[groups.stream().mapToInt(GroupSpec::id).max().orElse(-1) + 1];
     for (GroupSpec group : groups.reversed()) {
@@ -35,6 +37,10 @@ final class Groups extends AbstractList<GroupSpec> implements RandomAccess {
 
   List<GroupSpec> dependents() {
     return dependents;
+  }
+
+  HidingFields hiding() {
+    return hiding;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.freshet.model.config;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,10 @@ public record Schedule(@Nullable FieldRef from, @Nullable FieldRef until) {
 
   public boolean isSet() {
     return from != null || until != null;
+  }
+
+  public List<FieldRef> bounds() {
+    return Stream.concat(Stream.ofNullable(from), Stream.ofNullable(until)).toList();
   }
 
   public boolean reads(int group) {

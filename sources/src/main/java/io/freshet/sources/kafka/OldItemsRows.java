@@ -60,7 +60,7 @@ final class OldItemsRows implements WriteStep {
     }
 
     static boolean endsWithItsItem(GroupSpec group) {
-      return group.link() == null && !group.many() && (!group.canHide() || group.required());
+      return group.link() == null && !group.many() && (!group.hasHideWhen() || group.required());
     }
 
     private static boolean isDebezium(JsonNode source) {

@@ -28,7 +28,9 @@ record PaddedIds(String source, boolean areRefused, boolean hasEnvelopes) {
     boolean hasTakedowns =
         configuration.groups().stream()
             .anyMatch(group ->
-                group.id() != configuration.owner() && group.derive() == null && group.canHide());
+                group.id() != configuration.owner()
+                    && group.derive() == null
+                    && group.hasHideWhen());
     return new PaddedIds(source, !KafkaSource.flag(setting, false) && hasTakedowns, hasEnvelopes);
   }
 

@@ -31,7 +31,9 @@ final class ReuseOfIds {
   static boolean couldPassOnValues(Configuration configuration) {
     return configuration.groups().stream()
         .anyMatch(other ->
-            other.id() != configuration.owner() && other.inputs().isEmpty() && !other.canHide());
+            other.id() != configuration.owner()
+                && other.inputs().isEmpty()
+                && !other.hasHideWhen());
   }
 
   /** Whether it is the owner's source, and lacks a life or has another table that does. */

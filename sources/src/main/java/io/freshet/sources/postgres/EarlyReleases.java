@@ -61,7 +61,7 @@ record EarlyReleases(
     for (GroupSpec hiding : context.configuration().groups()) {
       for (Table table : tables) {
         int group = table.group().id();
-        if (hiding.canHide()
+        if (hiding.hasHideWhen()
             && (hiding.id() == group || context.configuration().follows(hiding, group))) {
           deciding.add(group);
         }
@@ -180,13 +180,13 @@ record EarlyReleases(
 
   private boolean hides(Table table, Row row) {
     return Sweep.keepsHidden(context.configuration(), table.group(), row)
-        || (table.group().canHide() && row.cell(table.group().id()).owed() != null);
+        || (table.group().hasHideWhen() && row.cell(table.group().id()).owed() != null);
   }
 
   /** A group that hides the item is left as it is, since no missing row may end a takedown. */
   private boolean mayBeOutdated(Table table, Row row, boolean getsOldValue) {
     Cell cell = row.cell(table.group().id());
-    boolean mayHaveRow = cell.hasRow() || (table.group().canHide() && !table.mapping().owns());
+    boolean mayHaveRow = cell.hasRow() || (table.group().hasHideWhen() && !table.mapping().owns());
     return (getsOldValue || (mayHaveRow && cell.owed() == null))
         && epoch.snapshotVersion().isAfter(cell.latest())
         && !hides(table, row);
@@ -194,7 +194,7 @@ record EarlyReleases(
 
   private Cell onlyItsVerdict(Cell cell) {
     GroupSpec group = context.configuration().group(cell.group());
-    if (group == null || !group.canHide()) {
+    if (group == null || !group.hasHideWhen()) {
       return cell.withFields(null);
     }
     @Nullable Object[] values = requireNonNull(cell.fields()).toArray(0);

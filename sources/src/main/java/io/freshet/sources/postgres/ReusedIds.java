@@ -140,7 +140,7 @@ record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCre
     }
     // A debt that the tombstone has kept may be a takedown, which no missing row may end.
     boolean isOwed =
-        cell.owed() != null && requireNonNull(context.configuration().group(group)).canHide();
+        cell.owed() != null && requireNonNull(context.configuration().group(group)).hasHideWhen();
     return isOwed
         ? null
         : new Change.Announce(creation.id(), group, askingAfter(creation.version()));

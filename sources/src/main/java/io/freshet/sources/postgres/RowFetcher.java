@@ -182,7 +182,9 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     if (row != null) {
       return new Change.Put(debt.id(), group, debt.version(), row.fields());
     }
-    if (table.group().canHide() && !table.mapping().owns() && !ReusedIds.asked(debt.version())) {
+    if (table.group().hasHideWhen()
+        && !table.mapping().owns()
+        && !ReusedIds.asked(debt.version())) {
       // It may have been a takedown. The sweep asks the user.
       throw new UnavailableException("its row is gone without a DELETE");
     }

@@ -118,7 +118,7 @@ record Table(
     /** False if the row does not fit, or leaves out the field that decides. */
     boolean hides() {
       try {
-        return table.group().canHide() && table.group().hides(fields());
+        return table.group().hasHideWhen() && table.group().hides(fields());
       } catch (InvalidInputException unfit) {
         return false;
       }

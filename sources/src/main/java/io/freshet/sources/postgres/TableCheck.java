@@ -150,7 +150,8 @@ final class TableCheck implements Check {
 
   private boolean feedsAHidingGroup() {
     return context.configuration().groups().stream()
-        .anyMatch(other -> other.canHide() && context.configuration().follows(other, group.id()));
+        .anyMatch(
+            other -> other.hasHideWhen() && context.configuration().follows(other, group.id()));
   }
 
   private boolean isOwner() {

@@ -88,7 +88,7 @@ public record Sweep(
 
   /** Whether a value of the group is all that stands between a takedown and its item. */
   public static boolean mayHide(Context context, GroupSpec group) {
-    return group.canHide() && group.id() != context.configuration().owner();
+    return group.hasHideWhen() && group.id() != context.configuration().owner();
   }
 
   public Tally run(Scope scope) throws InterruptedException {

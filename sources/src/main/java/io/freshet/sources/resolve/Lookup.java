@@ -55,7 +55,7 @@ public final class Lookup implements Payer, Running {
     activity = new Activity(settings.group.name(), "lookup", environment.meters());
     activity.enter("running", "");
     replica = open("url", settings.replica, Budget.UNLIMITED, activity);
-    Budget.Account account = budget.account(settings.group.canHide());
+    Budget.Account account = budget.account(settings.group.hasHideWhen());
     primary =
         settings.primary == null ? null : open("primary_url", settings.primary, account, activity);
   }
@@ -147,7 +147,7 @@ public final class Lookup implements Payer, Running {
    * so a group that can hide asks once more on the side. If that fails too, the audit is left.
    */
   public void askAgain(Change.Announce announcement) {
-    if (spec.canHide()) {
+    if (spec.hasHideWhen()) {
       var _ =
           askReplica(announcement.id(), announcement.version(), Endpoint.Priority.RETRY)
               .thenCompose(answer ->

@@ -72,7 +72,7 @@ public final class LookupReload {
       Cell cell = item.row().cell(group.id());
       ItemId name = item.parentName();
       if (group.link() == null) {
-        if (name == null && (!item.row().isDeleted() || group.canHide())) {
+        if (name == null && (!item.row().isDeleted() || group.hasHideWhen())) {
           cells.put(item.id(), cell);
         }
       } else if (name != null && cell.latest() != null) {

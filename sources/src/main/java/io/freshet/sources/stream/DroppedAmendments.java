@@ -71,6 +71,6 @@ final class DroppedAmendments {
   }
 
   private static boolean canHide(Context context, int group) {
-    return requireNonNull(context.configuration().group(group)).canHide();
+    return requireNonNull(context.configuration().group(group)).hasHideWhen();
   }
 }

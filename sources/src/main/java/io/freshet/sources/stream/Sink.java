@@ -165,7 +165,7 @@ public final class Sink implements AutoCloseable {
   }
 
   private static boolean canBan(GroupSpec group) {
-    return group.link() != null && group.canHide();
+    return group.link() != null && group.hasHideWhen();
   }
 
   private boolean mayPardon(Change change) {

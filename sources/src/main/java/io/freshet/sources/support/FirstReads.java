@@ -21,16 +21,12 @@ public record FirstReads(Context context) {
 
   /** Whether a group other than the owner may have a row that takes an item out of search. */
   public static boolean canHide(Configuration configuration, GroupSpec group) {
-    return group.id() != configuration.owner()
-        && (group.canHide()
-            || configuration.schedule().reads(group.id())
-            || configuration.groups().stream()
-                .anyMatch(other -> other.dependsOn(group.id()) && canHide(configuration, other)));
+    return group.id() != configuration.owner() && configuration.valueCanHide(group);
   }
 
   /** Whether its first read closes a cluster whose items its source cannot hold back. */
   public static boolean needsGap(GroupSpec group) {
-    return group.many() && group.canHide();
+    return group.many() && group.hasHideWhen();
   }
 
   public static Gap gap(String source, GroupSpec group) {

@@ -50,7 +50,7 @@ public final class KeyDrift {
     JsonNode object = document.at(container.pointer());
     boolean hasAny =
         places.values().stream().anyMatch(place -> !object.at(place.pointer()).isMissingNode());
-    if (hasAny && !group.canHide()) {
+    if (hasAny && !group.hasHideWhen()) {
       return;
     }
     places.forEach((field, place) -> {

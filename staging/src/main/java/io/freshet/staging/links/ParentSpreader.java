@@ -416,7 +416,7 @@ public final class ParentSpreader {
   private boolean mayBan(ItemId parent) {
     GroupSpec group = shard.linkedGroup(Parents.groupOf(parent));
     return group != null
-        && (group.canHide() || group.required())
+        && (group.hasHideWhen() || group.required())
         && LinkRules.mayBan(group, shard.wholeRow(parent).cell(group.id()));
   }
 

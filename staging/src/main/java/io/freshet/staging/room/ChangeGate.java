@@ -156,7 +156,7 @@ final class ChangeGate {
   private boolean mayHide(Change change) {
     GroupSpec group = configuration.group(change.group());
     return change instanceof Change.Withdraw
-        || (group != null && group.canHide() && group.id() != configuration.owner());
+        || (group != null && group.hasHideWhen() && group.id() != configuration.owner());
   }
 
   /** Whether the change brings values, and is sure not to hide its item. */

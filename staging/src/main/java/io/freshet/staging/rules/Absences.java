@@ -93,7 +93,7 @@ record Absences(Step step, Cell cell) {
   private boolean mayHoldATakedown() {
     return step.isSince04()
         && !isOwner()
-        && step.groupOf(cell).canHide()
+        && step.groupOf(cell).hasHideWhen()
         && Holds.stampOf(cell) != 0;
   }
 

@@ -65,7 +65,7 @@ public final class ChildRules {
   }
 
   static boolean mayHide(GroupSpec group, Child child) {
-    return child.state() == Child.State.OWED ? group.canHide() : group.hides(child.fields());
+    return child.state() == Child.State.OWED ? group.hasHideWhen() : group.hides(child.fields());
   }
 
   Decision decide(Change change) {
@@ -218,7 +218,7 @@ public final class ChildRules {
         boolean goes =
             isPassed
                 && !(change.extent() == Extent.ALL_FOUND
-                    && (feedsATakedown || (group.canHide() && mayHide(group, old.child()))));
+                    && (feedsATakedown || (group.hasHideWhen() && mayHide(group, old.child()))));
         hasChanged |= goes;
         return !goes;
       }

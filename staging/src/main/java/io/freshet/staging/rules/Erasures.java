@@ -83,7 +83,7 @@ public final class Erasures {
           fields.addAll(hiding.hideWhen().keySet());
         }
         configuration.inputsOf(hiding).stream()
-            .filter(input -> hiding.canHide() && input.group() == group)
+            .filter(input -> hiding.hasHideWhen() && input.group() == group)
             .forEach(input -> fields.add(input.field()));
       }
     }

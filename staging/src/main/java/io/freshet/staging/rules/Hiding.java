@@ -26,7 +26,7 @@ public final class Hiding {
   public static Set<Integer> inputs(
       Configuration configuration, Row row, GroupSpec group, Function<Cell, Fields> values) {
     return configuration.groups().stream()
-        .filter(other -> other.canHide() && configuration.follows(other, group.id()))
+        .filter(other -> other.hasHideWhen() && configuration.follows(other, group.id()))
         .filter(other -> {
           Cell cell = row.cell(other.id());
           return isUnsettled(configuration, row, other) || other.hides(values.apply(cell));
@@ -47,7 +47,7 @@ public final class Hiding {
         .flatMap(configuration ->
             configuration.groups().stream()
                 .filter(other ->
-                    other.canHide()
+                    other.hasHideWhen()
                         && configuration.follows(other, group.id())
                         && mightHide(step, other))
                 .flatMap(other -> configuration.inputsOf(other).stream()))

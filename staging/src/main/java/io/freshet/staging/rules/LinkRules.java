@@ -39,7 +39,7 @@ public record LinkRules(Edition edition) {
 
   /** Whether a parent's cell, which must carry its value, may hide its items. */
   public static boolean mayBan(GroupSpec linked, Cell parents) {
-    return (linked.canHide() && (parents.owed() != null || linked.hides(fieldsOf(parents))))
+    return (linked.hasHideWhen() && (parents.owed() != null || linked.hides(fieldsOf(parents))))
         || (linked.required() && !parents.hasRow());
   }
 

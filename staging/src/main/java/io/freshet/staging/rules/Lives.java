@@ -186,7 +186,7 @@ record Lives(Step step) {
     GroupSpec group = step.configuration().group(cell.group());
     return new Tombstones(step).isKept(cell)
         && (group == null
-            || !group.canHide()
+            || !group.hasHideWhen()
             || (cell.owed() != null && !cell.waitsForNextLife())
             || group.hides(step.valueOf(cell))
             || step.hidAtLastChange(cell));

@@ -52,7 +52,7 @@ public final class Overtaking<R> {
     GroupSpec group = configuration.group(change.group());
     return change.deletes()
         || (group != null
-            && group.canHide()
+            && group.hasHideWhen()
             && switch (change.unplaced()) {
               case Change.Announce _, Change.Withhold _ -> true;
               case Change.Valued valued -> group.hides(valued.fields());

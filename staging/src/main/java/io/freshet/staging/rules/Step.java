@@ -246,7 +246,7 @@ record Step(
   @Nullable GroupSpec hidingAtLastChange(int groupId) {
     Configuration previous = configuration.transition().previous();
     GroupSpec group = previous == null ? null : previous.group(groupId);
-    return (group != null && group.canHide()) ? group : null;
+    return (group != null && group.hasHideWhen()) ? group : null;
   }
 
   /** Whether the cell would hide its item after a rollback. */

@@ -32,7 +32,7 @@ record Tombstones(Step step) {
     return group != null
         && step.configuration().indexes().stream()
             .map(index -> index.group(group.id()))
-            .anyMatch(indexed -> indexed != null && indexed.canHide())
+            .anyMatch(indexed -> indexed != null && indexed.hasHideWhen())
         && isStated(group);
   }
 
