@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.freshet</groupId>
   <artifactId>freshet</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>Keeps one search index current with many sources</description>
 
@@ -451,6 +451,13 @@
       <artifactId>junit-jupiter</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- For @ExpectedToFail, which marks the test of a bug that is still open. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
@@ -519,6 +526,10 @@
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
           </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- A test that states no limit of its own gets this one, so that a hang cannot hold up the run. -->
+          <systemPropertyVariables>
+            <junit.jupiter.execution.timeout.default>15 m</junit.jupiter.execution.timeout.default>
+          </systemPropertyVariables>
           <forkCount>${test.forks}</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>

@@ -69,17 +69,14 @@ class UpgradeTest {
   }
 
   @Test
-  void onlyTheOlderReleaseTakesANewConfigurationUntilTheFinish() {
+  void theNewerReleaseTakesAConfigurationBeforeTheFinish() {
     restart("n0", NEXT);
-    assertThatThrownBy(() -> cluster.world.await(admin().apply(YAML)))
-        .hasMessageContaining("an upgrade is unfinished");
-    cluster.world.await(cluster.control("n1").admin().apply(YAML));
     cluster.world.await(admin().apply(YAML));
     NODES.forEach(node -> restart(node, NEXT));
-    assertThatThrownBy(() -> cluster.world.await(admin().apply(MORE)))
-        .hasMessageContaining("an upgrade is unfinished");
-    finish();
     cluster.world.await(admin().apply(MORE));
+    restart("n1", Release.THIS);
+    assertThat(cluster.control("n1").view().map().configuration().yaml()).isEqualTo(MORE);
+    assertAllWrite(LEVEL);
   }
 
   @Test

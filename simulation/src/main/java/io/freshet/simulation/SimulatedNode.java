@@ -30,6 +30,7 @@ public final class SimulatedNode {
   private long heapBytes = 256 << 20;
   private Costs costs = Costs.FREE;
   private Release release = Release.THIS;
+  private int firstLevel = Release.THIS.newestLevel();
   private @Nullable Run latest;
 
   SimulatedNode(World world, NodeId id, SplittableRandom random) {
@@ -94,7 +95,7 @@ public final class SimulatedNode {
             new MemoryBudget(heapBytes, loop::nanoTime),
             meters,
             world.defences(),
-            new Level(release, release.oldestLevel(), _ -> {}, loop));
+            new Level(release, firstLevel, _ -> {}, loop));
     latest = new Run(loop, workers, environment);
     return environment;
   }
@@ -106,9 +107,11 @@ public final class SimulatedNode {
 
   /**
    * Sets the release of its later processes. They learn their level only from the cluster's map.
+   * Until this is called, each starts at the newest level.
    */
   public void setRelease(Release release) {
     this.release = release;
+    this.firstLevel = release.oldestLevel();
   }
 
   /** Sets what work costs this process and later ones. */

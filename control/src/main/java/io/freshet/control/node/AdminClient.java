@@ -173,25 +173,7 @@ public final class AdminClient implements Admin {
           "this change needs a second index, which cannot be built while a shard is being split;"
               + " apply it again once `freshet status` shows no split");
     }
-    if (env.level().release().newestLevel() > layout.level()
-        && !layout.shards().isEmpty()
-        && !textsOf(present).containsAll(textsOf(next))) {
-      // Every node parses the text as it applies it, and one that fails at that must stop.
-      throw new InvalidInputException(
-          "an upgrade is unfinished, and this node cannot tell whether the older release reads this"
-              + " configuration; apply it through a node of that release, or after `freshet upgrade finish`");
-    }
     return layout.change().setConfiguration(encoded);
-  }
-
-  private static List<String> textsOf(@Nullable Configuration configuration) {
-    return configuration == null
-        ? List.of()
-        : Stream.concat(
-                configuration.indexes().stream(),
-                Stream.ofNullable(configuration.transition().previous()))
-            .flatMap(named -> Stream.of(named.yaml(), named.servedYaml()))
-            .toList();
   }
 
   private CompletableFuture<Long> awaitEverywhere(long version, long deadlineNanos) {

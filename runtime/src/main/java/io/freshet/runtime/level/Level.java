@@ -35,6 +35,11 @@ public final class Level {
     return current;
   }
 
+  /** Whether the formats and defaults of release 0.6.0 are in force. Any thread may call. */
+  public boolean isSince06() {
+    return current >= Release.LEVEL_06;
+  }
+
   /**
    * Takes in that this node's cluster has reached a level. It stops a node that is too old for it,
    * or cannot mark its folder, and gives false then.

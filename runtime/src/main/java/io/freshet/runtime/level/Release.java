@@ -11,8 +11,11 @@ public record Release(String name, int oldestLevel, int newestLevel) {
   /** That of release 0.5.0. The upgrade from an earlier one stops the cluster. */
   public static final int FIRST_LEVEL = 3;
 
+  /** That of release 0.6.0. */
+  public static final int LEVEL_06 = 4;
+
   private static final int OLDEST_LEVEL = 3;
-  private static final int NEWEST_LEVEL = 3;
+  private static final int NEWEST_LEVEL = 4;
 
   public static final Release THIS =
       new Release(

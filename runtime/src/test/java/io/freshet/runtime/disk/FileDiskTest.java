@@ -203,8 +203,8 @@ class FileDiskTest {
   @Test
   void anUnknownFormatIsRefusedByName() throws IOException {
     close();
-    Files.writeString(folder.resolve("FORMAT"), "freshet data 4\n");
-    assertThatThrownBy(this::open).hasMessageContaining("its format is 'freshet data 4'");
+    Files.writeString(folder.resolve("FORMAT"), "freshet data 999\n");
+    assertThatThrownBy(this::open).hasMessageContaining("its format is 'freshet data 999'");
   }
 
   @Test

@@ -22,9 +22,11 @@ public enum Edition {
    */
   WITH_BANS_FOR_ROLLBACKS,
   /** From release 0.5.0. */
-  WITH_LIVES;
+  WITH_LIVES,
+  /** From release 0.6.0. */
+  WITH_ONE_ORDER;
 
-  public static final Edition CURRENT = WITH_LIVES;
+  public static final Edition CURRENT = WITH_ONE_ORDER;
 
   public boolean keepsMarks() {
     return this != WITHOUT_MARKS;
@@ -38,6 +40,11 @@ public enum Edition {
   /** Whether the rules are those of release 0.5.0, or later ones. */
   public boolean isSince05() {
     return compareTo(WITH_LIVES) >= 0;
+  }
+
+  /** Whether the rules are those of release 0.6.0, or later ones. */
+  public boolean isSince06() {
+    return compareTo(WITH_ONE_ORDER) >= 0;
   }
 
   boolean keepsInputsForRollbacks() {

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.runtime.level.ByLevel;
 import io.freshet.runtime.level.Level;
+import io.freshet.runtime.level.Release;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.ShardState;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The versions of a shard's log entries and stored state. Reading an unknown one throws. */
 public final class ShardFormat {
   /** The newest version of the log's entries and of the store's keys. */
-  public static final int VERSION = 7;
+  public static final int VERSION = 8;
 
   /** The store of an earlier one may list debts that no row has. */
   static final int FIRST_WITH_SOUND_DEBTS = 4;
@@ -26,7 +27,7 @@ public final class ShardFormat {
   /** The store of an earlier one holds all its large values plain. */
   static final int FIRST_WITH_PACKED_VALUES = 7;
 
-  private static final ByLevel<Integer> WRITTEN = ByLevel.of(VERSION);
+  private static final ByLevel<Integer> WRITTEN = ByLevel.of(7).from(Release.LEVEL_06, VERSION);
 
   static final byte[] STATE_KEY = {'s'};
 
@@ -45,7 +46,7 @@ public final class ShardFormat {
     try {
       ShardState state =
           stored == null
-              ? ShardState.newBuilder().setFormat(VERSION).build()
+              ? ShardState.newBuilder().setFormat(WRITTEN.oldest()).build()
               : ShardState.parseFrom(stored);
       requireKnown(state.getFormat());
       return state;
@@ -73,7 +74,8 @@ public final class ShardFormat {
       case 4 -> Edition.WITH_PLACES;
       case 5 -> Edition.WITH_INPUTS_FOR_ROLLBACKS;
       case 6 -> Edition.WITH_BANS_FOR_ROLLBACKS;
-      default -> Edition.WITH_LIVES;
+      case 7 -> Edition.WITH_LIVES;
+      default -> Edition.WITH_ONE_ORDER;
     };
   }
 

@@ -114,8 +114,7 @@ final class NextRelease {
 
   private void addVersion(Path file) throws IOException {
     replace(file, " VERSION = \\d+", "$0 + 1");
-    replace(
-        file, "ByLevel.of\\(VERSION\\)", "ByLevel.of(VERSION - 1).from(" + LEVEL + ", VERSION)");
+    replace(file, "(ByLevel.of\\([^;]*)VERSION\\)", "$1VERSION - 1).from(" + LEVEL + ", VERSION)");
   }
 
   private void addMembers(Path file, String note, String members) throws IOException {
