@@ -126,3 +126,7 @@ So a write-back of 64 MB or more is now a table. By arithmetic that saves 3% of 
 The log's cleaner now also overlaps its cache misses. They were under 1% of the profile, and that was not timed.
 
 One node with one copy takes 14.6 µs a change, of which about 9.5 are repeated by each copy. No method has over 3.1% of that. **The aim of 1.5 times is still missed.**
+
+## Removed
+
+`PlainPuts` was deleted for 0.6.0, and `9b907c4a` still has it. It listed what it must not handle, so it bypassed each new rule by default, and no run above shows a gain of its own. Its removal was not timed.

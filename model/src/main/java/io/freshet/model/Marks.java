@@ -179,11 +179,6 @@ public record Marks(
     return this == NONE || flags() == 0;
   }
 
-  /** Whether it has none but those that puts and bulk rows of rising versions leave. */
-  public boolean arePlain() {
-    return isEmpty() || (flags() & ~(HAS_STREAMED | HAS_WIDTH | HAS_GAPS)) == 0;
-  }
-
   private int flags() {
     return (given != null ? HAS_GIVEN : 0)
         | (shown != null ? HAS_SHOWN : 0)

@@ -146,11 +146,8 @@ record SourceRules(Step step, Cell cell) {
 
   /** Stores a value, whatever the cell holds. A higher debt stays. */
   Decision replace(Version version, Fields fields) {
-    return step.store(replacement(version, fields));
-  }
-
-  Cell replacement(Version version, Fields fields) {
-    return valued(version, fields, debtAbove(version), step.bulk(), 0, marksFor(fields));
+    return step.store(
+        valued(version, fields, debtAbove(version), step.bulk(), 0, marksFor(fields)));
   }
 
   @Nullable Version debtAbove(@Nullable Version version) {

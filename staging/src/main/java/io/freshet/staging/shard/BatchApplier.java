@@ -14,14 +14,11 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.staging.earlier.LinesBeforeCreations;
 import io.freshet.staging.rules.Edition;
-import io.freshet.staging.rules.PlainPuts;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;
 import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.Batch;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,7 +46,6 @@ final class BatchApplier {
   private final long now;
   private final LinesBeforeCreations named;
   private final @Nullable KnownFields[] knownToSender;
-  private @Nullable PlainPuts plainPuts;
   private boolean isCut;
 
   BatchApplier(
@@ -75,7 +71,7 @@ final class BatchApplier {
       shard.rows.warm(next, Change::id);
       for (warmed += next.size(); applied < warmed; ) {
         if (batch.getAtomicity() == Atomicity.EACH_ALONE) {
-          applied += applyNext(changes, applied, answers);
+          answers.accept(applyAlone(changes.get(applied++)));
         } else {
           List<Change> ofItem = ofOneItem(changes, applied);
           applyTogether(ofItem, answers);
@@ -86,51 +82,8 @@ final class BatchApplier {
     }
   }
 
-  /** Applies one change, or several plain puts of one item, and says how many. */
-  private int applyNext(List<Change> changes, int first, Consumer<Decision> answers) {
-    if (isCut) {
-      answers.accept(Rewrites.CUT);
-      return 1;
-    }
-    Change change = changes.get(first);
-    Rows.Held held = shard.rows.get(change.id());
-    Cell cell = plainCell(change, held, 0);
-    if (cell == null) {
-      answers.accept(apply(change, held, true));
-      return 1;
-    }
-    boolean isAlone = first + 1 == changes.size() || !changes.get(first + 1).id().equals(held.id);
-    List<Cell> cells = isAlone ? List.of(cell) : withPlainCellsAfter(cell, changes, first, held);
-    shard.keepPlain(held, cells, now);
-    for (int i = 0; i < cells.size(); i++) {
-      answers.accept(Decision.unchanged(Outcome.APPLIED, cells.get(i).version()));
-    }
-    return cells.size();
-  }
-
-  private List<Cell> withPlainCellsAfter(
-      Cell ofFirst, List<Change> changes, int first, Rows.Held held) {
-    List<Cell> cells = new ArrayList<>();
-    BitSet groups = new BitSet();
-    for (Cell cell = ofFirst; cell != null && !groups.get(cell.group()); ) {
-      groups.set(cell.group());
-      cells.add(cell);
-      int next = first + cells.size();
-      boolean goesOn = next < changes.size() && changes.get(next).id().equals(held.id);
-      cell = goesOn ? plainCell(changes.get(next), held, cells.size()) : null;
-    }
-    return cells;
-  }
-
-  private @Nullable Cell plainCell(Change change, Rows.Held held, int cellsBefore) {
-    if (plainPuts == null) {
-      plainPuts = new PlainPuts(configuration(), batch.getBulk(), edition, this::knownToSender);
-    }
-    Cell cell = plainPuts.setBy(change, held.row, shard.sequence() + 1 + cellsBefore);
-    return cell != null
-            && requireNonNull(cell.fields()).bytes().length <= Rows.ORDINARY_CHANGE_BYTES
-        ? cell
-        : null;
+  private Decision applyAlone(Change change) {
+    return isCut ? Rewrites.CUT : apply(change, shard.rows.get(change.id()), true);
   }
 
   private @Nullable KnownFields knownToSender(int group) {

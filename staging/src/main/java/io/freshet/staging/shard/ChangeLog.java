@@ -222,11 +222,6 @@ public final class ChangeLog {
   }
 
   /** Takes the next sequence for a change that names one group. */
-  void append(
-      byte[] id, long previous, int group, Version version, List<Cell> large, long nowNanos) {
-    append(id, previous, group, version, List.of(), large, nowNanos);
-  }
-
   /**
    * Takes the next sequence.
    *

@@ -12,7 +12,6 @@ import io.freshet.runtime.KeyValueStore;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -234,35 +233,6 @@ public final class Rows {
     Version noticed = requireNonNull(Version.max(version, row.cell(group).highestShown()));
     log.append(before.id.utf8(), previous, group, noticed, alsoNoticed, large, nowNanos);
     replace(before, row);
-  }
-
-  /**
-   * As {@link #set} for each of some cells with values in turn, none above {@link
-   * #ORDINARY_CHANGE_BYTES}. It returns the row.
-   */
-  Row add(Held before, List<Cell> cells, long nowNanos) {
-    long previous = before.row.sequence();
-    Row row;
-    if (cells.size() == 1) {
-      row = before.row.with(logged(before.id, previous, cells.getFirst(), nowNanos));
-    } else {
-      List<Cell> stored = new ArrayList<>(cells.size());
-      for (Cell cell : cells) {
-        stored.add(logged(before.id, previous, cell, nowNanos));
-        previous = cell.changedAt();
-      }
-      stored.sort(Comparator.comparingInt(Cell::group));
-      row = before.row.withAll(stored);
-    }
-    replace(before, row);
-    return row;
-  }
-
-  /** Returns the cell as its row holds it. */
-  private Cell logged(ItemId id, long previous, Cell cell, long nowNanos) {
-    List<Cell> large = cell.carriesLargeValue() ? List.of(cell) : List.of();
-    log.append(id.utf8(), previous, cell.group(), requireNonNull(cell.version()), large, nowNanos);
-    return large.isEmpty() ? cell : cell.withFields(null);
   }
 
   private void replace(Held before, Row row) {

@@ -23,7 +23,6 @@ import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.ParentChange;
 import io.freshet.staging.rules.Parents;
-import io.freshet.staging.rules.PlainPuts;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;
 import io.freshet.staging.wire.Batch;
@@ -466,7 +465,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
   /** Takes a sequence that changes no item. */
   void skipSequence(long now) {
     Configuration current = requireNonNull(configuration);
-    changes.append(new byte[0], 0, current.owner(), Version.of(current.version()), List.of(), now);
+    changes.append(
+        new byte[0], 0, current.owner(), Version.of(current.version()), List.of(), List.of(), now);
   }
 
   private void adopt(Configuration next) {
@@ -495,14 +495,6 @@ public final class Shard implements StateMachine<List<ByteString>> {
           requireNonNull(decision.version()),
           now);
     }
-  }
-
-  /** Stores what {@link PlainPuts} has found. Such cells make no debt, no link and no item. */
-  void keepPlain(Rows.Held held, List<Cell> cells, long now) {
-    for (int i = 0; i < cells.size(); i++) {
-      indexValue(held.id, held.row.cell(cells.get(i).group()), cells.get(i));
-    }
-    livingRows += LivingRows.added(held.id, held.row, rows.add(held, cells, now));
   }
 
   /** Gives a row's change the next sequence and its notice. */
