@@ -140,6 +140,34 @@ public record Cell(
     return owed != null && life() != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == NEXT_LIFE;
   }
 
+  /** The life that a source named for its value or debt; null if none did. */
+  public @Nullable Life namedLife() {
+    return Life.isNamed(life()) ? life() : null;
+  }
+
+  /**
+   * The life in which its versions count: the one that was named, or else that of its item. It is
+   * null if neither is known, or if they go on through all lives.
+   */
+  public @Nullable Life lifeBeside(Cell owner) {
+    Life life = life();
+    if (life == null || life.equals(Life.NEXT)) {
+      return owner.life();
+    }
+    return life.equals(Life.ANY) ? null : life.ofWriting();
+  }
+
+  /** Whether it holds a value, owed anew or not, for a later item than the owner's cell is of. */
+  public boolean isOfItemAfter(Cell owner) {
+    Life named = version == null ? null : namedLife();
+    return named != null && owner.namedLife() != null && named.isAfter(owner.life());
+  }
+
+  /** The version of its notices. No query sees the hold of a value that waits for its item. */
+  public @Nullable Version noticed() {
+    return (waitsForNextLife() ? withOwed(null) : this).highestShown();
+  }
+
   public Cell withLife(@Nullable Life life) {
     return withMarks(marks.withLineage(marks.lineage().withLife(life)));
   }

@@ -106,15 +106,18 @@ final class Intake implements Context.Writer {
   private static CompletableFuture<List<Change>> lookUp(
       List<Change> changes, Map<Integer, Lookup> byGroup) {
     List<CompletableFuture<Change>> answers = new ArrayList<>(changes.size());
+    Set<ItemId> withLives = new HashSet<>();
     for (Change change : changes) {
       Lookup lookup = byGroup.get(change.group());
+      // It is of the life that its item will have by then, which the stored row cannot tell yet.
+      boolean awaitsItsLife = change.life() == null && withLives.contains(change.id());
       answers.add(
-          change.unplaced() instanceof Change.Announce announcement && lookup != null
-              ? lookup
-                  .quick(announcement)
-                  .thenApply(found -> inPlaceOf(change, found))
-                  .exceptionally(_ -> change)
+          change.unplaced() instanceof Change.Announce && lookup != null && !awaitsItsLife
+              ? lookup.quick(change).exceptionally(_ -> change)
               : completedFuture(change));
+      if (change.life() != null) {
+        withLives.add(change.id());
+      }
     }
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
         .orTimeout(Lookup.QUICK.toNanos(), TimeUnit.NANOSECONDS)
@@ -122,11 +125,6 @@ final class Intake implements Context.Writer {
             IntStream.range(0, changes.size())
                 .mapToObj(i -> answers.get(i).getNow(changes.get(i)))
                 .toList());
-  }
-
-  /** The answer may be of a later life than its announcement. */
-  private static Change inPlaceOf(Change announcement, Change answer) {
-    return announcement.around(answer.lifeless()).in(answer.life());
   }
 
   /** Stages the looked-up values, and answers for the announcements that they stand for. */
@@ -149,12 +147,12 @@ final class Intake implements Context.Writer {
                 case DUPLICATE -> results.set(i, superseded(result));
                 case CONFLICT -> {
                   results.set(i, superseded(result));
-                  contradictions.add(lookup.contradicted(found.get(i).unplaced()));
+                  contradictions.add(lookup.contradicted(found.get(i)));
                 }
                 case SUPERSEDED -> {
                   if (found.get(i).unplaced() instanceof Change.Announce
                       && announcement.version().equals(result.version())) {
-                    lookup.askAgain(announcement);
+                    lookup.askAgain(sent.get(i));
                   }
                 }
                 case INVALID -> refused.add(i);

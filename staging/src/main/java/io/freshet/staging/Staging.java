@@ -1,9 +1,13 @@
 package io.freshet.staging;
 
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.LifeVersion;
 import io.freshet.model.Notice;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -38,7 +42,16 @@ public interface Staging {
    *
    * @param inputs for a derived group, its input group's value as of {@code version}
    */
-  record Debt(ItemId id, Version version, @Nullable Fields inputs) {}
+  record Debt(ItemId id, LifeVersion owed, @Nullable Fields inputs) {
+    /** What a cell owes, in the life that was named for it. */
+    public static Debt of(ItemId id, Cell cell, @Nullable Fields inputs) {
+      return new Debt(id, new LifeVersion(cell.namedLife(), requireNonNull(cell.owed())), inputs);
+    }
+
+    public Version version() {
+      return owed.version();
+    }
+  }
 
   /**
    * Part of a shard's rows.

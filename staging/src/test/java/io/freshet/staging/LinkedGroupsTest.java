@@ -10,6 +10,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.LifeVersion;
 import io.freshet.model.Version;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.shard.Shard;
@@ -162,7 +163,8 @@ class LinkedGroupsTest {
     cluster.world.runFor(Duration.ofSeconds(10));
     int home = homeOf(cluster, "ada");
     assertThat(cluster.world.await(cluster.staging().debts(home, CREATOR, false, null, 10)))
-        .containsExactly(new Staging.Debt(ItemId.of("ada"), Version.of(3), null));
+        .containsExactly(
+            new Staging.Debt(ItemId.of("ada"), new LifeVersion(null, Version.of(3)), null));
     assertThat(cluster.world.await(cluster.staging().status(home)).owedFor().get(CREATOR))
         .isPositive();
     // The parent is asked for once, at its home, while its items stay pending on every shard.

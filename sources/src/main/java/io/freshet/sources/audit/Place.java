@@ -2,9 +2,11 @@ package io.freshet.sources.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import io.freshet.model.Cell;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.Row;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
@@ -27,8 +29,12 @@ public record Place(int shard, String key) {
 
   public static final Place START = new Place(0, "");
 
-  /** What staging holds of a group: its cells, by the id that the source knows them under. */
-  public record Cells(Map<ItemId, Cell> byId, @Nullable Place next) {}
+  /** What staging holds of a group: its rows, by the id that the source knows them under. */
+  public record Cells(int group, Map<ItemId, Row> rows, @Nullable Place next) {
+    public Map<ItemId, Cell> byId() {
+      return Maps.transformValues(rows, row -> row.cell(group));
+    }
+  }
 
   /** Reads what {@link #encode} gave. */
   public static Place parse(String text) {
@@ -59,24 +65,25 @@ public record Place(int shard, String key) {
   /** Reads staging from here on: the items that are not deleted, or a linked group's parents. */
   public Cells scan(Context context, GroupSpec group, int rows) throws InterruptedException {
     if (inSource() || shard >= context.shards()) {
-      return new Cells(Map.of(), null);
+      return new Cells(group.id(), Map.of(), null);
     }
     ItemId from = key.isEmpty() ? null : ItemId.fromUtf8(HexFormat.of().parseHex(key));
     Staging.Page page = Task.await(context.staging().scanWithParents(shard, 0, from, rows));
-    Map<ItemId, Cell> cells = new LinkedHashMap<>();
+    Map<ItemId, Row> found = new LinkedHashMap<>();
     for (Staging.Item item : page.items()) {
       ItemId parent = item.parentName();
       Cell cell = item.row().cell(group.id());
       if (group.link() == null && parent == null && !item.row().isDeleted()) {
-        cells.put(item.id(), cell);
+        found.put(item.id(), item.row());
       } else if (group.link() != null && parent != null && cell.latest() != null) {
-        cells.put(parent, cell);
+        found.put(parent, item.row());
       }
     }
     ItemId next = page.next();
     if (next != null) {
-      return new Cells(cells, new Place(shard, HexFormat.of().formatHex(next.utf8())));
+      return new Cells(group.id(), found, new Place(shard, HexFormat.of().formatHex(next.utf8())));
     }
-    return new Cells(cells, shard + 1 < context.shards() ? new Place(shard + 1, "") : null);
+    return new Cells(
+        group.id(), found, shard + 1 < context.shards() ? new Place(shard + 1, "") : null);
   }
 }

@@ -2,7 +2,9 @@ package io.freshet.sources.resolve;
 
 import io.freshet.model.Fields;
 import io.freshet.model.Life;
+import io.freshet.model.LifeVersion;
 import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,5 +23,12 @@ record Found(
    */
   Found(@Nullable Version version, @Nullable Fields fields, @Nullable Life life) {
     this(version, fields, fields == null, life);
+  }
+
+  /**
+   * Where it stands among the group's writes; null if it names no version. A parent has no life.
+   */
+  @Nullable LifeVersion at(GroupSpec group) {
+    return version == null ? null : new LifeVersion(group.link() == null ? life : null, version);
   }
 }

@@ -70,7 +70,7 @@ final class HttpLookup implements Endpoint.Transport<ItemId, Found> {
     try {
       JsonNode document = Json.readExactTree(body);
       return mapping.idOf(document).equals(id)
-          ? new Found(mapping.versionOf(document), null, false, null)
+          ? new Found(mapping.versionOf(document), null, false, mapping.lifeOf(document))
           : Found.NOTHING;
     } catch (InvalidInputException e) {
       return Found.NOTHING;

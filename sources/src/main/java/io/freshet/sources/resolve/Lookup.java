@@ -6,6 +6,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
+import io.freshet.model.LifeVersion;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
@@ -24,9 +25,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches one group's announced versions. The fence is the version in the reply: a reply below the
- * announced version is never used, whichever copy gave it, and neither is a "not found" that names
- * no version.
+ * Fetches one group's announced versions. A reply from before the announcement is {@linkplain
+ * ReplyFence never used}, whichever copy gave it, and neither is a "not found" that names no
+ * version.
  */
 public final class Lookup implements Payer, Running {
   /** How long an announcement waits for its value before it is staged without one. */
@@ -35,10 +36,22 @@ public final class Lookup implements Payer, Running {
   /** How long a debt waits for its turn. After that it tries even a replica that is behind. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  /**
+   * @param age how long ago, at least, it was announced
+   */
+  private record Question(ItemId id, LifeVersion announced, Duration age) {
+    static Question of(Change announcement) {
+      Version version = ((Change.Announce) announcement.unplaced()).version();
+      return new Question(
+          announcement.id(), new LifeVersion(announcement.life(), version), Duration.ZERO);
+    }
+  }
+
   private final Context context;
   private final GroupSpec spec;
   private final int group;
   private final boolean fenced;
+  private final Duration longestLag;
   private final Activity activity;
   private final Endpoint<ItemId, Found> replica;
   private final @Nullable Endpoint<ItemId, Found> primary;
@@ -51,6 +64,7 @@ public final class Lookup implements Payer, Running {
     this.context = context;
     spec = settings.group;
     group = spec.id();
+    longestLag = settings.longestLag;
     fenced = environment.has(Defence.LOOKUP_FENCE);
     activity = new Activity(settings.group.name(), "lookup", environment.meters());
     activity.enter("running", "");
@@ -70,40 +84,41 @@ public final class Lookup implements Payer, Running {
     return activity;
   }
 
-  /** Asks once for an announcement that is not staged yet. The caller bounds the wait. */
-  public CompletableFuture<Change> quick(Change.Announce announcement) {
-    ItemId id = announcement.id();
-    Version version = announcement.version();
+  /**
+   * Asks once for an announcement that is not staged yet. The caller bounds the wait.
+   *
+   * @return the change to stage in its place
+   */
+  public CompletableFuture<Change> quick(Change announcement) {
+    Question question = Question.of(announcement);
     Endpoint<ItemId, Found> copy = replica;
     if (primary != null && lag.isBehind()) {
-      probe(id, version);
+      probe(question);
       copy = primary;
     }
-    return copy.ask(id, Endpoint.Priority.QUICK, QUICK)
-        .thenCompose(found -> fence(id, version, found))
+    return ask(copy, question, Endpoint.Priority.QUICK, QUICK)
         // A withdrawal may lose a race, and only a debt would then remember the version.
-        .thenApply(change -> change instanceof Change.Withdraw ? announcement : change);
+        .thenApply(answer ->
+            answer.lifeless() instanceof Change.Valued value
+                ? announcement.around(value).in(answer.life())
+                : announcement);
   }
 
   @Override
   public CompletableFuture<Change> pay(Claim claim) {
-    ItemId id = claim.debt().id();
-    Version version = claim.debt().version();
+    Question question = new Question(claim.debt().id(), claim.debt().owed(), claim.age());
     Endpoint<ItemId, Found> fresher = primary;
     if (fresher == null) {
-      return askReplica(id, version, claim.priority());
+      return askReplica(question, claim.priority());
     }
     Supplier<CompletableFuture<Change>> askPrimary =
-        () ->
-            fresher
-                .ask(id, claim.priority(), PATIENCE)
-                .thenCompose(found -> fence(id, version, found));
+        () -> ask(fresher, question, claim.priority(), PATIENCE);
     if (lag.isBehind() && claim.age().compareTo(PATIENCE) < 0) {
-      probe(id, version);
+      probe(question);
       return askPrimary.get();
     }
     // A retry tells nothing of lag: its version may be old by now, or may never come.
-    CompletableFuture<Change> answer = askReplica(id, version, claim.priority());
+    CompletableFuture<Change> answer = askReplica(question, claim.priority());
     return (claim.tries() == 0 ? judged(answer) : answer)
         .exceptionallyCompose(_ -> askPrimary.get());
   }
@@ -139,31 +154,35 @@ public final class Lookup implements Payer, Running {
     activity.problem(
         "item %s: the lookup has version %s with other content than is stored"
             .formatted(Names.quote(reply.id().toString()), reply.version()));
-    return hideIfMissed(reply);
+    return hideIfMissed(reply, answer.life());
   }
 
   /**
    * The stored version was announced again, and its quick lookup gave no answer. It makes no debt,
    * so a group that can hide asks once more on the side. If that fails too, the audit is left.
    */
-  public void askAgain(Change.Announce announcement) {
+  public void askAgain(Change announcement) {
     if (spec.hasHideWhen()) {
       var _ =
-          askReplica(announcement.id(), announcement.version(), Endpoint.Priority.RETRY)
+          askReplica(Question.of(announcement), Endpoint.Priority.RETRY)
               .thenCompose(answer ->
                   answer.unplaced() instanceof Change.Valued reply
-                      ? hideIfMissed(reply)
+                      ? hideIfMissed(reply, answer.life())
                       : completedFuture(true));
     }
   }
 
-  private CompletableFuture<Boolean> hideIfMissed(Change.Valued reply) {
+  private CompletableFuture<Boolean> hideIfMissed(Change.Valued reply, @Nullable Life life) {
     if (!spec.hides(reply.fields())) {
       return completedFuture(true);
     }
     return context
         .read(reply.id(), group)
-        .thenApply(row -> Contradiction.takedown(spec, row.cell(group), reply).stream().toList())
+        .thenApply(row ->
+            Contradiction.takedown(spec, row.cell(group), reply)
+                .map(takedown -> takedown.in(life))
+                .stream()
+                .toList())
         .thenCompose(takedown ->
             context.writer().write(context.configuration(), Origin.live(activity.name()), takedown))
         .thenApply(results -> {
@@ -174,9 +193,20 @@ public final class Lookup implements Payer, Running {
         });
   }
 
-  private CompletableFuture<Change> askReplica(
-      ItemId id, Version version, Endpoint.Priority priority) {
-    return replica.ask(id, priority, PATIENCE).thenCompose(found -> fence(id, version, found));
+  private CompletableFuture<Change> askReplica(Question question, Endpoint.Priority priority) {
+    return ask(replica, question, priority, PATIENCE);
+  }
+
+  private CompletableFuture<Change> ask(
+      Endpoint<ItemId, Found> copy,
+      Question question,
+      Endpoint.Priority priority,
+      Duration patience) {
+    boolean isCaughtUp = copy.equals(primary) || question.age().compareTo(longestLag) >= 0;
+    ReplyFence fence =
+        new ReplyFence(group, context.configuration().owner(), question.announced(), isCaughtUp);
+    return copy.ask(question.id(), priority, patience)
+        .thenCompose(found -> fenced(question.id(), fence, found));
   }
 
   private CompletableFuture<Change> judged(CompletableFuture<Change> replicaAnswer) {
@@ -190,35 +220,50 @@ public final class Lookup implements Payer, Running {
   /**
    * Asks on the side, after the time that a healthy replica needs, so that no item waits for it.
    */
-  private void probe(ItemId id, Version version) {
+  private void probe(Question question) {
     if (lag.claimProbe()) {
       CompletableFuture.delayedExecutor(QUICK.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-          .execute(() -> judged(askReplica(id, version, Endpoint.Priority.FIRST_TRY)));
+          .execute(() -> judged(askReplica(question, Endpoint.Priority.FIRST_TRY)));
     }
   }
 
-  private CompletableFuture<Change> fence(ItemId id, Version announced, Found found) {
-    Version version = fenced ? found.version() : announced;
-    if (version == null || announced.isAfter(version)) {
+  private CompletableFuture<Change> fenced(ItemId id, ReplyFence fence, Found found) {
+    LifeVersion reply = fenced ? found.at(spec) : fence.announced();
+    if (reply == null) {
       throw new UnavailableException(
-          version != null
-              ? "the source is still at version " + version
-              : found.fields() == null
-                  ? "the source does not know the item yet"
-                  : "the source's reply names no version");
+          found.fields() == null
+              ? "the source does not know the item yet"
+              : "the source's reply names no version");
     }
-    Life life = spec.link() == null ? found.life() : null;
+    return fence
+        .pass(reply, () -> context.read(id, group))
+        .thenCompose(announced -> answer(id, announced, reply, found))
+        .thenApply(answer -> answer.in(fence.announced().life()).in(reply.life()));
+  }
+
+  private CompletableFuture<Change> answer(
+      ItemId id, LifeVersion announced, LifeVersion reply, Found found) {
+    Version version = reply.version();
+    boolean isOfLaterLife = Life.isNamed(announced.life()) && !reply.isOfOneLifeWith(announced);
     if (found.fields() != null) {
-      return completedFuture(
-          new Change.Fetched(id, group, version, found.fields(), announced).in(life));
+      Version asked =
+          isOfLaterLife || announced.version().isAfter(version) ? version : announced.version();
+      return completedFuture(new Change.Fetched(id, group, version, found.fields(), asked));
     }
     if (found.saysDeleted() && group != context.configuration().owner()) {
-      return removal(id, version).thenApply(removal -> removal.in(life));
+      return removal(id, version);
     }
+    if (isOfLaterLife) {
+      // Nothing of that life is there to be withdrawn, until it is owed.
+      return completedFuture(new Change.Announce(id, group, version));
+    }
+    // If it names no life, it must not outrank the later writes of one that was named.
+    Version absentAt =
+        reply.life() == null && announced.life() != null ? announced.version() : version;
     // The reply's version orders it, so the row may be read after it.
     return context
         .read(id, group)
-        .thenApply(row -> new Change.Withdraw(id, group, row.cell(group).version(), version));
+        .thenApply(row -> new Change.Withdraw(id, group, row.cell(group).version(), absentAt));
   }
 
   private CompletableFuture<Change> removal(ItemId id, Version version) {

@@ -2,9 +2,14 @@ package io.freshet.sources.resolve;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
+import io.freshet.model.LifeVersion;
+import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.GroupSpec;
@@ -42,6 +47,9 @@ public final class LookupCheck implements Check {
   private final Context context;
   private final GroupSpec group;
   private final int perSecond;
+  private final Duration longestLag;
+  private final Cache<Map.Entry<ItemId, Life>, Long> firstDoubted =
+      CacheBuilder.newBuilder().maximumSize(10_000).build();
   private final Secrets secrets = new Secrets();
   private final Endpoint<ItemId, Found> replica;
 
@@ -49,6 +57,7 @@ public final class LookupCheck implements Check {
     this.context = context;
     group = settings.group;
     perSecond = settings.auditPerSecond;
+    longestLag = settings.longestLag;
     Endpoint.Limits limits = settings.replica.limits();
     replica =
         new Endpoint<>(
@@ -70,12 +79,14 @@ public final class LookupCheck implements Check {
     Place.Cells cells = place.scan(context, group, rows);
     Map<ItemId, CompletableFuture<Found>> answers = new LinkedHashMap<>();
     cells.byId().keySet().forEach(id -> answers.put(id, ask(id)));
-    List<Change.Versioned> newer = new ArrayList<>();
+    List<Change> newer = new ArrayList<>();
     List<String> problems = new ArrayList<>();
-    for (Map.Entry<ItemId, Cell> held : cells.byId().entrySet()) {
+    for (Map.Entry<ItemId, Row> held : cells.rows().entrySet()) {
       try {
         Found found = Task.await(requireNonNull(answers.get(held.getKey())));
-        repair(held.getKey(), held.getValue(), found).ifPresent(newer::add);
+        repair(held.getKey(), held.getValue(), found)
+            .filter(_ -> !mayBeOfEarlierItem(held.getKey(), held.getValue(), found))
+            .ifPresent(newer::add);
       } catch (RuntimeException e) {
         problems.add(describe(e));
       }
@@ -93,30 +104,60 @@ public final class LookupCheck implements Check {
     return replica.ask(id, Endpoint.Priority.RETRY, PATIENCE);
   }
 
-  Optional<Change.Versioned> repair(ItemId id, Cell cell, Found found) {
-    Version version = found.version();
-    Version known = Version.max(cell.latest(), cell.marks().absentAt());
-    if (version != null && version.isAfter(known)) {
-      return Optional.of(new Change.Announce(id, group.id(), version));
-    }
-    if (found.fields() == null || version == null || !version.equals(known)) {
+  /** What the reply shows staging to have missed, as a change in the reply's life. */
+  Optional<Change> repair(ItemId id, Row row, Found found) {
+    Cell cell = row.cell(group.id());
+    Version reached =
+        Version.max(
+            cell.waitsForNextLife() ? cell.sourceVersion() : cell.latest(),
+            cell.marks().absentAt());
+    Life life = cell.lifeBeside(row.cell(context.configuration().owner()));
+    LifeVersion known = reached == null ? null : new LifeVersion(life, reached);
+    LifeVersion reply = found.at(group);
+    if (reply == null || (known != null && known.isAfter(reply))) {
       return Optional.empty();
     }
+    Optional<Change.Versioned> repair =
+        reply.isAfter(known)
+            ? Optional.of(new Change.Announce(id, group.id(), reply.version()))
+            : Optional.ofNullable(found.fields())
+                .flatMap(fields ->
+                    repairAtItsVersion(
+                        cell, new Change.Put(id, group.id(), reply.version(), fields)));
+    return repair.map(change -> change.in(reply.life()));
+  }
+
+  private Optional<Change.Versioned> repairAtItsVersion(Cell cell, Change.Put reply) {
     return cell.isWithdrawn()
-        ? Optional.of(new Change.Found(id, group.id(), version, found.fields(), cell.changedAt()))
-        : Contradiction.takedown(
-            group, cell, new Change.Put(id, group.id(), version, found.fields()));
+        ? Optional.of(
+            new Change.Found(
+                reply.id(), group.id(), reply.version(), reply.fields(), cell.changedAt()))
+        : Contradiction.takedown(group, cell, reply);
+  }
+
+  /**
+   * Where a life has started its versions again, a reply that names no life may be a lagging copy's
+   * of the earlier one. It counts once it has differed for as long as the copy may lag.
+   */
+  private boolean mayBeOfEarlierItem(ItemId id, Row row, Found found) {
+    Cell cell = row.cell(group.id());
+    Life life = cell.namedLife();
+    if (found.life() != null || life == null || !ReplyFence.hasStartedAgain(cell)) {
+      return false;
+    }
+    long since = firstDoubted.asMap().computeIfAbsent(Map.entry(id, life), _ -> System.nanoTime());
+    return System.nanoTime() - since < longestLag.toNanos();
   }
 
   /** Staging's answer tells a version that was missed from one that has arrived meanwhile. */
-  private List<Missed> announce(List<Change.Versioned> newer, List<String> problems)
+  private List<Missed> announce(List<Change> newer, List<String> problems)
       throws InterruptedException {
     Thread.sleep(GRACE);
     List<WriteResult> results =
         Task.await(context.writer().write(context.configuration(), Origin.live("audit"), newer));
     List<Missed> missed = new ArrayList<>();
     for (int i = 0; i < newer.size(); i++) {
-      Change.Versioned one = newer.get(i);
+      Change.Versioned one = (Change.Versioned) newer.get(i).lifeless();
       switch (results.get(i).outcome()) {
         case APPLIED ->
             missed.add(new Missed(one.id().toString(), group.name(), one.version().toString()));

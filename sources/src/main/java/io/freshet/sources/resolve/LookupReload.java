@@ -8,6 +8,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Row;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
@@ -48,12 +49,12 @@ public final class LookupReload {
     Thread.sleep(settings.longestLag);
     try (LookupCheck lookup = new LookupCheck(context, settings)) {
       context.scan(items -> {
-        Map<ItemId, Cell> cells = cellsOf(group, items);
+        Map<ItemId, Row> rows = rowsOf(group, items);
         List<Change> newer = new ArrayList<>();
         List<ItemId> present = new ArrayList<>();
-        for (Map.Entry<ItemId, Found> answer : ask(lookup, cells.keySet()).entrySet()) {
+        for (Map.Entry<ItemId, Found> answer : ask(lookup, rows.keySet()).entrySet()) {
           ItemId id = answer.getKey();
-          lookup.repair(id, requireNonNull(cells.get(id)), answer.getValue()).ifPresent(newer::add);
+          lookup.repair(id, requireNonNull(rows.get(id)), answer.getValue()).ifPresent(newer::add);
           if (answer.getValue().fields() != null) {
             present.add(id);
           }
@@ -66,25 +67,25 @@ public final class LookupReload {
   }
 
   /** An item may link to a parent of which staging has not heard yet. */
-  private static Map<ItemId, Cell> cellsOf(GroupSpec group, List<Staging.Item> items) {
-    Map<ItemId, Cell> cells = new LinkedHashMap<>();
+  private static Map<ItemId, Row> rowsOf(GroupSpec group, List<Staging.Item> items) {
+    Map<ItemId, Row> rows = new LinkedHashMap<>();
     for (Staging.Item item : items) {
       Cell cell = item.row().cell(group.id());
       ItemId name = item.parentName();
       if (group.link() == null) {
         if (name == null && (!item.row().isDeleted() || group.hasHideWhen())) {
-          cells.put(item.id(), cell);
+          rows.put(item.id(), item.row());
         }
       } else if (name != null && cell.latest() != null) {
-        cells.put(name, cell);
+        rows.put(name, item.row());
       } else if (name == null && cell.valueOrEmpty(_ -> Fields.EMPTY).equals(Fields.EMPTY)) {
         ItemId parent = Parents.of(item.row(), group, _ -> Fields.EMPTY);
         if (parent != null) {
-          cells.putIfAbsent(Parents.nameOf(parent), Cell.absent(group.id()));
+          rows.putIfAbsent(Parents.nameOf(parent), Row.EMPTY);
         }
       }
     }
-    return cells;
+    return rows;
   }
 
   private static Map<ItemId, Found> ask(LookupCheck lookup, Set<ItemId> ids)

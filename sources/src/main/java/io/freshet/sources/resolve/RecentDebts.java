@@ -99,7 +99,7 @@ final class RecentDebts implements Resolver.Debts {
           derivation == null
               ? null
               : derivation.inputsIn(input -> row.cell(input).valueOrEmpty(_ -> Fields.EMPTY));
-      Staging.Debt debt = new Staging.Debt(id, cell.owed(), inputs);
+      Staging.Debt debt = Staging.Debt.of(id, cell, inputs);
       byAge.put(id, debt);
       keptBytes += InputRoom.bytesOf(debt);
       while (byAge.size() > MAX_KEPT || keptBytes > MAX_KEPT_BYTES) {

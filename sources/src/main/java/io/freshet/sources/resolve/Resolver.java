@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
+import io.freshet.model.LifeVersion;
 import io.freshet.model.Outcome;
-import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
@@ -76,7 +76,7 @@ public final class Resolver implements Running {
   }
 
   private static final class Attempt {
-    final Version version;
+    final LifeVersion owed;
     final long firstSeen = System.nanoTime();
     int tries;
     long lastSweep;
@@ -86,8 +86,8 @@ public final class Resolver implements Running {
     final AtomicInteger unanswered = new AtomicInteger();
     volatile long dueAt = firstSeen;
 
-    Attempt(Version version) {
-      this.version = version;
+    Attempt(LifeVersion owed) {
+      this.owed = owed;
     }
   }
 
@@ -290,10 +290,10 @@ public final class Resolver implements Running {
 
   private Attempt attemptAt(Staging.Debt debt) {
     Attempt known = attempts.get(debt.id());
-    if (known != null && !debt.version().isAfter(known.version)) {
+    if (known != null && !debt.owed().isAfter(known.owed)) {
       return known;
     }
-    Attempt attempt = new Attempt(debt.version());
+    Attempt attempt = new Attempt(debt.owed());
     boolean fits = known != null || attempts.size() < MAX_REMEMBERED;
     if (fits) {
       attempts.put(debt.id(), attempt);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.LifeVersion;
 import io.freshet.model.Version;
 import io.freshet.staging.Staging;
 import java.time.Duration;
@@ -29,7 +30,8 @@ class InputRoomTest {
 
   private static Payer.Claim claim(int bytes, int tries) {
     Staging.Debt debt =
-        new Staging.Debt(ItemId.of("a"), Version.of(1), Fields.of("x".repeat(bytes)));
+        new Staging.Debt(
+            ItemId.of("a"), new LifeVersion(null, Version.of(1)), Fields.of("x".repeat(bytes)));
     return new Payer.Claim(debt, tries, Duration.ZERO, false, 0);
   }
 }

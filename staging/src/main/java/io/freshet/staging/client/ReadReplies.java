@@ -5,6 +5,8 @@ import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
+import io.freshet.model.LifeVersion;
 import io.freshet.model.Notice;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -42,7 +44,11 @@ public final class ReadReplies {
         .map(debt ->
             new Staging.Debt(
                 ItemId.fromUtf8(debt.getId().toByteArray()),
-                Version.readFrom(new ByteReader(debt.getVersion())),
+                new LifeVersion(
+                    debt.hasLife()
+                        ? new Life(Version.readFrom(new ByteReader(debt.getLife())))
+                        : null,
+                    Version.readFrom(new ByteReader(debt.getVersion()))),
                 debt.hasInputs() ? Fields.wrap(debt.getInputs().toByteArray()) : null))
         .toList();
   }

@@ -6,8 +6,11 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Notice;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
@@ -206,11 +209,17 @@ public final class LeaderReads {
       Rows.Held held = shard.rows().get(id);
       ItemId name = Parents.isParent(id) ? Parents.nameOf(id) : id;
       ByteWriter owed = new ByteWriter(32);
-      requireNonNull(held.row.cell(request.getGroup()).owed()).writeTo(owed);
+      Cell cell = held.row.cell(request.getGroup());
+      requireNonNull(cell.owed()).writeTo(owed);
       DebtList.Debt.Builder debt =
           DebtList.Debt.newBuilder()
               .setId(ByteString.copyFrom(name.utf8()))
               .setVersion(owed.toByteString());
+      if (cell.namedLife() instanceof Life(Version start)) {
+        ByteWriter life = new ByteWriter(16);
+        start.writeTo(life);
+        debt.setLife(life.toByteString());
+      }
       if (derivation != null) {
         Configuration configuration = requireNonNull(shard.configuration());
         debt.setInputs(

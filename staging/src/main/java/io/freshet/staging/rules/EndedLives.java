@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Life;
+import io.freshet.model.LifeVersion;
 import io.freshet.model.Lineage.LastWrite;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
@@ -23,24 +24,30 @@ import org.jspecify.annotations.Nullable;
  * What a group that can hide remembers of an id's earlier lives. The cell holds the newest life's
  * value. An earlier life's last write stays beside it, until a higher version of that life or of a
  * later one passes it. So a takedown binds, and is lifted, in any order and at no value's cost.
+ *
+ * @param written the life in which the cell's versions count; null if it is not known
  */
-record EndedLives(Step step, Cell cell) {
+record EndedLives(Step step, Cell cell, @Nullable Life written) {
   /** A harmless write is remembered only so that a late copy of what it lifted loses. */
   private static final int MOST_HARMLESS = 8;
 
-  /** Forgets the writes that the group's new value has passed. */
+  /** Forgets the writes that the group's new value has passed. A missing row passes none. */
   static Decision afterWrite(Step step, int group, Decision decision) {
     Row row = decision.row();
     Cell cell = row == null ? null : row.cell(group);
     if (cell == null || cell.version() == null || cell.marks().lineage().ended().isEmpty()) {
       return decision;
     }
+    boolean isSince06 = step.edition().isSince06();
+    if (isSince06 && cell.isWithdrawn()) {
+      return decision;
+    }
+    Life life = isSince06 ? cell.namedLife() : cell.life();
     Version version = requireNonNull(cell.sourceVersion());
     List<LastWrite> left =
         cell.marks().lineage().ended().stream()
             .filter(write ->
-                !version.isAfter(write.version())
-                    || (cell.life() != null && write.life().isAfter(cell.life())))
+                !version.isAfter(write.version()) || (life != null && write.life().isAfter(life)))
             .toList();
     return step.changed(
         decision.outcome(),
@@ -50,11 +57,10 @@ record EndedLives(Step step, Cell cell) {
 
   /** The cell's marks, with its own last write among those of the ended lives. */
   Marks setAside(Life next) {
-    Life life = cell.life();
     Version version = stated();
-    return life == null || !next.isAfter(life) || version == null || !remembers()
+    return written == null || !next.isAfter(written) || version == null || !remembers()
         ? cell.marks()
-        : with(new LastWrite(life, version, step.groupOf(cell).hides(step.valueOf(cell))));
+        : with(new LastWrite(written, version, step.groupOf(cell).hides(step.valueOf(cell))));
   }
 
   /**
@@ -64,14 +70,26 @@ record EndedLives(Step step, Cell cell) {
    * @param lost the answer to one that changes nothing that is served
    */
   @Nullable Decision decide(Change change, Life life, boolean isOver, Decision lost) {
+    boolean isSince06 = step.edition().isSince06();
+    boolean isOlder = written != null && written.isAfter(life);
+    if (isSince06 && change.stated() instanceof Change.Announce(_, _, Version announced)) {
+      // Its value is known, or its source has gone on to a later life and could never give it.
+      boolean isKnown =
+          ended().stream()
+              .anyMatch(last ->
+                  !new LifeVersion(life, announced)
+                      .isAfter(new LifeVersion(last.life(), last.version())));
+      return isOlder || isKnown ? lost : null;
+    }
     if (!remembers() || !isWholeValue(change)) {
       return null;
     }
     Change.Valued value = (Change.Valued) change.unplaced();
     LastWrite write =
         new LastWrite(life, value.version(), step.groupOf(cell).hides(value.fields()));
-    boolean isOlder = cell.life() != null && cell.life().isAfter(life);
-    if (cell.owed() != null && !cell.waitsForNextLife() && !cell.owed().isAfter(write.version())) {
+    boolean paysDebt =
+        cell.owed() != null && !cell.waitsForNextLife() && !cell.owed().isAfter(write.version());
+    if (paysDebt && !(isSince06 && isOlder)) {
       return null;
     }
     if (ended().stream().anyMatch(other -> passes(other, write))) {

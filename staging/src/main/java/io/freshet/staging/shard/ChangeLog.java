@@ -226,7 +226,7 @@ public final class ChangeLog {
    * Takes the next sequence.
    *
    * @param previous the sequence of the item's last change
-   * @param alsoNoticed cells of other groups, each with a {@link Cell#highestShown} version
+   * @param alsoNoticed cells of other groups, each with a {@link Cell#noticed} version
    * @param large the cells with large values that this change touched
    */
   void append(
@@ -240,7 +240,7 @@ public final class ChangeLog {
     version.writeTo(scratch.clear().varint(previous).sized(id).varint(group));
     scratch.varint(alsoNoticed.size());
     for (Cell cell : alsoNoticed) {
-      requireNonNull(cell.highestShown()).writeTo(scratch.varint(cell.group()));
+      requireNonNull(cell.noticed()).writeTo(scratch.varint(cell.group()));
     }
     Chunk chunk;
     if (!large.isEmpty() && heldBytes > heapBudget.getAsLong()) {

@@ -230,7 +230,7 @@ public final class Rows {
     List<Cell> alsoNoticed =
         after.isDeleted() || cells.size() < 2 ? List.of() : alsoNoticed(before.row, cells, group);
     // A sender is answered in its source's versions, but notices must never go back.
-    Version noticed = requireNonNull(Version.max(version, row.cell(group).highestShown()));
+    Version noticed = requireNonNull(Version.max(version, row.cell(group).noticed()));
     log.append(before.id.utf8(), previous, group, noticed, alsoNoticed, large, nowNanos);
     replace(before, row);
   }
@@ -259,7 +259,7 @@ public final class Rows {
           !before.isDeleted()
               && cell.owed() != null
               && !cell.owed().equals(before.cell(cell.group()).owed());
-      if (cell.group() != group && !isNewDebt && cell.highestShown() != null) {
+      if (cell.group() != group && !isNewDebt && cell.noticed() != null) {
         cells.add(cell);
       }
     }

@@ -294,6 +294,95 @@ class LivesTest {
   }
 
   @Test
+  void approvalThatNamedNoLifeEndsWithItsItem() {
+    for (Life old : new Life[] {life(1), null}) {
+      item = newItem();
+      item.live(put(OWNER, 1, "old").in(old));
+      item.live(put(VERDICT, 5, "ok"));
+      item.live(delete(2));
+      item.live(put(OWNER, 3, "new").asCreation(null).in(life(2)));
+      assertThat(served(VERDICT)).isNull();
+      assertThat(item.live(put(VERDICT, 5, "ok"))).isEqualTo(SUPERSEDED);
+      assertThat(item.live(put(VERDICT, 1, "down").in(life(2)))).isEqualTo(APPLIED);
+    }
+  }
+
+  @Test
+  void tablesRowOutlivesItsItemsAndStillYieldsToALaterLife() {
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(Item.event(put(VERDICT, 5, "ok"), new Change.Place(1, 1, 1000, 10)));
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    restoreFromABackup();
+    item.live(put(OWNER, 1, "newer").in(life(3)));
+    assertThat(served(VERDICT)).isEqualTo("ok");
+    assertThat(item.live(put(VERDICT, 1, "down").in(life(3)))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void earlyRowStartsAfreshBesideValuesThatNamedNoLife() {
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(put(NOTE, 5, "old"));
+    item.live(like(1).lifeless());
+    assertThat(item.live(put(NOTE, 1, "new").in(life(2)))).isEqualTo(APPLIED);
+    item.live(like(2));
+    assertThat(item.cell(LIKES).noticed()).isEqualTo(Version.of(2));
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    assertThat(served(NOTE)).isEqualTo("new");
+    assertThat(served(LIKES)).isEqualTo(1L);
+  }
+
+  @Test
+  void announcementOrHoldOfAnEarlierLifeLeavesNoLastingDebt() {
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    item.live(put(VERDICT, 1, "ok").in(life(2)));
+    assertThat(item.live(put(VERDICT, 9, "").asAnnouncement().in(life(1)))).isEqualTo(SUPERSEDED);
+    item.live(new Change.Withhold(A, VERDICT, Version.of(9), 5000).in(life(1)));
+    assertThat(served(VERDICT)).isNull();
+    item.live(new Change.Release(A, VERDICT, 5000));
+    assertThat(served(VERDICT)).isEqualTo("ok");
+  }
+
+  @Test
+  void valueGoesOnWaitingAfterItsHoldIsReleased() {
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(put(NOTE, 1, "early").in(life(2)));
+    item.live(new Change.Withhold(A, NOTE, Version.of(1), 5000).in(life(2)));
+    item.live(new Change.Release(A, NOTE, 5000));
+    assertThat(served(NOTE)).isNull();
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    assertThat(served(NOTE)).isEqualTo("early");
+  }
+
+  @Test
+  void missingRowLiftsNoEarlierLifesTakedown() {
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    item.live(put(VERDICT, 5, "down").in(life(1)));
+    item.live(put(VERDICT, 1, "ok").in(life(2)));
+    item.live(
+        new Change.Withdraw(A, VERDICT, item.cell(VERDICT).version(), Version.of(6)).in(life(2)));
+    assertThat(isTakenDown()).isTrue();
+  }
+
+  @Test
+  void eventOfAnotherTopicCountsWhetherItIsReadBeforeOrAfterTheCreation() {
+    for (boolean namesLives : List.of(false, true)) {
+      item = newItem();
+      item.live(put(OWNER, 1, "old").in(namesLives ? life(1) : null));
+      Change old = Item.event(put(NOTE, 1, "old"), new Change.Place(1, 0));
+      item.live(old);
+      item.live(delete(2));
+      item.live(old);
+      assertThat(item.cell(NOTE).version()).isNull();
+      item.live(Item.event(put(NOTE, 2, "new"), new Change.Place(1, 1)));
+      item.live(Item.event(put(VERDICT, 1, "ok"), new Change.Place(2, 0)));
+      restoreFromABackup();
+      item.live(put(OWNER, 3, "new").asCreation(null).in(namesLives ? life(2) : null));
+      assertThat(served(NOTE)).isEqualTo("new");
+      assertThat(served(VERDICT)).isEqualTo("ok");
+    }
+  }
+
+  @Test
   void newLifeTakesNoUnchangedValueFromTheOld() {
     item.live(put(OWNER, 1, "old").in(life(1)));
     Change amend = new Change.Amend(A, OWNER, Version.of(2), Fields.of(Fields.Marker.KEEP));

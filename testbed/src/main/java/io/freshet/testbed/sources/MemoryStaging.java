@@ -174,7 +174,7 @@ public class MemoryStaging implements Staging {
             derivation == null
                 ? null
                 : derivation.inputsIn(input -> row(id).cell(input).valueOrEmpty(_ -> Fields.EMPTY));
-        debts.add(new Debt(id, cell.owed(), inputs));
+        debts.add(Debt.of(id, cell, inputs));
       }
     }
     return completedFuture(debts);

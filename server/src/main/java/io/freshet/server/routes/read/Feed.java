@@ -170,7 +170,7 @@ final class Feed {
     }
     List<Notice> notices = new ArrayList<>();
     for (Cell cell : item.row().cellsChangedAfter(after)) {
-      Version newest = cell.highestShown();
+      Version newest = cell.noticed();
       // A reader that has missed a delete may hold values that ended with it. A new one has none.
       if (newest != null && (after > 0 || beginsByScan || cell.latest() != null)) {
         notices.add(new Notice(cell.changedAt(), item.id(), cell.group(), newest));

@@ -40,16 +40,17 @@ record ReloadToken(Fence fence, long beganAtMillis, boolean precedesExport) {
 
   /** A row that was read after its withdrawal ends that, even at the same version. */
   Change meaning(ClusterMap map, Configuration configuration, Change row) {
-    if (!precedesExport || !(row instanceof Change.Put put)) {
+    if (!precedesExport || !(row.lifeless() instanceof Change.Put put)) {
       return row;
     }
     boolean linked = requireNonNull(configuration.group(put.group())).link() != null;
     int shard = map.shardOf(linked ? Parents.address(put).id() : put.id());
     return new Change.Found(
-        put.id(),
-        put.group(),
-        put.version(),
-        put.fields(),
-        map.sharding().sequenceOf(fence, shard));
+            put.id(),
+            put.group(),
+            put.version(),
+            put.fields(),
+            map.sharding().sequenceOf(fence, shard))
+        .in(row.life());
   }
 }
