@@ -4,6 +4,7 @@ import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.level.Release;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,8 @@ public record ClusterMap(
     Sharding sharding,
     @Nullable Configuration configuration,
     SortedMap<String, NodeId> connectors,
-    List<Gap> gaps) {
+    List<Gap> gaps,
+    int level) {
 
   public ClusterMap(
       long version,
@@ -30,17 +32,34 @@ public record ClusterMap(
       List<Placement> placements,
       @Nullable Configuration configuration,
       SortedMap<String, NodeId> connectors) {
-    this(version, clusterId, nodes, new Sharding(placements), configuration, connectors, List.of());
+    this(
+        version,
+        clusterId,
+        nodes,
+        new Sharding(placements),
+        configuration,
+        connectors,
+        List.of(),
+        Release.THIS.newestLevel());
   }
 
   /** A gap for which viewers are not served; null if there is none. */
   public @Nullable Gap closingGap() {
     for (Gap gap : gaps) {
-      if (configuration != null && gap.closes(configuration)) {
+      if (isClosedBy(gap)) {
         return gap;
       }
     }
     return null;
+  }
+
+  public boolean isClosedBy(Gap gap) {
+    return configuration != null && isClosedBy(gap, configuration);
+  }
+
+  /** A release's new defaults begin when its upgrade is finished. */
+  public boolean isClosedBy(Gap gap, Configuration under) {
+    return gap.closes(under) && (level >= Release.LEVEL_06 || gap.kind().closedBefore06());
   }
 
   /** The shards that serve, by number. A split adds one, and none is ever taken away. */

@@ -1,6 +1,7 @@
 package io.freshet.control;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How far a rolling upgrade is.
@@ -15,5 +16,13 @@ public record Upgrade(int level, int targetLevel, List<String> obstacles, List<N
 
   public boolean isUnfinished() {
     return targetLevel > level;
+  }
+
+  public Upgrade with(List<String> moreObstacles) {
+    return new Upgrade(
+        level,
+        targetLevel,
+        Stream.concat(obstacles.stream(), moreObstacles.stream()).toList(),
+        nodes);
   }
 }

@@ -1,61 +1,88 @@
 package io.freshet.model;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.config.GroupSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Changes of one group that its source has lost unread.
+ * One {@link Doubt} about what a source has delivered of one group.
  *
- * @param cause names this loss, and no other of the source and the group
- * @param reason what happened, for an operator
- * @param accepted whether viewers are served in spite of it
+ * @param cause holds the kind, and names this gap and no other of the source and the group
+ * @param reason what happened and what ends it, for an operator
+ * @param accepted whether an operator has said to serve viewers in spite of it
  */
 public record Gap(
     String source, int group, String cause, String reason, long openedAtMillis, boolean accepted) {
-  /** Begins the cause of a gap that lies in how stored ids are spelled. */
-  public static final String OF_IDS = "ids:";
-
-  /** The cause of a gap that ends only when the configuration tells an id's items apart. */
-  public static final String REUSED_IDS = "reused-ids";
-
-  /** The cause of a gap that lasts until a first read is known to have had every row. */
-  public static final String UNPROVEN_READ = "unproven-read";
-
-  /** The cause of a gap that lasts while a source sends all its rows again. */
-  public static final String UNENDED_SNAPSHOT = "unended-snapshot";
-
   private static final int FORMAT = 1;
+  private static final Pattern AHEAD = Pattern.compile(":from (\\d+)/(\\d+)$");
 
-  /** A reload may spell the ids as before, and does not say which item a row is of. */
-  public boolean endsWithAReload() {
-    return !cause.startsWith(OF_IDS) && !isOnlyADoubt();
+  /** One that opens now. */
+  public static Gap of(Doubt kind, String source, int group, String detail, String reason) {
+    return new Gap(source, group, kind.cause(detail), reason, System.currentTimeMillis(), false);
   }
 
-  /** Whether no event was lost, and only what the events say is too little. */
-  public boolean isOnlyADoubt() {
-    return cause.equals(REUSED_IDS) || awaitsRows();
+  /** The detail of a gap that counts only once this version is stored, and this index serves. */
+  public static String ahead(long version, long index) {
+    return "from " + version + "/" + index;
   }
 
-  /** Whether the source's own events may yet end it. */
-  public boolean awaitsRows() {
-    return cause.equals(UNPROVEN_READ) || cause.equals(UNENDED_SNAPSHOT);
+  public Doubt kind() {
+    return Doubt.of(cause);
   }
 
   public Gap withAccepted(boolean isAccepted) {
     return new Gap(source, group, cause, reason, openedAtMillis, isAccepted);
   }
 
-  /** Whether viewers must not be served, since a takedown or a delete may be among the losses. */
+  public Gap withReason(String other) {
+    return new Gap(source, group, cause, other, openedAtMillis, accepted);
+  }
+
+  public Gap datedAt(long millis) {
+    return new Gap(source, group, cause, reason, millis, accepted);
+  }
+
+  /** Whether the other is this one, though it may have been accepted or explained anew. */
+  public boolean isSameAs(Gap other) {
+    return withAccepted(other.accepted).withReason(other.reason).equals(other);
+  }
+
+  /** One of a removed group rests until a rollback brings the group back. */
+  public boolean isInForce(Configuration configuration) {
+    Matcher from = AHEAD.matcher(cause);
+    return configuration.group(group) != null
+        && (!from.find()
+            || (configuration.version() >= Long.parseLong(from.group(1))
+                && configuration.index() >= Long.parseLong(from.group(2))));
+  }
+
+  /**
+   * Whether viewers must not be served, since a takedown or a delete may be missing. Before an
+   * upgrade is finished, only the kinds that {@link Doubt#closedBefore06} do close.
+   */
   public boolean closes(Configuration configuration) {
-    GroupSpec spec = configuration.group(group);
     return !accepted
-        && spec != null
-        && configuration.decidesWhatIsServed(spec)
+        && isInForce(configuration)
+        && kind().closes(configuration, requireNonNull(configuration.group(group)))
         && !isAcceptedBeforehand(configuration, source);
+  }
+
+  /**
+   * What is stored for {@link #accepted}. Release 0.5.0 serves viewers at any number but 0, and
+   * itself stores 1 for the kinds that it only names. So an operator's consent to those is 2.
+   */
+  public int consent() {
+    return (kind().closedBefore06() ? 0 : 1) + (accepted ? 1 : 0);
+  }
+
+  public Gap withConsent(long stored) {
+    return withAccepted(stored > withAccepted(false).consent());
   }
 
   /** Whether viewers are served whatever this source lacks. */
@@ -68,7 +95,7 @@ public record Gap(
     ByteWriter out = new ByteWriter(256).varint(FORMAT).varint(gaps.size());
     for (Gap gap : gaps) {
       out.string(gap.source).varint(gap.group).string(gap.cause).string(gap.reason);
-      out.varint(gap.openedAtMillis).varint(gap.accepted ? 1 : 0);
+      out.varint(gap.openedAtMillis).varint(gap.consent());
     }
     return out.toByteString();
   }
@@ -86,8 +113,8 @@ public record Gap(
     List<Gap> gaps = new ArrayList<>();
     for (int left = in.varint32(); left > 0; left--) {
       gaps.add(
-          new Gap(
-              in.string(), in.varint32(), in.string(), in.string(), in.varint(), in.varint() != 0));
+          new Gap(in.string(), in.varint32(), in.string(), in.string(), in.varint(), false)
+              .withConsent(in.varint()));
     }
     return List.copyOf(gaps);
   }

@@ -102,7 +102,11 @@ public final class SourceBackups {
     for (Gap gap : context.gaps().all()) {
       GroupSpec group = configuration.group(gap.group());
       if (group != null) {
-        values.add(Json.MAPPER.<ObjectNode>valueToTree(gap).put("group", group.name()));
+        values.add(
+            Json.MAPPER
+                .<ObjectNode>valueToTree(gap.withAccepted(gap.consent() != 0))
+                .put("group", group.name())
+                .put("consent", gap.consent()));
       }
     }
     return values;
@@ -111,9 +115,9 @@ public final class SourceBackups {
   public void restoreGap(JsonNode value) throws InterruptedException {
     GroupSpec group = configuration.group(value.path("group").asString(""));
     if (group != null) {
-      context
-          .gaps()
-          .add(Json.MAPPER.treeToValue(((ObjectNode) value).put("group", group.id()), Gap.class));
+      ObjectNode saved = ((ObjectNode) value).deepCopy().put("group", group.id());
+      Gap gap = Json.MAPPER.treeToValue(saved.without("consent"), Gap.class);
+      context.gaps().add(gap.withConsent(value.path("consent").asInt(gap.accepted() ? 1 : 0)));
     }
   }
 

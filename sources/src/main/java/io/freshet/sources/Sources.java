@@ -10,6 +10,7 @@ import io.freshet.control.Metadata;
 import io.freshet.model.Change;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.Proof;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -231,22 +232,39 @@ public final class Sources implements AutoCloseable {
     return inBackground(() -> {
       Deployment current = deployed();
       SourceGaps gaps = current.context.gaps();
-      List<Gap> open = gaps.ofSource(source);
+      List<Gap> open = current.context.gapsInForce(source);
       if (open.isEmpty()) {
         var _ = current.blocks.source(source);
-      } else if (current.blocks.sources.containsKey(source)) {
-        if (open.stream().allMatch(gap -> gap.isOnlyADoubt() && gap.accepted())) {
-          // Each such reason names its own remedy.
-          throw new InvalidInputException(
-              "source %s stops no search, and accepting its gap would not end it: %s"
-                  .formatted(source, open.getFirst().reason()));
-        }
-        gaps.accept(source);
-      } else {
-        // A source that was removed makes no reload.
-        gaps.end(open);
+      }
+      Configuration configuration = current.context.configuration();
+      List<Gap> orphans =
+          open.stream()
+              .filter(gap ->
+                  !configuration
+                      .sourcesOf(requireNonNull(configuration.group(gap.group())))
+                      .contains(source))
+              .toList();
+      gaps.accept(open);
+      // No reload comes from a source that has ceased to fill the group.
+      for (Gap gap : orphans) {
+        gaps.end(Proof.GIVEN_UP, gap.group(), List.of(gap));
       }
       return open.size();
+    });
+  }
+
+  /** Why finishing the upgrade would close searches, as {@link NewDefaults} tells. */
+  public CompletableFuture<List<String>> obstaclesToNewDefaults() {
+    return inBackground(() -> {
+      Configuration configuration = requireNonNull(view.map()).configuration();
+      if (configuration == null) {
+        return List.of();
+      }
+      Deployment current = deployed();
+      if (current.context.configuration().version() != configuration.version()) {
+        throw new UnavailableException("this node's sources are changing their configuration");
+      }
+      return NewDefaults.obstacles(current.context, current.blocks);
     });
   }
 

@@ -15,6 +15,7 @@ import io.freshet.control.wire.Shard;
 import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.level.Release;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -48,7 +49,8 @@ final class ClusterMaps {
             ? base.configuration()
             : Configuration.decode(delta.getConfiguration()),
         delta.hasConnectors() ? connectors(delta.getConnectors()) : base.connectors(),
-        delta.hasGaps() ? Gap.decode(delta.getGaps()) : base.gaps());
+        delta.hasGaps() ? Gap.decode(delta.getGaps()) : base.gaps(),
+        Math.max(delta.getLevel(), delta.getWhole() ? Release.FIRST_LEVEL : before.level()));
   }
 
   private static SortedMap<NodeId, NodeInfo> nodes(

@@ -65,7 +65,7 @@ public final class Api {
       gateway.addAll(new ErasureRoutes(backend).routes());
       gateway.addAll(new ReloadRoutes(backend).routes());
       gateway.addAll(new ClusterRoutes(backend.admin()).routes());
-      gateway.addAll(new UpgradeRoutes(backend.admin()).routes());
+      gateway.addAll(new UpgradeRoutes(backend.admin(), backend.sources()).routes());
       gateway.addAll(new SourceRoutes(backend).routes());
       gateway.addAll(new BackupRoutes(backend).routes());
       gateway.addAll(new RestoreRoutes(backend).routes());

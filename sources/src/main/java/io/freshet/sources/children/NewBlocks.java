@@ -7,6 +7,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.Metadata;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.Proof;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.FirstReads;
@@ -55,7 +56,9 @@ public record NewBlocks(
     return Task.inBackground(() -> {
       List<Gap> due = dueGaps();
       SourceGaps gaps = new SourceGaps(metadata);
-      gaps.end(left);
+      for (Gap gap : left) {
+        gaps.end(Proof.NEVER_IN_FORCE, gap.group(), left);
+      }
       for (Gap gap : due) {
         gaps.add(gap);
       }

@@ -1,6 +1,7 @@
 package io.freshet.sources.kafka;
 
 import io.freshet.model.Change;
+import io.freshet.model.Doubt;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
@@ -99,7 +100,12 @@ public final class Epochs implements WriteStep {
         if (!isOpen) {
           context
               .gaps()
-              .open(source, changes.get(i).group(), "unordered:" + UUID.randomUUID(), reason);
+              .open(
+                  Doubt.LOSS,
+                  source,
+                  changes.get(i).group(),
+                  "unordered:" + UUID.randomUUID(),
+                  reason);
           isOpen = true;
         }
         results.set(
@@ -154,6 +160,7 @@ public final class Epochs implements WriteStep {
     context
         .gaps()
         .open(
+            Doubt.LOSS,
             source,
             group,
             GAP + millis,

@@ -1,6 +1,8 @@
 package io.freshet.sources.kafka;
 
 import io.freshet.model.Change;
+import io.freshet.model.Doubt;
+import io.freshet.model.Proof;
 import io.freshet.model.json.Json;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Event;
@@ -62,6 +64,7 @@ final class Gaps {
     context
         .gaps()
         .open(
+            Doubt.LOSS,
             activity.name(),
             group,
             position + " " + UUID.randomUUID(),
@@ -74,7 +77,7 @@ final class Gaps {
     String position = KafkaEvent.position(partition.topic(), partition.partition(), offset);
     String reason =
         "the configuration has changed, and the events to read again are gone, so changes may have been missed";
-    context.gaps().openAccepted(activity.name(), group, "unfilled:" + position, reason);
+    context.gaps().open(Doubt.UNFILLED, activity.name(), group, position, reason);
     report(position, reason + NOTICE);
   }
 
@@ -120,7 +123,7 @@ final class Gaps {
         List<Letter> notices = first.stream().filter(Gaps::isNotice).toList();
         if (!notices.isEmpty()
             && context.gaps().ofSource(activity.name()).stream()
-                .noneMatch(gap -> gap.endsWithAReload())) {
+                .noneMatch(gap -> gap.kind().isEndedBy(Proof.RELOAD))) {
           letters.remove(notices);
         } else {
           note(first, before);

@@ -1,6 +1,8 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
+import io.freshet.model.Proof;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LookupReload;
@@ -10,7 +12,6 @@ import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.Stored;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,8 +25,7 @@ import org.slf4j.LoggerFactory;
 record Reloads(KafkaSource source, Context context, Activity activity, Questions questions) {
   private static final Logger LOG = LoggerFactory.getLogger(Reloads.class);
   private static final String COMPACTION_GAP = "compacted:";
-  private static final String UNDECIDED_GAP = "undecided";
-  private static final String UNLISTED_GAP = "unknown-ids";
+
   private static final String COMPACTED = "deletes may have been compacted away unread";
   private static final String LOOKUP = "lookup:";
 
@@ -54,7 +54,9 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
 
   void openCompactionGap(TopicPartition partition, long offset) throws InterruptedException {
     String position = KafkaEvent.position(partition.topic(), partition.partition(), offset);
-    context.gaps().open(source.name, source.group.id(), COMPACTION_GAP + position, COMPACTED);
+    context
+        .gaps()
+        .open(Doubt.LOSS, source.name, source.group.id(), COMPACTION_GAP + position, COMPACTED);
   }
 
   boolean canEndACompactionGap() throws InterruptedException {
@@ -114,7 +116,11 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
   boolean fromSnapshot(Snapshot snapshot, SnapshotLog log, boolean approved, boolean isEarly)
       throws InterruptedException {
     List<Gap> open =
-        openGaps("").stream().filter(gap -> !gap.isOnlyADoubt() && !FirstReads.isGap(gap)).toList();
+        openGaps("").stream()
+            .filter(gap ->
+                (gap.kind().isEndedBy(Proof.RELOAD) || gap.kind().isEndedBy(Proof.CLEAN_SCAN))
+                    && gap.kind() != Doubt.STARTED_OVER)
+            .toList();
     // It may be filtered, and then asks about most of the table for no reason.
     if (snapshot.isOnDemand() && open.isEmpty() && !approved) {
       return true;
@@ -142,7 +148,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       // A takedown that the gap has lost has no stored row that could be missed.
       boolean mayLackTakedowns =
           FirstReads.canHide(context.configuration(), source.group)
-              && open.stream().anyMatch(Gap::endsWithAReload);
+              && open.stream().anyMatch(gap -> gap.kind().isEndedBy(Proof.RELOAD));
       if (isEarly
           && extent.starts().size() > 1
           && tally != null
@@ -156,7 +162,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       log.noteSettled(snapshot);
       if (result != Result.NOTHING_DONE) {
         log.noteSwept(snapshot);
-        end(log.mendedAmong(open.stream().filter(Gap::endsWithAReload).toList()), result);
+        end(log.mendedAmong(open), result);
       }
       return true;
     }
@@ -190,9 +196,10 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       context
           .gaps()
           .replace(
+              Proof.RELOAD,
               mended,
-              accepted(
-                  UNLISTED_GAP,
+              left(
+                  Doubt.UNKNOWN_IDS,
                   "the lookup has brought every known id up to date, but cannot list the ids that only lost events named. To add those, run import --complete"));
     } else {
       end(mended, result);
@@ -201,8 +208,11 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
 
   private List<Gap> losses() throws InterruptedException {
     return openGaps("").stream()
-        .filter(Gap::endsWithAReload)
-        .filter(gap -> !Set.of(UNDECIDED_GAP, UNLISTED_GAP).contains(gap.cause()))
+        .filter(gap -> gap.kind().isEndedBy(Proof.RELOAD))
+        .filter(gap ->
+            gap.kind() != Doubt.UNDECIDED
+                && gap.kind() != Doubt.UNKNOWN_IDS
+                && !gap.kind().awaitsRows())
         .toList();
   }
 
@@ -259,24 +269,30 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
     }
     context.awaitSearchable(source.group.id());
     if (result == Result.DONE) {
-      context.gaps().end(mended);
+      context.gaps().end(Proof.RELOAD, source.group.id(), mended);
     } else {
       context
           .gaps()
           .replace(
+              Proof.RELOAD,
               mended,
-              accepted(
-                  UNDECIDED_GAP,
+              left(
+                  Doubt.UNDECIDED,
                   "values of other writers may have lost their rows; see the source's dead letters"));
     }
   }
 
   void endUndecidedGap() throws InterruptedException {
-    context.gaps().end(openGaps(UNDECIDED_GAP));
+    context
+        .gaps()
+        .end(
+            Proof.OPERATORS_WORD,
+            source.group.id(),
+            context.gaps().of(source.name, Doubt.UNDECIDED));
   }
 
-  private Gap accepted(String cause, String reason) {
-    return new Gap(source.name, source.group.id(), cause, reason, System.currentTimeMillis(), true);
+  private Gap left(Doubt kind, String reason) {
+    return Gap.of(kind, source.name, source.group.id(), "", reason);
   }
 
   private List<Gap> openGaps(String cause) throws InterruptedException {

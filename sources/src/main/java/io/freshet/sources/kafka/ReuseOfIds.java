@@ -1,7 +1,8 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.model.Gap;
+import io.freshet.model.Doubt;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.Proof;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
@@ -56,12 +57,13 @@ final class ReuseOfIds {
   static void report(Context context, String source, String doubt) throws InterruptedException {
     context
         .gaps()
-        .openAccepted(
+        .open(
+            Doubt.REUSED_IDS,
             source,
             context.configuration().owner(),
-            Gap.REUSED_IDS,
+            "",
             doubt + ", so an item may have values of a deleted one with its id; " + REMEDY);
-    context.gaps().awaitNamed(source, Gap.REUSED_IDS);
+    context.gaps().awaitNamed(source, Doubt.REUSED_IDS);
   }
 
   /** Either remedy ends the gap. */
@@ -73,8 +75,8 @@ final class ReuseOfIds {
     context
         .gaps()
         .end(
-            context.gaps().ofSource(source.name).stream()
-                .filter(gap -> gap.cause().equals(Gap.REUSED_IDS))
-                .toList());
+            Proof.OPERATORS_WORD,
+            context.configuration().owner(),
+            context.gaps().of(source.name, Doubt.REUSED_IDS));
   }
 }

@@ -3,8 +3,10 @@ package io.freshet.sources.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
+import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
+import io.freshet.model.Proof;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.sources.reload.Sweep;
@@ -26,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  * other, a second gap closes searches. Only what staging holds ends either.
  */
 record StoredPaddedIds(Context context, String source, int group) {
-  private static final String STORED = Gap.OF_IDS + "padded";
-  private static final String MISSED = Gap.OF_IDS + "padded-takedown";
+
   private static final Duration SHORTEST_PAUSE = Duration.ofSeconds(2);
 
   /** So that scans take a tenth of the time at most. */
@@ -50,7 +51,9 @@ record StoredPaddedIds(Context context, String source, int group) {
       if (clean.get() != null) {
         clean.delete();
       }
-      context.gaps().end(openGaps());
+      for (Gap gap : openGaps()) {
+        context.gaps().end(Proof.OPERATORS_WORD, gap.group(), List.of(gap));
+      }
       return;
     }
     for (boolean isClean = Objects.equals(clean.get(), group); ; Thread.sleep(SHORTEST_PAUSE)) {
@@ -59,12 +62,11 @@ record StoredPaddedIds(Context context, String source, int group) {
         long began = System.nanoTime();
         Found found = new Found();
         context.scan(items -> examine(items, found));
-        context
-            .gaps()
-            .end(
-                open.stream()
-                    .filter(gap -> gap.cause().equals(STORED) ? !found.stored : !found.missed)
-                    .toList());
+        for (Gap gap : open) {
+          if (gap.kind() == Doubt.PADDED_IDS ? !found.stored : !found.missed) {
+            context.gaps().end(Proof.CLEAN_SCAN, group, List.of(gap));
+          }
+        }
         if (!found.stored && !found.missed) {
           var _ = clean.update(_ -> group);
         }
@@ -77,10 +79,11 @@ record StoredPaddedIds(Context context, String source, int group) {
   void report() throws InterruptedException {
     context
         .gaps()
-        .openAccepted(
+        .open(
+            Doubt.PADDED_IDS,
             source,
             group,
-            STORED,
+            "",
             "some stored ids end in spaces, so a takedown without them would miss; "
                 + PaddedIds.REMEDY
                 + ". After a change of the column, have Debezium take a snapshot");
@@ -115,7 +118,7 @@ record StoredPaddedIds(Context context, String source, int group) {
         String reason =
             "'%s' is taken down in only one of its two spellings, with and without the spaces; take it down in the other too"
                 .formatted(item.getKey());
-        context.gaps().open(source, group, MISSED, reason);
+        context.gaps().open(Doubt.PADDED_TAKEDOWN, source, group, "", reason);
         return;
       }
     }
@@ -143,7 +146,7 @@ record StoredPaddedIds(Context context, String source, int group) {
 
   private List<Gap> openGaps() throws InterruptedException {
     return context.gaps().ofSource(source).stream()
-        .filter(gap -> gap.cause().startsWith(Gap.OF_IDS))
+        .filter(gap -> gap.kind() == Doubt.PADDED_IDS || gap.kind() == Doubt.PADDED_TAKEDOWN)
         .toList();
   }
 }

@@ -1,6 +1,8 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
+import io.freshet.model.Proof;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import java.util.List;
@@ -8,9 +10,9 @@ import java.util.Objects;
 
 /**
  * The gap that names a source from a repeated snapshot's first row until its sweep. A connector
- * that starts over has skipped changes, and only the whole snapshot makes up for them. The gap
- * closes nothing. It ends only on evidence: a snapshot that is no older has been swept or left to
- * an operator, or an operator has given up.
+ * that starts over has skipped changes, and only the whole snapshot makes up for them. The gap ends
+ * only on evidence: a snapshot that is no older has been swept or left to an operator, or an
+ * operator has given up.
  */
 record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshots) {
   /** Opens or ends the gap. Only the {@link Sweeper}'s thread calls it. */
@@ -26,14 +28,14 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
       // It is dated by the row, so that this very snapshot is no older than the gap.
       context
           .gaps()
-          .add(new Gap(source.name, group, Gap.UNENDED_SNAPSHOT, reason, start.readAt(), true));
+          .add(Gap.of(Doubt.STARTED_OVER, source.name, group, "", reason).datedAt(start.readAt()));
       return;
     }
     for (Gap gap : gaps()) {
       if (context.configuration().group(gap.group()) == null
           || (gap.group() == source.group.id() && snapshots.isSettledSince(gap.openedAtMillis()))) {
         context.awaitSearchable(source.group.id());
-        context.gaps().end(List.of(gap));
+        context.gaps().end(Proof.RELOAD, source.group.id(), List.of(gap));
       }
     }
   }
@@ -45,7 +47,7 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
                 + " deleted rows may be served. Have Debezium take another, or run `freshet sources"
                 + " resume %s` again to keep them")
             .formatted(source.name);
-    context.gaps().openAccepted(source.name, source.group.id(), Gap.UNENDED_SNAPSHOT, reason);
+    context.gaps().open(Doubt.STARTED_OVER, source.name, source.group.id(), "", reason);
   }
 
   boolean isOpen() throws InterruptedException {
@@ -58,7 +60,9 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
     if (start != null) {
       givenUp().update(_ -> start.sentAt());
     }
-    context.gaps().end(gaps());
+    for (Gap gap : gaps()) {
+      context.gaps().end(Proof.OPERATORS_WORD, gap.group(), List.of(gap));
+    }
   }
 
   private Stored<Long> givenUp() {
@@ -71,8 +75,6 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
   }
 
   private List<Gap> gaps() throws InterruptedException {
-    return context.gaps().ofSource(source.name).stream()
-        .filter(gap -> gap.cause().equals(Gap.UNENDED_SNAPSHOT))
-        .toList();
+    return context.gaps().of(source.name, Doubt.STARTED_OVER);
   }
 }

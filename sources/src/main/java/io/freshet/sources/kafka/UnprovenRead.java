@@ -1,6 +1,8 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
+import io.freshet.model.Proof;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
@@ -20,7 +22,9 @@ record UnprovenRead(KafkaSource source, GroupSpec group, Context context) {
         ("nothing shows yet that Debezium has sent every row of %s, which can hide items. %s, run"
                 + " `freshet sources resume %s` once Debezium's snapshot is done")
             .formatted(group.name(), remedy, source.name);
-    context.gaps().openAccepted(source.name, group.id(), Gap.UNPROVEN_READ, reason);
+    context
+        .gaps()
+        .add(Gap.of(Doubt.FIRST_READ, source.name, group.id(), "", reason).withAccepted(true));
   }
 
   boolean isOpen() throws InterruptedException {
@@ -32,7 +36,7 @@ record UnprovenRead(KafkaSource source, GroupSpec group, Context context) {
     List<Gap> open = gaps();
     if (!open.isEmpty()) {
       context.awaitSearchable(group.id());
-      context.gaps().end(open);
+      context.gaps().end(Proof.WHOLE_READ, group.id(), open);
     }
   }
 
@@ -51,8 +55,6 @@ record UnprovenRead(KafkaSource source, GroupSpec group, Context context) {
   }
 
   private List<Gap> gaps() throws InterruptedException {
-    return context.gaps().ofSource(source.name).stream()
-        .filter(gap -> gap.cause().equals(Gap.UNPROVEN_READ))
-        .toList();
+    return context.gaps().of(source.name, Doubt.FIRST_READ);
   }
 }

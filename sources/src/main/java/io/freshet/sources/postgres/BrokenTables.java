@@ -1,6 +1,7 @@
 package io.freshet.sources.postgres;
 
 import io.freshet.model.CaseFolding;
+import io.freshet.model.Doubt;
 import io.freshet.sources.support.Context;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ record BrokenTables(Context context, String source) {
             table.name()
                 + " is broken, and is read again once it is mended: "
                 + catalog.complaint();
-        context.gaps().open(source, group, CAUSE, reason);
+        context.gaps().open(Doubt.LOSS, source, group, CAUSE, reason);
       }
     }
   }

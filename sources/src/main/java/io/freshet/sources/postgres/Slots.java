@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.freshet.control.Metadata;
+import io.freshet.model.Doubt;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
@@ -159,6 +160,7 @@ final class Slots {
         && (rewound || slotAt == null || slotAt > epoch.acknowledged())) {
       for (Table table : catalog.tables()) {
         gaps.open(
+            Doubt.LOSS,
             source,
             table.group().id(),
             name(epoch),

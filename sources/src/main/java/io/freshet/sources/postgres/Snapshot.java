@@ -3,7 +3,7 @@ package io.freshet.sources.postgres;
 import com.google.common.collect.Iterables;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
-import io.freshet.model.config.Configuration;
+import io.freshet.model.Proof;
 import io.freshet.model.config.Names;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Backoff;
@@ -41,7 +41,7 @@ final class Snapshot {
     // Each was opened before this epoch began.
     List<Gap> gaps =
         session.context.gaps().ofSource(session.activity.name()).stream()
-            .filter(gap -> !isOfBrokenTable(gap) && !isOfComingTable(gap))
+            .filter(this::isOfReadableTable)
             .toList();
     if (session.holdsOnlyThisEpoch()) {
       if (gaps.stream().anyMatch(FirstReads::isGap)) {
@@ -61,8 +61,8 @@ final class Snapshot {
           && (epoch.phase() == Epoch.Phase.STREAM || epoch.phase() == Epoch.Phase.SWEEP_PAUSED)) {
         for (Gap gap : gaps) {
           session.context.awaitSearchable(gap.group());
+          session.context.gaps().end(Proof.RELOAD, gap.group(), gaps);
         }
-        session.context.gaps().end(gaps);
         gaps = List.of();
       }
       switch (epoch.phase()) {
@@ -93,17 +93,8 @@ final class Snapshot {
     }
   }
 
-  /** Its group comes with the index that is being built. */
-  private boolean isOfComingTable(Gap gap) {
-    Configuration present = session.context.configuration();
-    return FirstReads.isGap(gap)
-        && present.building() != null
-        && present.group(gap.group()) == null;
-  }
-
-  private boolean isOfBrokenTable(Gap gap) {
-    return session.tables.stream()
-        .anyMatch(table -> table.isBroken() && table.group().id() == gap.group());
+  private boolean isOfReadableTable(Gap gap) {
+    return session.catalog.readable().stream().anyMatch(table -> table.group().id() == gap.group());
   }
 
   /** Nothing is older than a cluster's first snapshot. */

@@ -6,6 +6,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.Fence;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.Proof;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.UnavailableException;
@@ -84,11 +85,12 @@ public record ImportSweep(
   private int endGaps(Context context) throws InterruptedException {
     List<Gap> mended =
         context.gaps().ofGroup(group.id()).stream()
-            .filter(gap -> gap.endsWithAReload() && gap.openedAtMillis() <= beganAtMillis)
+            .filter(
+                gap -> gap.kind().isEndedBy(Proof.RELOAD) && gap.openedAtMillis() <= beganAtMillis)
             .toList();
     if (!mended.isEmpty()) {
       context.awaitSearchable(group.id());
-      context.gaps().end(mended);
+      context.gaps().end(Proof.RELOAD, group.id(), mended);
     }
     return mended.size();
   }

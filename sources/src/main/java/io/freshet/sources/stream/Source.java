@@ -39,6 +39,14 @@ public interface Source {
    */
   default void requireSoundAfter(JsonNode earlier) {}
 
+  /**
+   * What would close searches under this release's defaults though no gap is open for it yet, each
+   * with a remedy that is possible before the upgrade is finished. It may contact the server.
+   */
+  default List<Problem> obstaclesToNewDefaults(Context context) throws InterruptedException {
+    return List.of();
+  }
+
   /** The context in which the ids of its events and its letters are written and read. */
   default Context viewOf(Context cluster, Activity activity) {
     return cluster;

@@ -7,6 +7,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
+import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
@@ -85,6 +86,11 @@ public record Context(
 
   public SourceGaps gaps() {
     return new SourceGaps(metadata);
+  }
+
+  /** Those of a source's gaps that count under this configuration. */
+  public List<Gap> gapsInForce(String source) throws InterruptedException {
+    return gaps().ofSource(source).stream().filter(gap -> gap.isInForce(configuration)).toList();
   }
 
   public Context with(Writer other) {

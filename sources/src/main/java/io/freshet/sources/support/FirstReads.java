@@ -1,6 +1,8 @@
 package io.freshet.sources.support;
 
+import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
+import io.freshet.model.Proof;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import java.time.Duration;
@@ -15,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * That cannot reach the items of other writers, for which a child table has a gap meanwhile.
  */
 public record FirstReads(Context context) {
-  private static final String CAUSE = "first-read";
 
   private record Readers(List<String> sources) {}
 
@@ -33,11 +34,11 @@ public record FirstReads(Context context) {
     String reason =
         "the children of %s can hide items, and are being read for the first time"
             .formatted(group.name());
-    return new Gap(source, group.id(), CAUSE, reason, System.currentTimeMillis(), false);
+    return Gap.of(Doubt.FIRST_READ_OF_BLOCKS, source, group.id(), "", reason);
   }
 
   public static boolean isGap(Gap gap) {
-    return gap.cause().equals(CAUSE);
+    return gap.kind() == Doubt.FIRST_READ_OF_BLOCKS;
   }
 
   /** The sources that have read the group to its end. */
@@ -88,7 +89,7 @@ public record FirstReads(Context context) {
     if (canHide(context.configuration(), group)) {
       context.awaitSearchable(group.id());
     }
-    context.gaps().end(gapsOf(source, group));
+    context.gaps().end(Proof.WHOLE_READ, group.id(), gapsOf(source, group));
     note(source, group);
   }
 

@@ -1,8 +1,12 @@
 package io.freshet.sources.support;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Ascii;
 import io.freshet.control.Metadata;
+import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
+import io.freshet.model.Proof;
 import io.freshet.model.SourceState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The cluster's open gaps. Any node may call. Each method blocks until its change is durable, and
- * may be called again if it throws.
+ * The one store of the cluster's doubts. Any node may call. Each method blocks until its change is
+ * durable, and may be called again if it throws.
  */
 public final class SourceGaps {
   private static final Logger LOG = LoggerFactory.getLogger(SourceGaps.class);
@@ -31,28 +35,24 @@ public final class SourceGaps {
   /**
    * Call it before reading on past the loss, or the source would count as current meanwhile.
    *
-   * @param cause names this loss, as a partition and an offset do. If it is open, nothing changes
+   * @param detail tells it from others of its kind, as a partition and an offset do. If that gap is
+   *     open, nothing changes
+   * @param reason what happened, and what ends it
    */
-  public void open(String source, int group, String cause, String reason)
+  public void open(Doubt kind, String source, int group, String detail, String reason)
       throws InterruptedException {
-    add(new Gap(source, group, cause, shortened(reason), System.currentTimeMillis(), false));
-  }
-
-  /** Opens a gap that replies name, but that closes nothing. */
-  public void openAccepted(String source, int group, String cause, String reason)
-      throws InterruptedException {
-    add(new Gap(source, group, cause, shortened(reason), System.currentTimeMillis(), true));
+    add(Gap.of(kind, source, group, detail, shortened(reason)));
   }
 
   /**
    * Returns once every node names the source of this gap, which takes seconds if it is new. A node
    * that has not heard of it has no later proof of the source either, and so takes that for behind.
    */
-  public void awaitNamed(String source, String cause) throws InterruptedException {
-    Stored<Long> named =
-        new Stored<>(metadata, "sources/named/" + source + "/" + cause, Long.class);
-    for (Gap gap : ofSource(source)) {
-      if (gap.cause().equals(cause) && !Objects.equals(named.get(), gap.openedAtMillis())) {
+  public void awaitNamed(String source, Doubt kind) throws InterruptedException {
+    for (Gap gap : of(source, kind)) {
+      Stored<Long> named =
+          new Stored<>(metadata, "sources/named/" + source + "/" + gap.cause(), Long.class);
+      if (!Objects.equals(named.get(), gap.openedAtMillis())) {
         Thread.sleep(SourceState.PROMISED.plusMillis(250));
         named.update(_ -> gap.openedAtMillis());
       }
@@ -74,7 +74,7 @@ public final class SourceGaps {
     List<Gap> alike =
         gaps.stream()
             .filter(each -> each.source().equals(gap.source()) && each.group() == gap.group())
-            .filter(each -> each.endsWithAReload() == gap.endsWithAReload())
+            .filter(each -> each.kind() == gap.kind())
             .toList();
     if (alike.stream().anyMatch(each -> each.cause().equals(gap.cause()))) {
       return;
@@ -101,34 +101,60 @@ public final class SourceGaps {
     return all().stream().filter(gap -> gap.source().equals(source)).toList();
   }
 
-  /**
-   * Ends gaps after a complete reload and its sweep.
-   *
-   * @param mended as they were read before the reload began. Any that were opened since stay
-   */
-  public void end(Collection<Gap> mended) throws InterruptedException {
-    var _ = edit(gaps -> removeFrom(gaps, mended));
+  public List<Gap> of(String source, Doubt kind) throws InterruptedException {
+    return ofSource(source).stream().filter(gap -> gap.kind() == kind).toList();
   }
 
-  /** Ends gaps, and in the same step opens the lesser one that their reload has left. */
-  public void replace(Collection<Gap> mended, Gap left) throws InterruptedException {
+  /**
+   * Ends those gaps that are of this group, and of a kind that this proof ends.
+   *
+   * @param seen as they were read before the proof was gathered. Any that were opened since stay
+   */
+  public void end(Proof proof, int group, Collection<Gap> seen) throws InterruptedException {
+    List<Gap> ended = endedAmong(proof, group, seen);
+    if (!ended.isEmpty()) {
+      var _ = edit(gaps -> removeFrom(gaps, ended));
+    }
+  }
+
+  /** Ends gaps of its group likewise, and in the same step opens the lesser one that is left. */
+  public void replace(Proof proof, Collection<Gap> seen, Gap left) throws InterruptedException {
+    supersede(endedAmong(proof, left.group(), seen), List.of(left));
+  }
+
+  /** Hands doubts on to others that cover them, in one step. */
+  public void supersede(Collection<Gap> former, List<Gap> heirs) throws InterruptedException {
+    checkArgument(!heirs.isEmpty(), "only a proof ends a gap");
     var _ =
         edit(gaps -> {
-          removeFrom(gaps, mended);
-          addTo(gaps, left);
+          removeFrom(gaps, former);
+          heirs.forEach(heir -> addTo(gaps, heir));
         });
   }
 
-  private static void removeFrom(List<Gap> gaps, Collection<Gap> mended) {
-    List<Gap> ended = mended.stream().map(gap -> gap.withAccepted(true)).toList();
-    gaps.removeIf(gap -> ended.contains(gap.withAccepted(true)));
-  }
-
-  /** Lets viewers be served in spite of the source's present gaps, which stay open. */
-  public void accept(String source) throws InterruptedException {
+  /** Says anew what an open gap waits for. */
+  public void explain(Gap open, String reason) throws InterruptedException {
     var _ =
         edit(gaps ->
-            gaps.replaceAll(gap -> gap.source().equals(source) ? gap.withAccepted(true) : gap));
+            gaps.replaceAll(gap -> gap.isSameAs(open) ? gap.withReason(shortened(reason)) : gap));
+  }
+
+  private static List<Gap> endedAmong(Proof proof, int group, Collection<Gap> seen) {
+    return seen.stream()
+        .filter(gap -> gap.group() == group && gap.kind().isEndedBy(proof))
+        .toList();
+  }
+
+  private static void removeFrom(List<Gap> gaps, Collection<Gap> ended) {
+    gaps.removeIf(gap -> ended.stream().anyMatch(gap::isSameAs));
+  }
+
+  /** Lets viewers be served in spite of these gaps, which stay open. */
+  public void accept(Collection<Gap> seen) throws InterruptedException {
+    var _ =
+        edit(gaps ->
+            gaps.replaceAll(
+                gap -> seen.stream().anyMatch(gap::isSameAs) ? gap.withAccepted(true) : gap));
   }
 
   /** Says whether anything changed. */

@@ -64,9 +64,8 @@ class EmptyTakedownsTest {
           await()
               .atMost(Duration.ofMinutes(1))
               .untilAsserted(() -> expectRunningWithOneProblem(node, source));
-          var refused = node.command("sources", "accept-gap", source);
-          assertThat(refused.exitCode()).isNotZero();
-          assertThat(refused.err()).contains("freshet sources resume " + source);
+          assertThat(node.command("sources", "accept-gap", source).exitCode()).isZero();
+          expectRunningWithOneProblem(node, source);
           assertThat(node.command("sources", "resume", source).exitCode()).isZero();
         }
         expectTheItem(node);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Change;
+import io.freshet.model.Doubt;
 import io.freshet.model.Fields;
-import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
@@ -115,7 +115,10 @@ class CompactedTopicTest extends KafkaFixture {
 
     assertThat(rig.gaps()).anyMatch(gap -> !gap.accepted());
     gate.complete(null);
-    Rig.eventually(() -> assertThat(rig.gaps()).allMatch(Gap::accepted));
+    Rig.eventually(() ->
+        assertThat(rig.gaps())
+            .filteredOn(gap -> gap.kind() != Doubt.REUSED_IDS)
+            .noneMatch(gap -> gap.closes(rig.node.configuration())));
     assertThat(rig.shown("gone", "catalog")).isEqualTo("withdrawn");
   }
 
@@ -147,7 +150,9 @@ class CompactedTopicTest extends KafkaFixture {
     replaceAnItemUnread("group: catalog");
 
     awaitCaughtUp();
-    assertThat(rig.gaps()).anyMatch(gap -> gap.accepted() && gap.reason().contains("paths.life"));
+    assertThat(rig.gaps())
+        .anyMatch(
+            gap -> gap.closes(rig.node.configuration()) && gap.reason().contains("paths.life"));
     restart(yaml("group: catalog, reuses_ids: false"));
     Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
   }

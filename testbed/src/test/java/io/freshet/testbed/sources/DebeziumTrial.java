@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import io.freshet.cli.cluster.LocalCluster;
-import io.freshet.model.Gap;
+import io.freshet.model.Doubt;
 import io.freshet.model.ItemId;
 import io.freshet.model.json.Json;
 import io.freshet.testbed.load.Http;
@@ -143,7 +143,7 @@ final class DebeziumTrial {
     }
     assertThat(unmarkedOldStats).isEmpty();
     if (!steps.idsThatShowedOldStats().isEmpty()) {
-      assertThat(rig.gaps()).anyMatch(gap -> gap.cause().equals(Gap.REUSED_IDS));
+      assertThat(rig.gaps()).anyMatch(gap -> gap.kind() == Doubt.REUSED_IDS);
     }
     Rig.eventually(() -> {
       assertThat(searches.idsThatShowedOldStats().isEmpty() || onlyAsksForALife()).isTrue();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Doubt;
 import io.freshet.model.Fields;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
@@ -372,7 +373,8 @@ class KafkaReloadTest extends KafkaFixture {
   private void expectOnlyADoubt(String reason) throws InterruptedException {
     assertThat(rig.gaps())
         .singleElement()
-        .matches(gap -> gap.accepted() && gap.isOnlyADoubt() && gap.reason().contains(reason));
+        .matches(
+            gap -> gap.kind() != Doubt.LOSS && !gap.accepted() && gap.reason().contains(reason));
   }
 
   @Test
@@ -402,7 +404,10 @@ class KafkaReloadTest extends KafkaFixture {
     connect.commit("{'ts_usec':1001000}");
     snapshot("a", "b", "c");
     connect.expectMoreQuestions();
-    assertThat(rig.gaps()).filteredOn(Gap::endsWithAReload).isNotEmpty().noneMatch(Gap::accepted);
+    assertThat(rig.gaps())
+        .filteredOn(gap -> gap.kind() == Doubt.LOSS)
+        .isNotEmpty()
+        .noneMatch(Gap::accepted);
 
     row(1, "true", "taken down in the gap");
     producer.flush();
@@ -421,7 +426,7 @@ class KafkaReloadTest extends KafkaFixture {
     settle();
 
     assertThat(shown("a", "gone", "by hand")).containsExactly("{}", "withdrawn", "{}");
-    assertThat(rig.gaps()).singleElement().matches(Gap::accepted);
+    assertThat(rig.gaps()).singleElement().matches(gap -> !gap.closes(rig.node.configuration()));
     rig.sources.resume("events").join();
     rig.expect("by hand", "catalog", "withdrawn");
     expectNoGap();

@@ -3,6 +3,7 @@ package io.freshet.testbed.sources;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.Proof;
 import io.freshet.model.config.Configuration;
 import io.freshet.sources.Finding;
 import io.freshet.sources.Sources;
@@ -326,7 +327,7 @@ class KafkaTest extends KafkaFixture {
     rig.stop();
     rig.start().expectState("events", "paused", "may have been missed");
     SourceGaps gaps = new SourceGaps(rig.node.metadata());
-    gaps.end(gaps.ofSource("events"));
+    gaps.end(Proof.RELOAD, gaps.all().getFirst().group(), gaps.ofSource("events"));
     rig.expectState("events", "running", "");
     assertThat(rig.letters("events")).isEmpty();
   }

@@ -50,7 +50,7 @@ class OldItemsRowsTest extends KafkaFixture {
     Rig.eventually(() ->
         assertThat(rig.gaps())
             .singleElement()
-            .matches(gap -> gap.source().equals("events") && gap.accepted())
+            .matches(gap -> gap.source().equals("events") && gap.closes(rig.node.configuration()))
             .matches(gap -> gap.reason().contains("paths.life")));
   }
 

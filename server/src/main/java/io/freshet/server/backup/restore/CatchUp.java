@@ -119,7 +119,7 @@ public record CatchUp(Backend backend) {
       }
     }
     for (Gap gap : new SourceGaps(backend.metadata()).all()) {
-      if (gap.closes(configuration) && !waits.contains(gap.source())) {
+      if (backend.map().isClosedBy(gap, configuration) && !waits.contains(gap.source())) {
         doubts.put(
             gap.source(),
             "it may have missed a takedown or a delete; %s. Reload it, or run `freshet sources accept-gap %s`"

@@ -171,7 +171,7 @@ record ClusterStatus(
                 sources == null
                     ? List.of("the state of the sources cannot be read")
                     : List.<String>of(),
-                gapProblems(configuration, staleness),
+                gapProblems(staleness),
                 placementProblems(map, shards),
                 answered.stream()
                     .map(Staging.ShardStatus::noRoom)
@@ -288,11 +288,10 @@ record ClusterStatus(
     return staleness.gaps().stream().anyMatch(gap -> gap.group() == group.id()) ? null : longest;
   }
 
-  private static List<String> gapProblems(
-      @Nullable Configuration configuration, Staleness staleness) {
+  private static List<String> gapProblems(Staleness staleness) {
     List<String> problems = new ArrayList<>();
     for (Gap gap : staleness.gaps()) {
-      if (configuration != null && gap.closes(configuration)) {
+      if (staleness.map().isClosedBy(gap)) {
         problems.add(Backend.closedBy(gap));
       }
       problems.add("source " + gap.source() + " has a gap: " + gap.reason());

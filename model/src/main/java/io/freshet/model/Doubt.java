@@ -1,0 +1,124 @@
+package io.freshet.model;
+
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** The kinds of {@link Gap}. Only this class says which close searches, and what ends each. */
+public enum Doubt {
+  /** Changes were lost unread. A cause that begins with no other kind's word is of this kind. */
+  LOSS("", true),
+  /** The configuration has changed, and the events that would fill its new fields are gone. */
+  UNFILLED("unfilled", false),
+  /** A reload lacks other writers' values, and an operator has been asked about them. */
+  UNDECIDED("undecided", false),
+  /** A lookup has made up for a loss, except in the ids that only the lost events named. */
+  UNKNOWN_IDS("unknown-ids", false),
+  /** Some stored ids end in spaces. */
+  PADDED_IDS("ids:padded", false),
+  /** An id is taken down in one of its spellings, and served in the other. */
+  PADDED_TAKEDOWN("ids:padded-takedown", true),
+  /** An item may have the values of a deleted one with its id. */
+  REUSED_IDS("reused-ids", false),
+  /** The same after lives were named, since the values that were stored before have none. */
+  LIFELESS_VALUES("lifeless-values", false),
+  /** Nothing shows yet that a source has delivered every row of a group that can hide. */
+  FIRST_READ("unproven-read", false),
+  /** The same for a child table. */
+  FIRST_READ_OF_BLOCKS("first-read", true),
+  /** A source reads other tables or fields than those of which it last proved to be current. */
+  NEW_MAPPING("new-mapping", false),
+  /** Debezium has started over, and so may have skipped changes. */
+  STARTED_OVER("unended-snapshot", false);
+
+  /** The groups in which a doubt closes searches. */
+  private enum Closes {
+    NONE,
+    THOSE_THAT_CAN_HIDE,
+    THOSE_THAT_DECIDE,
+    ALL
+  }
+
+  private record Rule(Closes closes, Set<Proof> endings) {
+    Rule(Closes closes, Proof... endings) {
+      this(closes, EnumSet.of(Proof.GIVEN_UP, endings));
+    }
+  }
+
+  private final String word;
+  private final boolean closedBefore06;
+
+  /**
+   * @param word begins the stored cause, so it never changes
+   * @param closedBefore06 false for each new kind, whose default begins when the upgrade is
+   *     finished
+   */
+  Doubt(String word, boolean closedBefore06) {
+    this.word = word;
+    this.closedBefore06 = closedBefore06;
+  }
+
+  private Rule rule() {
+    return switch (this) {
+      case LOSS -> new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD);
+      case UNFILLED, UNKNOWN_IDS -> new Rule(Closes.NONE, Proof.RELOAD);
+      case UNDECIDED -> new Rule(Closes.NONE, Proof.RELOAD, Proof.OPERATORS_WORD);
+      // A reload may spell the ids as before.
+      case PADDED_IDS -> new Rule(Closes.NONE, Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
+      case PADDED_TAKEDOWN ->
+          new Rule(Closes.THOSE_THAT_DECIDE, Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
+      // Without lives, a reload does not say which item a row is of.
+      case REUSED_IDS -> new Rule(Closes.THOSE_THAT_DECIDE, Proof.OPERATORS_WORD);
+      // The delete that may be missing is the item's.
+      case LIFELESS_VALUES -> new Rule(Closes.ALL, Proof.RELOAD, Proof.OPERATORS_WORD);
+      case FIRST_READ, FIRST_READ_OF_BLOCKS ->
+          new Rule(Closes.THOSE_THAT_CAN_HIDE, Proof.WHOLE_READ, Proof.NEVER_IN_FORCE);
+      case NEW_MAPPING -> new Rule(Closes.NONE, Proof.WHOLE_READ, Proof.NEVER_IN_FORCE);
+      case STARTED_OVER -> new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD, Proof.OPERATORS_WORD);
+    };
+  }
+
+  public boolean isEndedBy(Proof proof) {
+    return rule().endings().contains(proof);
+  }
+
+  boolean closes(Configuration configuration, GroupSpec group) {
+    return switch (rule().closes()) {
+      case NONE -> false;
+      case THOSE_THAT_CAN_HIDE -> configuration.valueCanHide(group);
+      case THOSE_THAT_DECIDE -> configuration.decidesWhatIsServed(group);
+      case ALL -> true;
+    };
+  }
+
+  /** Whether release 0.5.0 closed searches for it. It only named the source of any other. */
+  public boolean closedBefore06() {
+    return closedBefore06;
+  }
+
+  public boolean isFirstRead() {
+    return this == FIRST_READ || this == FIRST_READ_OF_BLOCKS;
+  }
+
+  /** Whether the source's own events may yet end it. */
+  public boolean awaitsRows() {
+    return this == FIRST_READ || this == NEW_MAPPING || this == STARTED_OVER;
+  }
+
+  /**
+   * @param detail tells several of one source and group apart; empty if there is only one
+   */
+  String cause(String detail) {
+    return word.isEmpty() || detail.isEmpty() ? word + detail : word + ":" + detail;
+  }
+
+  static Doubt of(String cause) {
+    for (Doubt kind : values()) {
+      if (cause.equals(kind.word) || cause.startsWith(kind.word + ":")) {
+        return kind;
+      }
+    }
+    return LOSS;
+  }
+}
