@@ -32,6 +32,9 @@
     <!-- One JVM for each eight cores, and at least one. -->
     <test.forks>0.125C</test.forks>
     <test.jvm/>
+    <!-- bin/test runs the testbed's tests in one build, and those of the other modules in another. -->
+    <skip.module.tests>false</skip.module.tests>
+    <skipTests>${skip.module.tests}</skipTests>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jackson.version>3.3.0</jackson.version>

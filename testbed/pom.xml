@@ -10,6 +10,11 @@
   <artifactId>freshet-testbed</artifactId>
   <description>Benchmarks, the demo, the simulator and fault tests</description>
 
+  <properties>
+    <skip.testbed.tests>false</skip.testbed.tests>
+    <skipTests>${skip.testbed.tests}</skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
@@ -60,13 +65,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- One JVM for each six cores: these tests mostly wait for processes and timers. -->
-          <forkCount>0.167C</forkCount>
-        </configuration>
-      </plugin>
       <!-- Lists the jars that bin/freshet runs with in a checkout. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
