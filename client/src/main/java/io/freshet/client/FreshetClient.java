@@ -1,6 +1,7 @@
 package io.freshet.client;
 
 import io.freshet.client.rotation.Urgency;
+import java.util.function.UnaryOperator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  * }
  */
 public final class FreshetClient implements AutoCloseable {
+  private static final int MOST_REVISIONS = 20;
   private static final Request CHANGES = Request.of("POST", "/v1/changes");
   private static final int FEED_WAIT_MILLIS = 5000;
 
@@ -237,6 +239,44 @@ public final class FreshetClient implements AutoCloseable {
   /** Any other operation of the API. */
   public JsonNode call(Request request) {
     return Wire.REPLIES.readTree(gateways.call(request));
+  }
+
+  /**
+   * As {@link #call}, for an operator's command or a job's report. It names the cluster's revision,
+   * so that a copy which is held up on its way cannot undo a later command.
+   */
+  public JsonNode command(Request request) {
+    return command(request, UnaryOperator.identity());
+  }
+
+  /**
+   * @param decide may look at the cluster, and gives the request to send. It is called again if the
+   *     cluster changes before that arrives
+   */
+  public JsonNode command(Request request, UnaryOperator<Request> decide) {
+    for (int attempt = 1; ; attempt++) {
+      String revision = revisionOf(request);
+      try {
+        return Wire.REPLIES.readTree(gateways.callAt(revision, decide.apply(request)));
+      } catch (FreshetException e) {
+        if (!e.code().equals("outdated") || attempt == MOST_REVISIONS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Null from a release before 0.6.0, and for a key that the command itself will refuse. */
+  private @Nullable String revisionOf(Request request) {
+    Request read = Request.of("GET", "/v1/revision").with("of", request.target().split("\\?")[0]);
+    try {
+      return call(read).required("revision").asString();
+    } catch (FreshetException e) {
+      if (e.code().equals("not_found") || e.code().equals("forbidden")) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   /** As {@link #call}, but empty if the answer is {@code not_found}. */

@@ -90,14 +90,23 @@ final class Gateways implements AutoCloseable {
 
   /** The body of a successful reply. */
   byte[] call(Request request) {
-    return call(request, request.repeatable() ? Urgency.PATIENT : Urgency.ONCE);
+    return callAt(null, request);
+  }
+
+  /** The request acts only at that revision, if one is given. */
+  byte[] callAt(@Nullable String revision, Request request) {
+    return call(request, request.repeatable() ? Urgency.PATIENT : Urgency.ONCE, revision);
   }
 
   byte[] call(Request request, Urgency urgency) {
+    return call(request, urgency, null);
+  }
+
+  private byte[] call(Request request, Urgency urgency, @Nullable String revision) {
     Patience retries = newPatience();
     while (true) {
       try {
-        HttpResponse<byte[]> response = attempt(request, urgency).answer().require();
+        HttpResponse<byte[]> response = attempt(request, urgency, revision).answer().require();
         if (response.statusCode() == 200) {
           return response.body();
         }
@@ -152,7 +161,7 @@ final class Gateways implements AutoCloseable {
       body.write('\n');
     }
     try {
-      Rotation.Result<Exchange> sent = attempt(request.withBody(body.toByteArray()), urgency);
+      Rotation.Result<Exchange> sent = attempt(request.withBody(body.toByteArray()), urgency, null);
       HttpResponse<byte[]> response = sent.answer().require();
       if (!isLineByLine(response)) {
         throw error(response);
@@ -193,10 +202,13 @@ final class Gateways implements AutoCloseable {
     return response.headers().firstValue("Content-Type").orElse("").equals("application/x-ndjson");
   }
 
-  private Rotation.Result<Exchange> attempt(Request request, Urgency urgency) {
+  private Rotation.Result<Exchange> attempt(Request request, Urgency urgency, @Nullable String revision) {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder()
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
+    if (revision != null) {
+      builder.header("If-Match", revision);
+    }
     if (apiKey != null) {
       builder.header("Authorization", "Bearer " + apiKey);
     }

@@ -21,6 +21,11 @@ public interface Metadata {
 
   CompletableFuture<Optional<Entry>> get(String key);
 
+  /** 0 if the key is absent. */
+  default CompletableFuture<Long> revisionOf(String key) {
+    return get(key).thenApply(entry -> entry.map(Entry::revision).orElse(0L));
+  }
+
   /**
    * Up to {@code limit} entries under a prefix whose keys are above {@code after}, in key order.
    */

@@ -22,9 +22,19 @@ public record DeadLetter(
    *
    * @param position names one letter; if it is null, they are the first {@code limit} above {@code
    *     after}
+   * @param seenAt when its sender chose it. A later letter is taken only by its position
    */
-  public record Selection(@Nullable String position, String after, long limit) {
+  public record Selection(@Nullable String position, String after, long limit, Instant seenAt) {
     public static final Selection ALL = new Selection(null, "", Long.MAX_VALUE);
+
+    public Selection(@Nullable String position, String after, long limit) {
+      this(position, after, limit, Instant.MAX);
+    }
+
+    /** A letter that is dated in the future was dated by a wrong clock, and counts as seen. */
+    public boolean cameBefore(Instant letterAt) {
+      return letterAt.isAfter(seenAt) && !letterAt.isAfter(Instant.now());
+    }
   }
 
   /**

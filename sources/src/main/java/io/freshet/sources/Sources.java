@@ -331,7 +331,7 @@ public final class Sources implements AutoCloseable {
             letters -> Doubts.approvedAmong(context, source, letters));
     return which.position() != null
         ? pass.one(which.position())
-        : pass.after(which.after(), which.limit());
+        : pass.after(which);
   }
 
   public SourceBackups backups() {

@@ -96,7 +96,7 @@ public final class BackupCommand extends RemoteCommand {
                       + " is still writing to this folder. This run begins once that has ended."));
       job.follow(_ -> false);
     }
-    BackupRun.Result taken = JobFollower.resultOf(job.follow(_ -> false), BackupRun.Result.class);
+    BackupRun.Result taken = JobFollower.resultOf(job.followToItsEnd(id), BackupRun.Result.class);
     if (new BackupFolder(folder)
         .newest()
         .filter(point -> !point.takenAt().isBefore(taken.takenAt()))

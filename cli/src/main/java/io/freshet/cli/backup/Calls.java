@@ -1,5 +1,6 @@
 package io.freshet.cli.backup;
 
+import tools.jackson.databind.JsonNode;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.TextTable;
 import io.freshet.client.FreshetClient;
@@ -15,14 +16,22 @@ final class Calls {
   private Calls() {}
 
   static <T> T read(FreshetClient client, Request request, Class<T> answer) {
+    return as(answer, client.call(request));
+  }
+
+  private static <T> T as(Class<T> type, JsonNode answer) {
     return Bodies.MAPPER
         .reader()
         .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-        .treeToValue(client.call(request), answer);
+        .treeToValue(answer, type);
   }
 
   static <T> T send(FreshetClient client, Request request, Object body, Class<T> answer) {
     return read(client, request.withBody(Bodies.MAPPER.writeValueAsBytes(body)), answer);
+  }
+
+  static <T> T command(FreshetClient client, Request request, Object body, Class<T> answer) {
+    return as(answer, client.command(request.withBody(Bodies.MAPPER.writeValueAsBytes(body))));
   }
 
   /** Runs code that a node runs too, and gives its failures the form of a command's. */

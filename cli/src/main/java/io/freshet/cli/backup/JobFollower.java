@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Hands a job to the cluster, and follows it. The job goes on if the command ends. */
@@ -21,14 +22,13 @@ record JobFollower(FreshetClient client, String name, Narrator narrator) {
 
   /** Gives the job that has the name then, which may be an earlier one. */
   StoredJob submit(Request request, Map<String, Object> submission) {
-    return Calls.send(client, request.safeToRepeat(), submission, StoredJob.class);
+    return Calls.command(client, request.safeToRepeat(), submission, StoredJob.class);
   }
 
   /** Gives the job that has the name, once that has ended or passes the test. */
   StoredJob follow(Predicate<StoredJob> isFarEnough) throws InterruptedException {
     while (true) {
-      StoredJob job =
-          Calls.read(client, Request.of("GET", "/v1/backup/jobs/%s", name), StoredJob.class);
+      StoredJob job = read(null);
       narrator.tell(job.said());
       if (job.end() != null || isFarEnough.test(job)) {
         return job;
@@ -43,6 +43,16 @@ record JobFollower(FreshetClient client, String name, Narrator narrator) {
                       shown.path("progress").asDouble())));
       Thread.sleep(POLL);
     }
+  }
+
+  /** Gives that very job once it has ended, even if a later one has its name by then. */
+  StoredJob followToItsEnd(String id) throws InterruptedException {
+    StoredJob latest = follow(now -> !now.id().equals(id));
+    return latest.id().equals(id) ? latest : read(id);
+  }
+
+  private StoredJob read(@Nullable String id) {
+    return Calls.read(client, Request.of("GET", "/v1/backup/jobs/%s", name).with("id", id), StoredJob.class);
   }
 
   /** Throws what a job that has ended failed with. */

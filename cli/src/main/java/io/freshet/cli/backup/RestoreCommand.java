@@ -270,7 +270,7 @@ public final class RestoreCommand extends RemoteCommand {
 
   private void sendKeys(FreshetClient client, List<BackupState.Entry> saved) {
     for (List<BackupState.Entry> some : Lists.partition(keys ? saved : List.of(), KEYS_AT_ONCE)) {
-      Calls.send(
+      Calls.command(
           client, Request.of("PUT", "/v1/backup/state"), Map.of("state", some), JsonNode.class);
     }
   }

@@ -115,7 +115,7 @@ final class JobRecord {
 
   void reportFailure(double progress, RuntimeException cause) {
     try {
-      hasty.call(request(report(progress).put("error", String.valueOf(cause.getMessage()))));
+      hasty.command(request(report(progress).put("error", String.valueOf(cause.getMessage()))));
     } catch (FreshetException unreachable) {
       // The cluster marks the job as failed by itself, once it has been silent for a while.
       cause.addSuppressed(unreachable);
@@ -147,7 +147,7 @@ final class JobRecord {
   }
 
   private JsonNode send(ObjectNode report) {
-    return client.call(request(report));
+    return client.command(request(report));
   }
 
   private Request request(ObjectNode report) {

@@ -122,13 +122,16 @@ public final class ConfigCommand extends CommandGroup {
 
     /** Shows the plan, asks for a yes if it needs one, and then makes the change. */
     final int apply(FreshetClient client, Request preview, Request change) throws IOException {
-      JsonNode plan = client.call(preview);
+      return follow(client.command(change, _ -> confirmed(client.call(preview), change)));
+    }
+
+    private Request confirmed(JsonNode plan, Request change) {
       print(plan, this::saySteps);
       boolean revealing = needsYes(plan);
       if (revealing && !yes) {
         requireYes(reveals(plan));
       }
-      return follow(client.call(revealing || yes ? change.with("reveal", true) : change));
+      return revealing || yes ? change.with("reveal", true) : change;
     }
 
     private void requireYes(Reveals.Count reveals) {
@@ -251,7 +254,7 @@ public final class ConfigCommand extends CommandGroup {
   static final class Cancel extends Changing {
     @Override
     protected int run(FreshetClient client) {
-      return printChange(client.call(Request.of("DELETE", CHANGE)));
+      return printChange(client.command(Request.of("DELETE", CHANGE)));
     }
   }
 

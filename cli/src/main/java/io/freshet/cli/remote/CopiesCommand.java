@@ -20,7 +20,7 @@ public final class CopiesCommand extends RemoteCommand {
   @Override
   protected int run(FreshetClient client) {
     return print(
-        client.call(Request.of("PUT", "/v1/copies").withJson(Map.of(kind, copies))),
+        client.command(Request.of("PUT", "/v1/copies").withJson(Map.of(kind, copies))),
         _ ->
             say(
                 copies == 0

@@ -28,11 +28,11 @@ public final class DeadLettersCommand extends CommandGroup {
   private static JsonNode inSteps(
       FreshetClient client, Request request, @Nullable String position) {
     if (position != null) {
-      return client.call(request.with("position", position));
+      return client.command(request.with("position", position));
     }
     ObjectNode total = Json.MAPPER.createObjectNode();
     for (String after = ""; after != null; ) {
-      JsonNode step = client.call(request.with("after", after).with("limit", LETTERS_A_CALL));
+      JsonNode step = client.command(request.with("after", after).with("limit", LETTERS_A_CALL));
       step.forEachEntry((name, count) -> {
         if (count.isNumber()) {
           total.put(name, total.path(name).asLong(0) + count.asLong());

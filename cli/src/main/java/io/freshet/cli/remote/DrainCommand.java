@@ -20,7 +20,7 @@ public final class DrainCommand extends RemoteCommand {
   @Override
   protected int run(FreshetClient client) {
     return print(
-        client.call(Request.of(undo ? "DELETE" : "PUT", "/v1/nodes/%s/drain", node)),
+        client.command(Request.of(undo ? "DELETE" : "PUT", "/v1/nodes/%s/drain", node)),
         _ ->
             say(
                 undo

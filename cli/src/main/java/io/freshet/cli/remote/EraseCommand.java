@@ -43,7 +43,7 @@ public final class EraseCommand extends RemoteCommand {
     long round = 0;
     ObjectNode result = Json.MAPPER.createObjectNode();
     for (String id : ids) {
-      JsonNode begun = client.call(Request.of("POST", "/v1/erasure/%s", id).safeToRepeat());
+      JsonNode begun = client.command(Request.of("POST", "/v1/erasure/%s", id).safeToRepeat());
       round = begun.path("round").asLong();
       result.withObjectProperty("erased").set(id, begun.path("erased"));
     }

@@ -57,7 +57,7 @@ public final class JobsCommand extends CommandGroup {
     @Override
     protected int run(FreshetClient client) {
       return print(
-          client.call(Request.of("POST", "/v1/jobs/%s/cancel", name).safeToRepeat()),
+          client.command(Request.of("POST", "/v1/jobs/%s/cancel", name).safeToRepeat()),
           _ -> say("Cancelled " + name + "."));
     }
   }

@@ -72,7 +72,7 @@ public final class KeysCommand extends CommandGroup {
         key.put("fields", fields);
       }
       Request request = Request.of("POST", "/v1/keys").withJson(key);
-      return print(client.call(request), reply -> say(reply.path("key").asString()));
+      return print(client.command(request), reply -> say(reply.path("key").asString()));
     }
   }
 
@@ -103,7 +103,7 @@ public final class KeysCommand extends CommandGroup {
     @Override
     protected int run(FreshetClient client) {
       return print(
-          client.call(Request.of("DELETE", "/v1/keys/%s", name)),
+          client.command(Request.of("DELETE", "/v1/keys/%s", name)),
           reply -> {
             say("Revoked " + name + ".");
             reply

@@ -106,7 +106,7 @@ public final class SourcesCommand extends CommandGroup {
     @Override
     protected int run(FreshetClient client) {
       return print(
-          client.call(Request.of("POST", "/v1/sources/%s/accept-gap", source)),
+          client.command(Request.of("POST", "/v1/sources/%s/accept-gap", source)),
           reply ->
               say(
                   reply.path("accepted").asInt() == 0
@@ -129,7 +129,7 @@ public final class SourcesCommand extends CommandGroup {
     @Override
     protected int run(FreshetClient client) {
       return print(
-          client.call(Request.of("POST", "/v1/sources/%s/resume", source)),
+          client.command(Request.of("POST", "/v1/sources/%s/resume", source)),
           _ -> say("Resumed " + source + "."));
     }
   }

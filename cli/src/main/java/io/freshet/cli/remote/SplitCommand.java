@@ -34,7 +34,7 @@ public final class SplitCommand extends RemoteCommand {
     Map<String, Object> body =
         shards != null ? Map.of("shards", shards) : Map.of("automatic", requireNonNull(automatic));
     return print(
-        client.call(Request.of("PUT", "/v1/shards").withJson(body)),
+        client.command(Request.of("PUT", "/v1/shards").withJson(body)),
         _ ->
             say(
                 shards != null

@@ -52,7 +52,7 @@ public final class UpgradeCommand extends CommandGroup {
     @Override
     protected int run(FreshetClient client) {
       return print(
-          client.call(Request.of("POST", "/v1/upgrade/finish").safeToRepeat()),
+          client.command(Request.of("POST", "/v1/upgrade/finish").safeToRepeat()),
           upgrade -> say("The cluster is at level " + upgrade.path("level").asInt() + "."));
     }
   }

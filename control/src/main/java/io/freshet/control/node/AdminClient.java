@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import io.freshet.runtime.Pauses;
 import io.freshet.control.Admin;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.ControlStatus;
@@ -152,7 +153,7 @@ public final class AdminClient implements Admin {
         env.loop(),
         () -> {
           long deadline = env.loop().nanoTime() + SPREAD_LIMIT.toNanos();
-          return edit(change, MAX_ATTEMPTS)
+          return editUnlessPaused(change)
               .thenCompose(version -> awaitEverywhere(version, deadline))
               .thenRun(() -> {});
         });
@@ -297,10 +298,24 @@ public final class AdminClient implements Admin {
   }
 
   private CompletableFuture<Void> edit(Function<Layout, Delta.Builder> change) {
-    return Futures.onLoop(env.loop(), () -> edit(change, MAX_ATTEMPTS)).thenRun(() -> {});
+    return Futures.onLoop(env.loop(), () -> editUnlessPaused(change)).thenRun(() -> {});
   }
 
   /** Gives a version that includes the change. */
+  private CompletableFuture<Long> editUnlessPaused(Function<Layout, Delta.Builder> change) {
+    Pauses pauses = new Pauses(env.loop());
+    long began = env.loop().nanoTime();
+    Function<Layout, Delta.Builder> ifStillWanted =
+        layout -> {
+          // Its sender may have made it through another node meanwhile, and then reversed it.
+          if (pauses.happenedSince(began)) {
+            throw new UnavailableException("this node paused while it made the change; try again");
+          }
+          return change.apply(layout);
+        };
+    return edit(ifStillWanted, MAX_ATTEMPTS).whenComplete((_, _) -> pauses.close());
+  }
+
   private CompletableFuture<Long> edit(Function<Layout, Delta.Builder> change, int attemptsLeft) {
     if (attemptsLeft == 0) {
       return failedFuture(new UnavailableException("the cluster map keeps changing; try again"));

@@ -19,6 +19,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,6 +52,7 @@ public final class Call {
   private final Grant grant;
   private final Supplier<CompletableFuture<Grant>> door;
   private final long admittedNanos = System.nanoTime();
+  private @Nullable CompletableFuture<byte[]> wholeBody;
 
   /**
    * @param door checks the request's key again
@@ -113,6 +115,31 @@ public final class Call {
   /** The request's event loop, for work that is too heavy for the node's loop. */
   public Executor eventLoop() {
     return task -> context.runOnContext(_ -> task.run());
+  }
+
+  /** When the request reached this machine. Ask in the endpoint's first call. */
+  public long arrivedNanos() {
+    return System.nanoTime() - Connections.ageOfLastBytes(routing.request().connection()).toNanos();
+  }
+
+  public boolean hasClientLeft() {
+    return !Connections.channelOf(routing.request().connection()).isActive();
+  }
+
+  /** Null if the request names none. */
+  public @Nullable Revision revision() {
+    String text = routing.request().getHeader("If-Match");
+    return text == null ? null : Revision.parse(text);
+  }
+
+  /** When its sender last looked at the cluster, as far as this node knows. */
+  public Instant seenAt() {
+    Revision named = revision();
+    return named != null ? named.readAt() : Instant.now().minusNanos(System.nanoTime() - admittedNanos);
+  }
+
+  public String wholePath() {
+    return requireNonNull(routing.request().path());
   }
 
   public String path(String name) {
@@ -185,7 +212,15 @@ public final class Call {
     return body(MAX_JSON_BYTES);
   }
 
+  /** It is read once, so the first call's limit holds. */
   public CompletableFuture<byte[]> body(int maxBytes) {
+    if (wholeBody == null) {
+      wholeBody = readBody(maxBytes);
+    }
+    return wholeBody;
+  }
+
+  private CompletableFuture<byte[]> readBody(int maxBytes) {
     ByteArrayOutputStream body = new ByteArrayOutputStream(256);
     LongPredicate room = bytes -> memory.tryTake(HeapShare.REQUESTS, bytes);
     return stream(maxBytes, room, chunk -> hold(chunk, room, body))

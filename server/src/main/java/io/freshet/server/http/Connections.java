@@ -1,5 +1,8 @@
 package io.freshet.server.http;
 
+import io.freshet.runtime.Pauses;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.time.Duration;
 import io.freshet.runtime.network.PacedAccepts;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -47,6 +50,13 @@ final class Connections {
 
   static Channel channelOf(HttpConnection connection) {
     return ((ConnectionBase) connection).channel();
+  }
+
+  /** By the kernel, which takes bytes in while this process stands still. Elsewhere, a guess. */
+  static Duration ageOfLastBytes(HttpConnection connection) {
+    return channelOf(connection) instanceof EpollSocketChannel socket && socket.isActive()
+        ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
+        : Pauses.SHORTEST;
   }
 
   synchronized int count() {

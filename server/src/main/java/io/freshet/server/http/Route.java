@@ -85,6 +85,10 @@ public record Route(
     return new Route(method, path, permissions, parameters, true, precondition, endpoint);
   }
 
+  public Route answeredBy(Endpoint other) {
+    return new Route(method, path, permissions, parameters, servesRecovery, precondition, other);
+  }
+
   /** Every {@code GET} also answers {@code HEAD}. */
   List<HttpMethod> methods() {
     return method.equals(HttpMethod.GET) ? List.of(method, HttpMethod.HEAD) : List.of(method);

@@ -1,6 +1,7 @@
 package io.freshet.server.jobs;
 
 import com.google.protobuf.ByteString;
+import io.freshet.server.http.Revision;
 import io.freshet.control.Metadata;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
@@ -43,6 +44,11 @@ public final class JobTable {
     this.metadata = metadata;
   }
 
+  /** It changes with each report, so none that names it can follow a later one. */
+  public CompletableFuture<Long> revisionOf(String name) {
+    return metadata.revisionOf(PREFIX + name);
+  }
+
   public CompletableFuture<Optional<Job>> get(String name) {
     return metadata.get(PREFIX + name).thenApply(entry -> entry.map(JobTable::decode));
   }
@@ -52,19 +58,21 @@ public final class JobTable {
    *
    * @param starts whether it is a run's first, which alone may take up a cancelled job again
    * @param check throws if the caller may not touch the job, as it was or as it will be
+   * @param seen null to replace whatever is stored
    */
-  public CompletableFuture<Job> report(Job reported, boolean starts, Consumer<Job> check) {
+  public CompletableFuture<Job> report(Job reported, boolean starts, Consumer<Job> check, @Nullable Revision seen) {
     String name = reported.name();
     if (starts) {
       timeLeft.forget(name);
     }
     if (!reported.state().equals(Job.RUNNING)) {
-      return update(name, check, _ -> reported);
+      return update(name, check, seen, _ -> reported);
     }
     Job running = reported.withSecondsLeft(timeLeft.seconds(name, reported.progress()));
     return update(
         name,
         check,
+ seen,
         stored ->
             !starts && stored.filter(job -> job.state().equals(Job.CANCELLED)).isPresent()
                 ? running.cancelled()
@@ -72,12 +80,12 @@ public final class JobTable {
   }
 
   public CompletableFuture<Job> update(
-      String name, Consumer<Job> check, Function<Optional<Job>, Job> change) {
-    return update(check, name, MAX_ATTEMPTS, change);
+      String name, Consumer<Job> check, @Nullable Revision seen, Function<Optional<Job>, Job> change) {
+    return update(check, seen, name, MAX_ATTEMPTS, change);
   }
 
   private CompletableFuture<Job> update(
-      Consumer<Job> check, String name, int attempts, Function<Optional<Job>, Job> change) {
+      Consumer<Job> check, @Nullable Revision seen, String name, int attempts, Function<Optional<Job>, Job> change) {
     if (attempts == 0) {
       throw new UnavailableException(
           "the job " + name + " keeps changing; are two importers running it?");
@@ -87,16 +95,20 @@ public final class JobTable {
         .thenCompose(entry -> {
           Optional<Job> stored = entry.map(JobTable::decode);
           stored.ifPresent(check);
+          long revision = entry.map(Metadata.Entry::revision).orElse(0L);
+          if (seen != null) {
+            seen.require(revision);
+          }
           Job next = change.apply(stored);
           check.accept(next);
           return metadata
               .compareAndSet(
                   PREFIX + name,
-                  entry.map(Metadata.Entry::revision).orElse(0L),
+revision,
                   ByteString.copyFrom(Bodies.MAPPER.writeValueAsBytes(next)))
               .thenCompose(written -> {
                 if (!written) {
-                  return update(check, name, attempts - 1, change);
+                  return update(check, seen, name, attempts - 1, change);
                 }
                 boolean grew =
                     stored

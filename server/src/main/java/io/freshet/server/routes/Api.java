@@ -45,6 +45,7 @@ public final class Api {
       @Nullable Keys keys,
       PrometheusMeterRegistry meters,
       Set<Role> roles) {
+    Commands commands = new Commands(backend);
     List<Route> routes = new ArrayList<>();
     routes.addAll(new NodeRoutes(backend, warmUp, meters).routes());
     routes.addAll(new StatusRoutes(backend, warmUp).routes());
@@ -70,9 +71,10 @@ public final class Api {
       gateway.addAll(new BackupRoutes(backend).routes());
       gateway.addAll(new RestoreRoutes(backend).routes());
       gateway.addAll(new KeyRoutes(backend, keys).routes());
+      gateway.add(commands.revisions());
       gateway.forEach(route -> routes.add(route.provided(warmUp::admit)));
       routes.addAll(BundledFiles.routes());
     }
-    return routes;
+    return routes.stream().map(commands::guarded).toList();
   }
 }

@@ -638,6 +638,21 @@ paths:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/revision:
+    get:
+      operationId: getRevision
+      summary: What a command names in `If-Match`, so that it acts only on the cluster as its sender saw it.
+      x-roles: [write, admin]
+      parameters:
+        - {name: of, in: query, description: The command's path., schema: {type: string}}
+      responses:
+        "200":
+          description: The revision.
+          content:
+            application/json:
+              schema: {type: object, required: [revision], properties: {revision: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/upgrade:
     get:
       operationId: getUpgrade
@@ -715,6 +730,7 @@ paths:
       x-roles: [admin]
       parameters:
         - {$ref: "#/components/parameters/name"}
+        - {name: id, in: query, description: Asks for this run of a backup and not for the latest., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -1572,7 +1588,7 @@ components:
           properties:
             code:
               enum: [invalid, unauthenticated, forbidden, not_found, method_not_allowed, too_slow, conflict,
-                     too_large, throttled, internal, unavailable, stale, timeout]
+                     outdated, too_large, throttled, internal, unavailable, stale, timeout]
             message: {type: string}
             retry: {type: boolean}
             docs: {type: string}

@@ -2,6 +2,8 @@ package io.freshet.sources.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Instant;
+import io.freshet.sources.DeadLetter;
 import io.freshet.model.Change;
 import io.freshet.model.Row;
 import io.freshet.sources.support.Activity;
@@ -60,16 +62,17 @@ public final class LetterPass {
     return new Tally(removed, 1 - removed, null);
   }
 
-  public Tally after(String position, long limit) throws InterruptedException {
+  public Tally after(DeadLetter.Selection which) throws InterruptedException {
+    long limit = which.limit();
     long removed = 0;
     long seen = 0;
-    String reached = position;
+    String reached = which.after();
     while (seen < limit) {
       List<Letter> page = letters.list(reached, (int) Math.min(DeadLetters.PAGE, limit - seen));
       if (page.isEmpty()) {
         return new Tally(removed, seen - removed, null);
       }
-      removed += settle(page.stream().filter(letter -> !isSpared(letter)).toList());
+      removed += settle(page.stream().filter(letter -> !which.cameBefore(Instant.ofEpochMilli(letter.atMillis()))).filter(letter -> !isSpared(letter)).toList());
       seen += page.size();
       reached = page.getLast().position();
     }

@@ -122,6 +122,7 @@ final class BatchApplier {
     Rows.Held held = shard.rows.get(changes.getFirst().id());
     Row row = held.row;
     long sequence = shard.sequence();
+    RefusedWrites refused = new RefusedWrites(shard.writers);
     Set<Change.WriterSeq> seqs = new HashSet<>();
     for (int place = 0; place < changes.size(); place++) {
       Change change = changes.get(place);
@@ -131,6 +132,9 @@ final class BatchApplier {
               ? Decision.invalid("an earlier line of this atomic write has the same writer and seq")
               : decide(change, held, row, sequence + 1, false).decision();
       if (decision.outcome().isFailure()) {
+        if (edition.isSince06() && decision.outcome() == Outcome.CONFLICT) {
+          refused.add(changes);
+        }
         for (int other = 0; other < changes.size(); other++) {
           answers.accept(other == place ? decision : undone(change, decision));
         }
@@ -141,7 +145,11 @@ final class BatchApplier {
         sequence++;
       }
     }
-    return false;
+    boolean wasRefused = edition.isSince06() && refused.contains(changes);
+    if (wasRefused) {
+      changes.forEach(_ -> answers.accept(RefusedWrites.AGAIN));
+    }
+    return wasRefused;
   }
 
   private Decision undone(Change failed, Decision failure) {

@@ -103,6 +103,11 @@ final class WriterWindows {
     return open.containsKey(new Name(writer, null));
   }
 
+  /** Whether the writer has a window. Asking for a seq's standing would give it one. */
+  boolean knows(String writer) {
+    return isOpen(writer) || keys.get(new Name(writer, null).key()) != null;
+  }
+
   /** As {@link SeqWindow#readFor}. */
   static List<KeyValueStore.Write> readFor(KeyValueStore store, List<Change.WriterSeq> writes) {
     return writes.stream()

@@ -86,7 +86,7 @@ final class LoneShard {
     return Batch.newBuilder().setCount(changes.size()).setChanges(out.toByteString());
   }
 
-  private static List<WriteResult> resultsOf(ByteString decisions) {
+  static List<WriteResult> resultsOf(ByteString decisions) {
     List<WriteResult> results = new ArrayList<>();
     for (ByteReader in = new ByteReader(decisions); in.hasMore(); ) {
       results.add(ChangeCodec.readResult(in, 0, 0));

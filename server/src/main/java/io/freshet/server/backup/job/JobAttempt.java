@@ -1,5 +1,6 @@
 package io.freshet.server.backup.job;
 
+import io.freshet.server.backup.restore.RestoreJob;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.backup.folder.BackupException;
@@ -114,6 +115,10 @@ public final class JobAttempt {
             end.failure() == null ? Job.DONE : Job.FAILED,
             end.failure() == null ? null : "an admin reads why at /v1/backup/jobs/" + name);
       }
+      // A restore's command ends once another has its name, and its failure may quote an item.
+      if (!name.equals(RestoreJob.NAME)) {
+        RecentEnds.add(backend.metadata(), job, end);
+      }
       say(end);
       notebook().clear();
       LOG.info("The job {} has {}", name, end.failure() == null ? "ended" : "failed");
@@ -154,7 +159,7 @@ public final class JobAttempt {
 
   private Job report(String state, @Nullable String error) throws InterruptedException {
     return Task.await(
-        table.report(Job.ofCluster(name, job.input(), state, tally.read(), error), false, _ -> {}));
+        table.report(Job.ofCluster(name, job.input(), state, tally.read(), error), false, _ -> {}, null));
   }
 
   private void requireWanted(Job shown) {

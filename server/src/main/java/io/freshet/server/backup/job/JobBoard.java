@@ -20,6 +20,14 @@ public record JobBoard(Backend backend) {
     return StoredJob.named(backend.metadata(), name).get();
   }
 
+  /** A backup by its id, also for a while after a later one has taken its name. */
+  public @Nullable StoredJob get(String name, @Nullable String id) throws InterruptedException {
+    StoredJob latest = get(name);
+    return id == null || (latest != null && latest.id().equals(id))
+        ? latest
+        : RecentEnds.find(backend.metadata(), id);
+  }
+
   /**
    * Stores a job, unless it has been. It replaces one of its name that has ended.
    *
@@ -41,7 +49,7 @@ public record JobBoard(Backend backend) {
               .report(
                   Job.ofCluster(name, job.input(), Job.RUNNING, new Tally().read(), null),
                   true,
-                  _ -> {}));
+                  _ -> {}, null));
     }
     StoredJob stored = StoredJob.named(backend.metadata(), name).update(choice);
     NodeId leader = backend.admin().status().leader();

@@ -68,7 +68,7 @@ public final class BackupRoutes {
                 call.body()
                     .thenCompose(
                         body -> blocking(() -> submit(Bodies.read(body, Submission.class))))),
-        Route.get("/v1/backup/jobs/{name}", this::job));
+        Route.get("/v1/backup/jobs/{name}", this::job).taking("id"));
   }
 
   static CompletableFuture<Reply> blocking(Callable<Object> answer) {
@@ -147,7 +147,7 @@ public final class BackupRoutes {
   private CompletableFuture<Reply> job(Call call) {
     String name = Call.name("job", call.path("name"));
     return blocking(() ->
-        Optional.ofNullable(new JobBoard(backend).get(name))
+        Optional.ofNullable(new JobBoard(backend).get(name, call.parameter("id")))
             .orElseThrow(
                 () -> new Refusal(ErrorCode.NOT_FOUND, "the cluster runs no job named " + name)));
   }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts a restore, tells how far it is, and takes the parts that the command sends. */
 public final class RestoreRoutes {
   /** A dead letter may have 3 MiB, and each of its bytes may take seven in a backup's JSON. */
-  private static final int MAX_BODY_BYTES = 32 << 20;
+  public static final int MAX_BODY_BYTES = 32 << 20;
 
   private static final int MAX_INPUT_CHARS = 500;
 

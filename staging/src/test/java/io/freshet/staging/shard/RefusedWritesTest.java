@@ -1,0 +1,71 @@
+package io.freshet.staging.shard;
+
+import static io.freshet.staging.Fixtures.A;
+import static io.freshet.staging.Fixtures.CATALOG;
+import static io.freshet.staging.Fixtures.CONFIGURATION;
+import static io.freshet.staging.Fixtures.ENGAGEMENT;
+import static io.freshet.staging.Fixtures.once;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Outcome;
+import io.freshet.model.Version;
+import io.freshet.model.WriteResult;
+import io.freshet.staging.wire.Atomicity;
+import io.freshet.staging.wire.LogEntry;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RefusedWritesTest {
+  private static final Change ADD = new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1));
+
+  private final LoneShard lone = new LoneShard(1 << 20);
+  private int format = ShardFormat.VERSION;
+
+  private static Change title(long version, String text) {
+    return new Change.Put(A, CATALOG, Version.of(version), Fields.of(text));
+  }
+
+  private List<Outcome> write(Change... lines) {
+    LogEntry.Builder entry =
+        LogEntry.newBuilder()
+            .addBatches(LoneShard.batchOf(List.of(lines)).setAtomicity(Atomicity.ALL_OR_NONE));
+    return LoneShard.resultsOf(lone.apply(format, entry).getFirst()).stream()
+        .map(WriteResult::outcome)
+        .toList();
+  }
+
+  @BeforeEach
+  void letARivalTakeTheVersion() {
+    lone.configure(format, CONFIGURATION);
+    write(title(8, "a rival's"));
+  }
+
+  @Test
+  void aCopyStillConflictsOnceItsFailedLineIsSuperseded() {
+    assertThat(write(title(8, "mended"), ADD)).containsOnly(Outcome.CONFLICT);
+    write(title(9, "later"));
+    assertThat(write(title(8, "mended"), ADD)).containsOnly(Outcome.CONFLICT);
+    lone.reopen();
+    assertThat(write(title(8, "mended"), ADD)).containsOnly(Outcome.CONFLICT);
+    assertThat(write(title(10, "mended"), ADD)).containsOnly(Outcome.APPLIED);
+  }
+
+  @Test
+  void aCopyStillConflictsOnceItsExpectationHolds() {
+    Change expect = new Change.Expect(A, ENGAGEMENT, Version.of(1), Fields.of(7L), null);
+    assertThat(write(expect, title(9, "guarded"))).containsOnly(Outcome.CONFLICT);
+    write(ADD);
+    assertThat(write(expect, title(9, "guarded"))).containsOnly(Outcome.CONFLICT);
+  }
+
+  @Test
+  void aLogOfRelease05ReplaysAsItDid() {
+    format = 7;
+    write(title(8, "mended"), ADD);
+    write(title(9, "later"));
+    assertThat(write(title(8, "mended"), ADD)).containsExactly(Outcome.SUPERSEDED, Outcome.APPLIED);
+  }
+}
