@@ -202,7 +202,8 @@ final class Gateways implements AutoCloseable {
     return response.headers().firstValue("Content-Type").orElse("").equals("application/x-ndjson");
   }
 
-  private Rotation.Result<Exchange> attempt(Request request, Urgency urgency, @Nullable String revision) {
+  private Rotation.Result<Exchange> attempt(
+      Request request, Urgency urgency, @Nullable String revision) {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder()
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));

@@ -329,9 +329,7 @@ public final class Sources implements AutoCloseable {
             reader,
             asNew,
             letters -> Doubts.approvedAmong(context, source, letters));
-    return which.position() != null
-        ? pass.one(which.position())
-        : pass.after(which);
+    return which.position() != null ? pass.one(which.position()) : pass.after(which);
   }
 
   public SourceBackups backups() {

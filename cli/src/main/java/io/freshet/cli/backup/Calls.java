@@ -1,6 +1,5 @@
 package io.freshet.cli.backup;
 
-import tools.jackson.databind.JsonNode;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.TextTable;
 import io.freshet.client.FreshetClient;
@@ -10,6 +9,7 @@ import io.freshet.server.backup.job.JobAttempt;
 import io.freshet.server.http.Bodies;
 import java.io.IOException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 
 /** Calls whose bodies and answers are the server's own records. */
 final class Calls {

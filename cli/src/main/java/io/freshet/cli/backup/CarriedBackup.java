@@ -101,7 +101,8 @@ final class CarriedBackup implements Copying {
             "progress",
             now.progress()));
     try {
-      JsonNode job = hasty.command(Request.of("PUT", "/v1/jobs/%s", order.jobName()).withJson(report));
+      JsonNode job =
+          hasty.command(Request.of("PUT", "/v1/jobs/%s", order.jobName()).withJson(report));
       hasReported = true;
       return job.path("state").asString();
     } catch (FreshetException e) {

@@ -52,7 +52,8 @@ record JobFollower(FreshetClient client, String name, Narrator narrator) {
   }
 
   private StoredJob read(@Nullable String id) {
-    return Calls.read(client, Request.of("GET", "/v1/backup/jobs/%s", name).with("id", id), StoredJob.class);
+    return Calls.read(
+        client, Request.of("GET", "/v1/backup/jobs/%s", name).with("id", id), StoredJob.class);
   }
 
   /** Throws what a job that has ended failed with. */

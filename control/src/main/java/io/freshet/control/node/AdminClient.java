@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
-import io.freshet.runtime.Pauses;
 import io.freshet.control.Admin;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.ControlStatus;
@@ -28,6 +27,7 @@ import io.freshet.model.config.Plan;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Pauses;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
 import java.util.List;

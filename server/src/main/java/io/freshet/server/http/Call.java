@@ -135,7 +135,9 @@ public final class Call {
   /** When its sender last looked at the cluster, as far as this node knows. */
   public Instant seenAt() {
     Revision named = revision();
-    return named != null ? named.readAt() : Instant.now().minusNanos(System.nanoTime() - admittedNanos);
+    return named != null
+        ? named.readAt()
+        : Instant.now().minusNanos(System.nanoTime() - admittedNanos);
   }
 
   public String wholePath() {

@@ -1,13 +1,13 @@
 package io.freshet.server.http;
 
 import io.freshet.runtime.Pauses;
-import io.netty.channel.epoll.EpollSocketChannel;
-import java.time.Duration;
 import io.freshet.runtime.network.PacedAccepts;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package io.freshet.server.jobs;
 
 import com.google.protobuf.ByteString;
-import io.freshet.server.http.Revision;
 import io.freshet.control.Metadata;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.Bodies;
+import io.freshet.server.http.Revision;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,7 +60,8 @@ public final class JobTable {
    * @param check throws if the caller may not touch the job, as it was or as it will be
    * @param seen null to replace whatever is stored
    */
-  public CompletableFuture<Job> report(Job reported, boolean starts, Consumer<Job> check, @Nullable Revision seen) {
+  public CompletableFuture<Job> report(
+      Job reported, boolean starts, Consumer<Job> check, @Nullable Revision seen) {
     String name = reported.name();
     if (starts) {
       timeLeft.forget(name);
@@ -72,7 +73,7 @@ public final class JobTable {
     return update(
         name,
         check,
- seen,
+        seen,
         stored ->
             !starts && stored.filter(job -> job.state().equals(Job.CANCELLED)).isPresent()
                 ? running.cancelled()
@@ -80,12 +81,19 @@ public final class JobTable {
   }
 
   public CompletableFuture<Job> update(
-      String name, Consumer<Job> check, @Nullable Revision seen, Function<Optional<Job>, Job> change) {
+      String name,
+      Consumer<Job> check,
+      @Nullable Revision seen,
+      Function<Optional<Job>, Job> change) {
     return update(check, seen, name, MAX_ATTEMPTS, change);
   }
 
   private CompletableFuture<Job> update(
-      Consumer<Job> check, @Nullable Revision seen, String name, int attempts, Function<Optional<Job>, Job> change) {
+      Consumer<Job> check,
+      @Nullable Revision seen,
+      String name,
+      int attempts,
+      Function<Optional<Job>, Job> change) {
     if (attempts == 0) {
       throw new UnavailableException(
           "the job " + name + " keeps changing; are two importers running it?");
@@ -104,7 +112,7 @@ public final class JobTable {
           return metadata
               .compareAndSet(
                   PREFIX + name,
-revision,
+                  revision,
                   ByteString.copyFrom(Bodies.MAPPER.writeValueAsBytes(next)))
               .thenCompose(written -> {
                 if (!written) {

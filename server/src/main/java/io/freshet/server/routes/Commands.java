@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.freshet.server.routes.admin.RestoreRoutes;
 import io.freshet.control.Metadata;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Loop;
@@ -18,6 +17,7 @@ import io.freshet.server.http.Reply;
 import io.freshet.server.http.Revision;
 import io.freshet.server.http.Route;
 import io.freshet.server.jobs.JobTable;
+import io.freshet.server.routes.admin.RestoreRoutes;
 import io.freshet.server.security.Permission;
 import io.freshet.sources.SourceStatus;
 import java.time.Instant;
@@ -60,12 +60,15 @@ final class Commands {
     if (copies == LateCopies.ARE_HARMLESS) {
       return route;
     }
-    int maxBytes = route.path().startsWith("/v1/backup/") ? RestoreRoutes.MAX_BODY_BYTES : Call.MAX_JSON_BYTES;
+    int maxBytes =
+        route.path().startsWith("/v1/backup/") ? RestoreRoutes.MAX_BODY_BYTES : Call.MAX_JSON_BYTES;
     return route.answeredBy(call -> {
       long arrived = call.arrivedNanos();
       return call.body(maxBytes)
           .thenCompose(_ ->
-              copies == LateCopies.LOSE_THEIR_TURN ? takeTurn(call, arrived) : completedFuture(true))
+              copies == LateCopies.LOSE_THEIR_TURN
+                  ? takeTurn(call, arrived)
+                  : completedFuture(true))
           .thenCompose(_ -> requireWanted(call, arrived))
           .thenComposeAsync(_ -> route.endpoint().answer(call), call.eventLoop());
     });

@@ -2,13 +2,13 @@ package io.freshet.sources.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Instant;
-import io.freshet.sources.DeadLetter;
 import io.freshet.model.Change;
 import io.freshet.model.Row;
+import io.freshet.sources.DeadLetter;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.staging.Origin;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,12 @@ public final class LetterPass {
       if (page.isEmpty()) {
         return new Tally(removed, seen - removed, null);
       }
-      removed += settle(page.stream().filter(letter -> !which.cameBefore(Instant.ofEpochMilli(letter.atMillis()))).filter(letter -> !isSpared(letter)).toList());
+      removed +=
+          settle(
+              page.stream()
+                  .filter(letter -> !which.cameBefore(Instant.ofEpochMilli(letter.atMillis())))
+                  .filter(letter -> !isSpared(letter))
+                  .toList());
       seen += page.size();
       reached = page.getLast().position();
     }

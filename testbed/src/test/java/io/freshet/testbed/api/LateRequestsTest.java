@@ -69,7 +69,12 @@ class LateRequestsTest {
     Socket socket = new Socket(url.getHost(), url.getPort());
     String text =
         "%s %s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(command.method, command.path, url.getAuthority(), command.body.length(), command.body);
+            .formatted(
+                command.method,
+                command.path,
+                url.getAuthority(),
+                command.body.length(),
+                command.body);
     socket.getOutputStream().write(text.getBytes(UTF_8));
     return socket;
   }

@@ -66,10 +66,15 @@ class BackupJobsTest {
 
         write(client, 0, DOWN, _ -> "'group':'moderation','version':1,'fields':{'state':'down'}");
         write(client, DOWN, 2 * DOWN, _ -> "'delete':true,'version':2");
+        Request run = Request.of("GET", "/v1/backup/jobs/%s", job);
+        JsonNode first = client.call(run);
         Process next = launch(s3, old, "backup", BACKUP);
         assertThat(new String(next.getInputStream().readAllBytes(), UTF_8))
             .contains("An incremental backup of 200 changes")
             .doesNotContain("pass through");
+        assertThat(client.call(run.with("id", first.get("id").asString())).get("end"))
+            .as("what the first run's command reads, if it looks only now")
+            .isEqualTo(first.get("end"));
       }
       try (LocalCluster fresh = start(s3, "new", 2);
           FreshetClient client = clientOf(fresh)) {

@@ -7,12 +7,27 @@ import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
 import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class DeadLetterTest extends KafkaFixture {
+  @Test
+  void aLateDiscardSparesTheLettersThatCameAfterIt() {
+    start("group: catalog");
+    send(0, null, "seen by the operator");
+    awaitCommit(1);
+    DeadLetter.Selection late = new DeadLetter.Selection(null, "", 100, Instant.now());
+    send(0, null, "came later");
+    awaitCommit(2);
+    assertThat(rig.sources.discard("events", late).join().discarded()).isEqualTo(1);
+    assertThat(rig.letters("events"))
+        .extracting(DeadLetter::position)
+        .containsExactly(topic + "-0-000000000001");
+  }
+
   @Test
   void deadLetterWithholdsTheOlderValueAndReplaysUnderANewMapping() {
     start("group: catalog");

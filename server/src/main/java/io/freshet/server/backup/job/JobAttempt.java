@@ -1,9 +1,9 @@
 package io.freshet.server.backup.job;
 
-import io.freshet.server.backup.restore.RestoreJob;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.backup.folder.BackupException;
+import io.freshet.server.backup.restore.RestoreJob;
 import io.freshet.server.jobs.InParallel;
 import io.freshet.server.jobs.Job;
 import io.freshet.server.jobs.JobTable;
@@ -159,7 +159,8 @@ public final class JobAttempt {
 
   private Job report(String state, @Nullable String error) throws InterruptedException {
     return Task.await(
-        table.report(Job.ofCluster(name, job.input(), state, tally.read(), error), false, _ -> {}, null));
+        table.report(
+            Job.ofCluster(name, job.input(), state, tally.read(), error), false, _ -> {}, null));
   }
 
   private void requireWanted(Job shown) {

@@ -49,7 +49,8 @@ public record JobBoard(Backend backend) {
               .report(
                   Job.ofCluster(name, job.input(), Job.RUNNING, new Tally().read(), null),
                   true,
-                  _ -> {}, null));
+                  _ -> {},
+                  null));
     }
     StoredJob stored = StoredJob.named(backend.metadata(), name).update(choice);
     NodeId leader = backend.admin().status().leader();

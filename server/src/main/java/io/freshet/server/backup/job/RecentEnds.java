@@ -11,16 +11,14 @@ import org.jspecify.annotations.Nullable;
 record RecentEnds(List<StoredJob> jobs) {
   private static final int KEPT = 32;
 
-  static void add(Metadata metadata, StoredJob job, StoredJob.End end)
-      throws InterruptedException {
+  static void add(Metadata metadata, StoredJob job, StoredJob.End end) throws InterruptedException {
     StoredJob ended = job.with("", StoredJob.Said.of(new Tally()), end);
     stored(metadata)
         .update(old ->
             new RecentEnds(Stream.concat(Stream.of(ended), jobsOf(old)).limit(KEPT).toList()));
   }
 
-  static @Nullable StoredJob find(Metadata metadata, String id)
-      throws InterruptedException {
+  static @Nullable StoredJob find(Metadata metadata, String id) throws InterruptedException {
     return jobsOf(stored(metadata).get())
         .filter(job -> job.id().equals(id))
         .findFirst()

@@ -64,7 +64,8 @@ public final class SourceRoutes {
     return new DeadLetter.Selection(
         call.parameter("position"),
         Objects.requireNonNullElse(call.parameter("after"), ""),
-        call.number("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE), call.seenAt());
+        call.number("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE),
+        call.seenAt());
   }
 
   private static <T> CompletableFuture<Reply> named(String name, CompletableFuture<T> value) {

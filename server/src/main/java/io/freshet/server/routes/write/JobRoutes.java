@@ -97,7 +97,8 @@ public final class JobRoutes {
               .report(
                   toJob(name, report),
                   Boolean.TRUE.equals(report.start()),
-                  job -> requireWriter(call.grant(), job), call.revision())
+                  job -> requireWriter(call.grant(), job),
+                  call.revision())
               .thenApply(Reply::value);
         });
   }
@@ -107,7 +108,8 @@ public final class JobRoutes {
     return table
         .update(
             name,
-            job -> requireWriter(call.grant(), job), call.revision(),
+            job -> requireWriter(call.grant(), job),
+            call.revision(),
             stored -> {
               Job job = stored.orElseThrow(() -> absent(name));
               if (job.state().equals(Job.DONE)) {
