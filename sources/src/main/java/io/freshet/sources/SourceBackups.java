@@ -10,6 +10,7 @@ import io.freshet.sources.kafka.Doubts;
 import io.freshet.sources.kafka.Epochs;
 import io.freshet.sources.kafka.Floors;
 import io.freshet.sources.kafka.SavedSnapshots;
+import io.freshet.sources.kafka.TimeVersions;
 import io.freshet.sources.postgres.IdSpelling;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
@@ -156,6 +157,19 @@ public final class SourceBackups {
     if (group != null) {
       Floors saved = Json.MAPPER.treeToValue(value, Floors.class);
       Floors.stored(context, group.id()).update(_ -> saved);
+    }
+  }
+
+  /** Whether the group's topics count their times in microseconds. */
+  public Optional<JsonNode> microseconds(GroupSpec group) throws InterruptedException {
+    return Optional.ofNullable(TimeVersions.choice(context, group).get())
+        .map(chosen -> Json.MAPPER.createObjectNode().put("chosen", chosen));
+  }
+
+  public void restoreMicroseconds(String name, JsonNode value) throws InterruptedException {
+    GroupSpec group = configuration.group(name);
+    if (group != null) {
+      TimeVersions.choice(context, group).update(_ -> value.path("chosen").asBoolean(false));
     }
   }
 

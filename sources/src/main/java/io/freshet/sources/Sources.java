@@ -365,7 +365,8 @@ public final class Sources implements AutoCloseable {
             metadata,
             intake,
             intake.wakeUps,
-            () -> environment.disk().folder("scratch"));
+            () -> environment.disk().folder("scratch"),
+            environment.level()::current);
     foldedFields = new FoldedFields(metadata, configuration, foldedFields);
     Deployment next = new Deployment(environment, context, errands, map.shards().size(), alike);
     deployment = next;

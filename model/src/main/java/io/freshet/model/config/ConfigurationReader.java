@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import io.freshet.model.VersionUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -66,6 +67,7 @@ final class ConfigurationReader {
           "derive",
           "link",
           "delete_pardons",
+          "version_unit",
           "lookup",
           "many");
       if (many.contains(group)) {
@@ -246,7 +248,26 @@ final class ConfigurationReader {
         spec.get("link").isGiven() ? link(name) : null,
         pardons.flagOr(false),
         spec.get("lookup").isGiven() ? block(spec.get("lookup")) : null,
-        many.contains(name));
+        many.contains(name),
+        versionUnit(
+            spec.get("version_unit"),
+            byStaging || spec.get("derive").isGiven() || many.contains(name)));
+  }
+
+  private static VersionUnit versionUnit(Setting unit, boolean isUnfit) {
+    if (!unit.isGiven()) {
+      return VersionUnit.MICROSECONDS;
+    }
+    if (isUnfit) {
+      throw unit.error(
+          "does not apply to a group that is derived, holds children, or is numbered by staging");
+    }
+    List<String> labels =
+        Stream.of(VersionUnit.values())
+            .filter(each -> each != VersionUnit.MICROSECONDS)
+            .map(VersionUnit::label)
+            .toList();
+    return VersionUnit.valueOf(unit.oneOf("unit", labels).toUpperCase(Locale.ROOT));
   }
 
   private Map<Integer, Set<Object>> hideWhen(String group, Setting rules) {

@@ -91,6 +91,9 @@ final class Differences {
     rebuildIf(was.required() != now.required(), "change required" + of);
     rebuildIf(was.serveStale() != now.serveStale(), "change serve_stale" + of);
     refuseIf(!Objects.equals(was.link(), now.link()), "change link" + of);
+    if (was.versionUnit() != now.versionUnit()) {
+      inPlace("change version_unit" + of);
+    }
     if (was.deletePardons() != now.deletePardons()) {
       inPlace("change delete_pardons" + of);
     }

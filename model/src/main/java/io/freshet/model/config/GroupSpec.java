@@ -7,6 +7,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.KnownFields;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.VersionUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import tools.jackson.databind.JsonNode;
  * @param deletePardons for a linked group, whether the delete of a parent lifts its ban
  * @param lookup how an announced version is fetched; the sources module reads it
  * @param many whether it holds an item's rows of a child table, as a {@link ChildList}
+ * @param versionUnit what its bare versions count, if they have the size of such times
  */
 public record GroupSpec(
     int id,
@@ -41,7 +43,8 @@ public record GroupSpec(
     @Nullable FieldRef link,
     boolean deletePardons,
     @Nullable JsonNode lookup,
-    boolean many) {
+    boolean many,
+    VersionUnit versionUnit) {
 
   /** Ends the name of the group that holds another's values by its next model. */
   public static final String NEXT = "@next";
@@ -110,7 +113,19 @@ public record GroupSpec(
   GroupSpec asNextModel() {
     List<FieldSpec> stored = fields.stream().map(FieldSpec::onlyStored).toList();
     return new GroupSpec(
-        id, name + NEXT, stored, false, Map.of(), false, false, derive, null, false, null, false);
+        id,
+        name + NEXT,
+        stored,
+        false,
+        Map.of(),
+        false,
+        false,
+        derive,
+        null,
+        false,
+        null,
+        false,
+        versionUnit);
   }
 
   /**
@@ -122,7 +137,7 @@ public record GroupSpec(
     List<FieldSpec> all = Stream.concat(Stream.of(item), fields.stream()).toList();
     FieldRef none = new FieldRef(owner, -1);
     return new GroupSpec(
-        id, name, all, false, hideWhen, false, false, null, none, true, null, false);
+        id, name, all, false, hideWhen, false, false, null, none, true, null, false, versionUnit);
   }
 
   /** Whether it is a group as {@link Configuration#ofChildRows} has it. */
@@ -143,7 +158,22 @@ public record GroupSpec(
         link,
         deletePardons,
         lookup,
-        many);
+        many,
+        versionUnit);
+  }
+
+  /**
+   * A source's version as the group counts it. It may be one that was stored before a conversion.
+   */
+  public Version counted(Version version) {
+    return isConverted() && versionUnit.fits(version)
+        ? versionUnit.toMicroseconds(version)
+        : version;
+  }
+
+  /** Whether an operator has stated a unit from which its versions are converted. */
+  public boolean isConverted() {
+    return versionUnit != VersionUnit.MICROSECONDS;
   }
 
   public @Nullable FieldSpec field(String fieldName) {

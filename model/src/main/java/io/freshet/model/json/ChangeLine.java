@@ -143,8 +143,9 @@ final class ChangeLine {
           "a delete removes the whole item, so it can name only the owner group, not "
               + group.name());
     }
+    GroupSpec owner = requireNonNull(configuration.group(configuration.owner()));
     return new Change.Delete(
-        item, configuration.owner(), VersionJson.fromSource(take(Key.VERSION, version)));
+        item, owner.id(), owner.counted(VersionJson.fromSource(take(Key.VERSION, version))));
   }
 
   private static Change create(Change.Put put, GroupSpec target, Configuration configuration) {
@@ -189,11 +190,15 @@ final class ChangeLine {
         throw new InvalidInputException(
             "group " + target.name() + " is derived, so its versions are not announced");
       }
-      return new Change.Announce(item, target.id(), checked(take(Key.ANNOUNCE, version)));
+      return new Change.Announce(
+          item, target.id(), target.counted(checked(take(Key.ANNOUNCE, version))));
     }
     Version at = take(Key.VERSION, version);
     return new Change.Put(
-        item, target.id(), target.derive() != null ? at : checked(at), take(Key.FIELDS, fields));
+        item,
+        target.id(),
+        target.derive() != null ? at : target.counted(checked(at)),
+        take(Key.FIELDS, fields));
   }
 
   /**

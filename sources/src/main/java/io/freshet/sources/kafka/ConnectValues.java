@@ -95,6 +95,11 @@ final class ConnectValues {
             .toList());
   }
 
+  /** What the value counts, if its schema says that it is a time since 1970; else null. */
+  static @Nullable ChronoUnit unitOfTime(JsonNode value, JsonNode schema) {
+    return isCount(value) && typeOf(schema) == ColumnType.TIMESTAMP ? unitOf(schema) : null;
+  }
+
   /** A time that came without a schema. */
   static ColumnValue untypedTime(JsonNode value) {
     return value.isIntegralNumber() && !isInfinite(value)

@@ -43,6 +43,7 @@ final class EventReader {
   private final JsonMapping mapping;
   private final RecordKeys keys;
   final RowValues values;
+  final TimeVersions times = new TimeVersions();
 
   /** Null unless the events are those of a child table. */
   final @Nullable ChildEvents children;
@@ -390,7 +391,8 @@ final class EventReader {
 
     private @Nullable Version version() {
       Numbering numbering = log == null ? Numbering.COLUMN : log.numbering();
-      Version version = numbering == Numbering.POSITION ? null : mapping.versionOf(document);
+      Version version =
+          numbering == Numbering.POSITION ? null : values.version(document, schema, times);
       if (version != null) {
         return version;
       }
@@ -399,7 +401,9 @@ final class EventReader {
 
     private @Nullable Version headerVersion() {
       byte[] header = event.versionHeader();
-      return header == null ? null : VersionJson.read(Json.readExactTree(header));
+      return header == null
+          ? null
+          : mapping.group().counted(VersionJson.read(Json.readExactTree(header)));
     }
 
     private Version required(@Nullable Version version) {

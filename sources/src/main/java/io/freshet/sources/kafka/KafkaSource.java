@@ -301,7 +301,14 @@ public final class KafkaSource implements Source {
     activity.isBusyWhile(() -> sweeper.work() != null);
     Checkpoint checkpoint = new Checkpoint(context, activity);
     Task gapWatch = Task.light("kafka-gaps-" + name, activity, gaps::watch);
-    Task sweeps = Task.heavy("kafka-sweep-" + name, activity, sweeper::run);
+    Task sweeps =
+        Task.heavy(
+            "kafka-sweep-" + name,
+            activity,
+            () -> {
+              reader.times.settle(cluster, filled);
+              sweeper.run();
+            });
     StoredPaddedIds stored = new StoredPaddedIds(context, name, group.id());
     Task idWatch =
         Task.heavy("kafka-ids-" + name, activity, () -> stored.watch(paddedIds.areRefused()));
@@ -311,6 +318,7 @@ public final class KafkaSource implements Source {
             "kafka-" + name,
             activity,
             () -> {
+              reader.times.settle(cluster, filled);
               first.awaitTurn();
               while (true) {
                 new TopicReader(this, context, activity, checkpoint, sweeper, gaps, errands).run();
@@ -333,6 +341,7 @@ public final class KafkaSource implements Source {
   public Object runErrand(
       Context context, Activity activity, ByteString order, Errands.Sender sender)
       throws InterruptedException {
+    reader.times.settle(context, filled);
     return lent.run(
         viewOf(context, activity),
         activity,
@@ -429,6 +438,7 @@ public final class KafkaSource implements Source {
 
   @Override
   public List<Reading> reread(Context context, List<Letter> letters) throws InterruptedException {
+    reader.times.settle(context, filled);
     Map<TopicPartition, Long> streams = new HashMap<>();
     if (letters.stream().anyMatch(letter -> letter.stream() == null)) {
       new CheckpointStore(context.metadata(), name)

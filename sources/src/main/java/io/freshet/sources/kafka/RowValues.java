@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Life;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
@@ -94,6 +95,14 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
             Columns.isPlaceholder(value)
                 ? Fields.Marker.KEEP
                 : read(value, field, schemaAt(schema, place), connector));
+  }
+
+  /** The version at its path; null if there is none. */
+  @Nullable Version version(JsonNode document, JsonNode schema, TimeVersions times) {
+    JsonNode value = schema.isMissingNode() ? null : mapping.version().find(document);
+    Version time =
+        value == null ? null : times.read(value, schemaAt(schema, mapping.version().pointer()));
+    return time != null ? time : mapping.versionOf(document);
   }
 
   /** The item's life. A time counts in microseconds, whatever its column's unit. */

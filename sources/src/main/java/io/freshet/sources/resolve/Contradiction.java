@@ -3,6 +3,7 @@ package io.freshet.sources.resolve;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import java.util.Optional;
 
@@ -16,8 +17,10 @@ final class Contradiction {
   /** The change that hides the item, if only the reply does. */
   static Optional<Change.Versioned> takedown(GroupSpec group, Cell cell, Change.Valued reply) {
     Fields stored = cell.fields();
+    Version version = cell.sourceVersion();
     boolean missed =
-        reply.version().equals(cell.sourceVersion())
+        version != null
+            && reply.version().equals(group.counted(version))
             && group.hides(reply.fields())
             && (stored == null || !group.hides(stored));
     return missed

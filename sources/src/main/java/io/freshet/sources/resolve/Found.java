@@ -29,6 +29,8 @@ record Found(
    * Where it stands among the group's writes; null if it names no version. A parent has no life.
    */
   @Nullable LifeVersion at(GroupSpec group) {
-    return version == null ? null : new LifeVersion(group.link() == null ? life : null, version);
+    return version == null
+        ? null
+        : new LifeVersion(group.link() == null ? life : null, group.counted(version));
   }
 }

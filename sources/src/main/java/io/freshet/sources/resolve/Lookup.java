@@ -106,7 +106,12 @@ public final class Lookup implements Payer, Running {
 
   @Override
   public CompletableFuture<Change> pay(Claim claim) {
-    Question question = new Question(claim.debt().id(), claim.debt().owed(), claim.age());
+    LifeVersion owed = claim.debt().owed();
+    Question question =
+        new Question(
+            claim.debt().id(),
+            new LifeVersion(owed.life(), spec.counted(owed.version())),
+            claim.age());
     Endpoint<ItemId, Found> fresher = primary;
     if (fresher == null) {
       return askReplica(question, claim.priority());

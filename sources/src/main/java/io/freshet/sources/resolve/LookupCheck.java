@@ -112,8 +112,11 @@ public final class LookupCheck implements Check {
             cell.waitsForNextLife() ? cell.sourceVersion() : cell.latest(),
             cell.marks().absentAt());
     Life life = cell.lifeBeside(row.cell(context.configuration().owner()));
-    LifeVersion known = reached == null ? null : new LifeVersion(life, reached);
+    LifeVersion known = reached == null ? null : new LifeVersion(life, group.counted(reached));
     LifeVersion reply = found.at(group);
+    if (reply != null && known != null) {
+      ReplyFence.requireOneUnit(reply, known);
+    }
     if (reply == null || (known != null && known.isAfter(reply))) {
       return Optional.empty();
     }

@@ -6,6 +6,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.LifeVersion;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.VersionUnit;
 import io.freshet.runtime.UnavailableException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -27,11 +28,19 @@ record ReplyFence(int group, int owner, LifeVersion announced, boolean isCaughtU
             ? completedFuture(announced)
             : row.get().thenApply(this::announcedIn);
     return asked.thenApply(least -> {
+      requireOneUnit(reply, least);
       if (least.isAfter(reply)) {
         throw new UnavailableException("the source is still at version " + reply);
       }
       return least;
     });
+  }
+
+  static void requireOneUnit(LifeVersion reply, LifeVersion known) {
+    String mixed = VersionUnit.whyMixed(reply.version(), known.version());
+    if (mixed != null) {
+      throw new UnavailableException(mixed);
+    }
   }
 
   private LifeVersion announcedIn(Row row) {

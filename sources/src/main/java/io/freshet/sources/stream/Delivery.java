@@ -3,6 +3,7 @@ package io.freshet.sources.stream;
 import io.freshet.model.Change;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
+import io.freshet.model.VersionUnit;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Activity;
@@ -53,7 +54,7 @@ final class Delivery {
       }
       Rejection rejection = judge(context, entry, result);
       if (rejection != null) {
-        rejections.putIfAbsent(entry.event(), rejection);
+        rejections.merge(event, rejection, (first, next) -> mixesUnits(result) ? next : first);
       }
     }
     refusedRows.review(entries, results).forEach(rejections::putIfAbsent);
@@ -73,7 +74,8 @@ final class Delivery {
     if (!result.outcome().isFailure() || isReadAgain(context, entry, result)) {
       return null;
     }
-    Version version = change instanceof Change.Versioned named ? named.version() : null;
+    Version version =
+        change instanceof Change.Versioned named && !mixesUnits(result) ? named.version() : null;
     String reason = "staging answers " + result.outcome().label() + ": " + result.reason();
     if (result.outcome() != Outcome.CONFLICT || version == null) {
       return new Rejection(change.id(), change.group(), version, reason);
@@ -90,6 +92,12 @@ final class Delivery {
             change instanceof Change.Amend
                 ? "it leaves out unchanged values, and there is no current value to take them from"
                 : reason);
+  }
+
+  /** Such an event's version orders nothing, so it withholds whatever value is stored. */
+  private static boolean mixesUnits(WriteResult result) {
+    String reason = result.reason();
+    return reason != null && reason.startsWith(VersionUnit.MIXED);
   }
 
   private static boolean isReadAgain(Context context, Batch.Entry entry, WriteResult result) {

@@ -17,6 +17,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.level.Release;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import io.freshet.staging.rules.Parents;
@@ -39,6 +40,7 @@ import java.util.stream.IntStream;
  * @param shardCount as of now, since a connector reads on through a split
  * @param writer stages live changes, with their quick lookups, and wakes the resolvers
  * @param scratch a folder on the node's disk, for files that need not outlive it
+ * @param level the cluster's as of now, since a connector reads on when an upgrade is finished
  */
 public record Context(
     Configuration configuration,
@@ -48,7 +50,8 @@ public record Context(
     Metadata metadata,
     Writer writer,
     WakeUps wakeUps,
-    Supplier<Path> scratch) {
+    Supplier<Path> scratch,
+    IntSupplier level) {
 
   /** Writes as {@link Staging#write} does. */
   public interface Writer {
@@ -95,7 +98,7 @@ public record Context(
 
   public Context with(Writer other) {
     return new Context(
-        configuration, clusterId, shardCount, staging, metadata, other, wakeUps, scratch);
+        configuration, clusterId, shardCount, staging, metadata, other, wakeUps, scratch, level);
   }
 
   /** The context in which a group's ids are the keys of its children's own rows. */
@@ -108,7 +111,13 @@ public record Context(
         metadata,
         writer,
         wakeUps,
-        scratch);
+        scratch,
+        level);
+  }
+
+  /** Whether the formats and defaults of release 0.6.0 are in force. */
+  public boolean isSince06() {
+    return level.getAsInt() >= Release.LEVEL_06;
   }
 
   public int shards() {

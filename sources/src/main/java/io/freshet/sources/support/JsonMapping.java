@@ -138,7 +138,7 @@ public record JsonMapping(
   public @Nullable Version versionOf(JsonNode document) {
     JsonNode value = version.find(document);
     try {
-      return value == null ? null : VersionJson.read(value);
+      return value == null ? null : group.counted(VersionJson.read(value));
     } catch (InvalidInputException e) {
       throw new InvalidInputException("the version: " + e.getMessage());
     }

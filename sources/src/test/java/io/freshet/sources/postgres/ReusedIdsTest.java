@@ -48,7 +48,7 @@ class ReusedIdsTest {
     WakeUps wakeUps = new WakeUps();
     Semaphore bell = wakeUps.bell(verdict, 0);
     Context context =
-        new Context(configuration, "c", () -> 1, staging, null, writer, wakeUps, null);
+        new Context(configuration, "c", () -> 1, staging, null, writer, wakeUps, null, null);
 
     new ReusedIds(context, List.of(verdict), _ -> true)
         .write(

@@ -39,7 +39,15 @@ class SinkTest {
         Configuration.parse("{owner: catalog, groups: {catalog: {fields: {title: text}}}}");
     Context context =
         new Context(
-            configuration, "c", () -> 1, null, null, (_, _, changes) -> write(changes), null, null);
+            configuration,
+            "c",
+            () -> 1,
+            null,
+            null,
+            (_, _, changes) -> write(changes),
+            null,
+            null,
+            null);
     try (Sink sink =
         new Sink(
             context, Origin.live("db"), new Activity("db", "test", new SimpleMeterRegistry()))) {

@@ -47,7 +47,7 @@ class SinkTogetherTest {
   private final Sink sink =
       new Sink(
           new Context(
-              CONFIGURATION, "c", () -> 1, null, null, (_, _, all) -> write(all), null, null),
+              CONFIGURATION, "c", () -> 1, null, null, (_, _, all) -> write(all), null, null, null),
           Origin.live("db"),
           new Activity("db", "test", new SimpleMeterRegistry()));
 

@@ -94,6 +94,15 @@ public final class WriteRules {
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
     GroupSpec group = step.configuration().group(change.group());
+    return group != null && step.edition().isSince06()
+        ? new VersionUnits(step, group)
+            .decide(
+                change, (counting, counted) -> new WriteRules(counting).decideInOneUnit(counted))
+        : decideInOneUnit(change);
+  }
+
+  private Decision decideInOneUnit(Change change) {
+    GroupSpec group = step.configuration().group(change.group());
     if (group != null && group.many()) {
       if (change.id().isApart()) {
         return ChildRows.decide(step, group, change);

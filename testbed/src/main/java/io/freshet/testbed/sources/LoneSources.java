@@ -10,6 +10,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Transition;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.level.Release;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
 import io.freshet.sources.Sources;
@@ -69,6 +70,7 @@ public final class LoneSources implements ClusterView, AutoCloseable {
             failure ->
                 LoggerFactory.getLogger(LoneSources.class).error("the loop failed", failure));
     runtimes.add(runtime);
+    runtime.environment().level().reach(Release.THIS.newestLevel());
     Sources sources = new Sources(runtime.environment(), staging, metadata, this);
     copies.add(sources);
     sources.start();

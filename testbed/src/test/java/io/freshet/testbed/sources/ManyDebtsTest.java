@@ -11,6 +11,7 @@ import io.freshet.model.Notice;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.level.Release;
 import io.freshet.sources.resolve.Endpoint;
 import io.freshet.sources.resolve.Payer;
 import io.freshet.sources.resolve.Resolver;
@@ -142,7 +143,8 @@ class ManyDebtsTest {
                 new MemoryMetadata(),
                 staging::write,
                 new WakeUps(),
-                () -> Path.of("unused")),
+                () -> Path.of("unused"),
+                () -> Release.LEVEL_06),
             new Resolver.Scope(group, 0, Resolver.Lane.LIVE),
             payer,
             new Activity("catalog", "lookup", new SimpleMeterRegistry()));

@@ -37,6 +37,7 @@ public final class BackupState {
   private static final String IMPORT = "import";
   private static final String KEY = "key";
   private static final String LETTER = "letter";
+  private static final String MICROSECONDS = "microseconds";
   private static final String READ = "read";
   private static final String SNAPSHOTS = "snapshots";
   private static final String SPELLING = "spelling";
@@ -109,6 +110,9 @@ public final class BackupState {
         sources
             .floors(group)
             .ifPresent(value -> entries.add(new Entry(FLOORS, group.name(), value)));
+        sources
+            .microseconds(group)
+            .ifPresent(value -> entries.add(new Entry(MICROSECONDS, group.name(), value)));
       }
       sources
           .gaps()
@@ -154,6 +158,7 @@ public final class BackupState {
           case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
           case LETTER ->
               letters.computeIfAbsent(entry.name(), _ -> new ArrayList<>()).add(entry.value());
+          case MICROSECONDS -> sources.restoreMicroseconds(entry.name(), entry.value());
           case READ -> sources.restoreFirstRead(entry.name(), entry.value());
           case SNAPSHOTS -> sources.restoreSnapshots(entry.name(), entry.value());
           case SPELLING -> sources.restoreSpelling(entry.name(), entry.value());
@@ -171,6 +176,7 @@ public final class BackupState {
                           IMPORT,
                           KEY,
                           LETTER,
+                          MICROSECONDS,
                           READ,
                           SNAPSHOTS,
                           SPELLING,

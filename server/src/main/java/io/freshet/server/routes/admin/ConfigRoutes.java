@@ -142,6 +142,11 @@ public final class ConfigRoutes {
   }
 
   private CompletableFuture<Plan> admit(Plan plan, Configuration given) {
+    if (!backend.environment().level().isSince06()
+        && given.groups().stream().anyMatch(GroupSpec::isConverted)) {
+      throw new InvalidInputException(
+          "release 0.5.0 cannot read version_unit, so run `freshet upgrade finish` first");
+    }
     return Sources.admit(backend.map().configuration(), given).thenApply(_ -> plan);
   }
 

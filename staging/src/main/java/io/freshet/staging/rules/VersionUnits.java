@@ -1,0 +1,148 @@
+package io.freshet.staging.rules;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Life;
+import io.freshet.model.Lineage;
+import io.freshet.model.Lineage.LastWrite;
+import io.freshet.model.LogEvent;
+import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.VersionUnit;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the other rules from comparing times in two units. A write that would make them do so is
+ * refused. Once an operator has stated a group's unit, each cell is converted at its next change.
+ */
+record VersionUnits(Step step, GroupSpec group) {
+  Decision decide(Change change, BiFunction<Step, Change, Decision> rules) {
+    return group.isConverted()
+        ? new VersionUnits(step.on(converted(step.row())), group).unmixed(converted(change), rules)
+        : unmixed(change, rules);
+  }
+
+  private Decision unmixed(Change change, BiFunction<Step, Change, Decision> rules) {
+    Life life = step.row().cell(step.configuration().owner()).namedLife();
+    Life named = change.life();
+    if (named != null && life != null && VersionUnit.mixedIn(named.start(), life.start()) != null) {
+      return Decision.invalid(
+          VersionUnit.MIXED
+              + "the item's life is %s, so give the life %s in the same unit"
+                  .formatted(life.start(), named.start()));
+    }
+    Decision decision = rules.apply(step, change);
+    if (!(change.stated() instanceof Change.Versioned sent) || sent instanceof Change.Withhold) {
+      return decision;
+    }
+    Cell cell = step.row().cell(group.id());
+    Version held =
+        Version.max(
+            cell.statedVersion(),
+            isOwner() && step.row().isDeleted() ? step.row().deletedAt() : cell.owed());
+    String mixed = VersionUnit.whyMixed(sent.version(), held);
+    return mixed == null || isByPosition(change, cell) || corrects(sent, held, decision)
+        ? decision
+        : Decision.invalid(mixed);
+  }
+
+  /** A position in a database's log may have any size. */
+  private boolean isByPosition(Change change, Cell cell) {
+    Lineage.Logged logged = cell.marks().lineage().logged();
+    Version held = cell.statedVersion();
+    return (change.lifeless() instanceof Change.Placed placed
+            && placed.log() != null
+            && placed.log().numbering() != LogEvent.Numbering.COLUMN)
+        || (held != null
+            && (held.part(0) == logged.position() || held.part(0) == logged.snapshot()))
+        || group.derive() != null;
+  }
+
+  /** A version in the wrong unit is one of the mistakes that corrections are for. */
+  private boolean corrects(Change.Versioned sent, @Nullable Version held, Decision decision) {
+    return sent instanceof Change.Correct correct
+        && decision.outcome() == Outcome.APPLIED
+        && (correct.replaces() == null || correct.replaces().equals(held))
+        && !(step.bulk() && sent.version().isAfter(held));
+  }
+
+  /** Its sender may have read the version from a cell, or under the former configuration. */
+  private Change converted(Change change) {
+    return switch (change.stated()) {
+      case Change.Withhold(var id, _, Version version, long stamp) ->
+          change.around(new Change.Withhold(id, group.id(), group.counted(version), stamp));
+      case Change.Correct(var id, _, Version version, var fields, long fence, Version replaces) ->
+          change.around(
+              new Change.Correct(
+                  id, group.id(), group.counted(version), fields, fence, counted(replaces)));
+      case Change.Withdraw(var id, _, Version examined, Version absentAt) ->
+          change.around(
+              new Change.Withdraw(
+                  id,
+                  group.id(),
+                  Objects.equals(examined, step.row().cell(group.id()).version())
+                      ? examined
+                      : counted(examined),
+                  counted(absentAt)));
+      case Change.Versioned other -> change.around(other.at(group.counted(other.version())));
+      default -> change;
+    };
+  }
+
+  /** The row with each of the source's versions converted. What is served stays as it is. */
+  private Row converted(Row row) {
+    Cell cell = row.cell(group.id());
+    Version deletedAt = isOwner() ? row.deletedAt() : null;
+    Row dated =
+        deletedAt == null ? row : row.withDeletedAt(group.counted(deletedAt), row.sequence());
+    return cell.changedAt() == 0
+        ? dated
+        : dated.with(cell.withOwed(counted(cell.owed())).withMarks(convertedMarks(cell)));
+  }
+
+  private Marks convertedMarks(Cell cell) {
+    Marks marks = cell.marks();
+    Version stated = counted(cell.statedVersion());
+    Version owed = cell.owed();
+    boolean debtFalls = owed != null && owed.isAfter(group.counted(owed));
+    Marks.Replaced replaced = marks.replaced();
+    Lineage lineage = marks.lineage();
+    List<LastWrite> ended =
+        lineage.ended().stream()
+            .map(last -> new LastWrite(last.life(), group.counted(last.version()), last.hides()))
+            .toList();
+    return marks
+        .withVersions(
+            Objects.equals(stated, cell.version()) ? marks.given() : stated,
+            debtFalls ? cell.highestShown() : marks.shown())
+        .withStreamed(counted(marks.streamed()), marks.streamedDelete())
+        .withdrawn(marks.withdrawnAt(), counted(marks.absentAt()))
+        .withReplaced(
+            replaced == null
+                ? null
+                : new Marks.Replaced(
+                    group.counted(replaced.version()), replaced.digest(), replaced.place()))
+        .withInherited(
+            marks.inherited().stream()
+                .map(held ->
+                    new Marks.Inherited(
+                        held.group(), held.version(), group.counted(held.aliveAt())))
+                .toList())
+        .withLineage(lineage.withRefused(counted(lineage.refused())).withEnded(ended));
+  }
+
+  private @Nullable Version counted(@Nullable Version version) {
+    return version == null ? null : group.counted(version);
+  }
+
+  private boolean isOwner() {
+    return group.id() == step.configuration().owner();
+  }
+}
