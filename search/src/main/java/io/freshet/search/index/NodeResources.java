@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.upkeep.DiskRoom;
 import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.search.index.upkeep.Buffers;
@@ -32,6 +33,7 @@ final class NodeResources {
   private static final int BUFFERS_PER_HEAP_AND_INDEX = 16;
 
   final Lanes lanes;
+  final DiskRoom disk;
   final Buffers logBuffers;
   final LongSupplier nanoTime;
   final CacheKeeper keeper;
@@ -53,8 +55,10 @@ final class NodeResources {
       LongSupplier nanoTime,
       long heapBytes,
       LongSupplier cacheBytes,
+      LongSupplier freeDiskBytes,
       IntSupplier level) {
     keeper = new CacheKeeper(cacheBytes);
+    disk = new DiskRoom(freeDiskBytes, nanoTime);
     this.level = level;
     this.lanes = lanes;
     this.nanoTime = nanoTime;

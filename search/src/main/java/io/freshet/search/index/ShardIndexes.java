@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.upkeep.DiskRoom;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
@@ -64,7 +65,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
             lane(task -> new PoliteThread("index-merges", task)),
             lane(named("index-checkpoints")),
             keep(Executors.newFixedThreadPool(2, named("index-urgent"))));
-    resources = new NodeResources(lanes, System::nanoTime, heapBytes, PageCache::mostBytes, level);
+    resources = new NodeResources(lanes, System::nanoTime, heapBytes, PageCache::mostBytes, root.toFile()::getUsableSpace, level);
     keeper = named("index-cache").newThread(resources.keeper::run);
     keeper.start();
   }
@@ -142,7 +143,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   }
 
   private boolean hasRoomFor(long bytes) {
-    return root.toFile().getUsableSpace() >= bytes + FREE_BYTES_BESIDE_A_COPY;
+    return resources.disk.spareBytes() + DiskRoom.KEPT_FREE_BYTES >= bytes + FREE_BYTES_BESIDE_A_COPY;
   }
 
   private static long bytesIn(Path folder) {

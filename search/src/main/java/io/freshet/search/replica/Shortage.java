@@ -1,5 +1,6 @@
 package io.freshet.search.replica;
 
+import io.freshet.search.index.upkeep.DiskRoom;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import io.freshet.runtime.Loop;
@@ -20,11 +21,6 @@ final class Shortage {
   private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
-  /** Java gives only the system's text for these. */
-  private static final List<String> MESSAGES =
-      List.of(
-          "No space left on device", "Disk quota exceeded", "Too many open files", "Map failed");
-
   private final Loop loop;
   private final LongSupplier freeBytes;
   private Duration pause = FIRST_PAUSE;
@@ -43,7 +39,7 @@ final class Shortage {
     boolean explained =
         !causes.isEmpty()
             && causes.stream().noneMatch(CorruptIndexException.class::isInstance)
-            && (causes.stream().anyMatch(Shortage::namesOne) || isDiskFull());
+            && (DiskRoom.isShortage(failure) || isDiskFull());
     if (explained) {
       boolean isBack = loop.nanoTime() - untilNanos < LONGEST_PAUSE.toNanos();
       pause = isBack ? Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE) : FIRST_PAUSE;
@@ -54,10 +50,6 @@ final class Shortage {
 
   boolean mayBeOver() {
     return loop.nanoTime() - untilNanos >= 0 && !isDiskFull();
-  }
-
-  private static boolean namesOne(Throwable cause) {
-    return MESSAGES.stream().anyMatch(String.valueOf(cause.getMessage())::contains);
   }
 
   private boolean isDiskFull() {

@@ -1,5 +1,6 @@
 package io.freshet.search.vector;
 
+import org.apache.lucene.util.IOSupplier;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.column.Column;
@@ -143,9 +144,9 @@ final class VectorStore implements Closeable {
     /** How many of the vectors that it takes from the log have not been replaced. */
     int fromLog;
 
-    Merging(Merge merge, Executor lane, Path path) {
+    Merging(Merge merge, Job<Optional<Run>> job) {
       this.merge = merge;
-      job = Job.start(lane, () -> merge.write(path));
+      this.job = job;
     }
   }
 
@@ -292,9 +293,19 @@ final class VectorStore implements Closeable {
           choice.among(runs, hurriedAt == null || nowNanos - hurriedAt >= CALM_GAP.toNanos());
       if (!chosen.isEmpty()) {
         Merge merge = new Merge(view(), chosen, chosen.getLast().end, locations);
-        ofRuns = new Merging(merge, space.lanes().merges(), newFile.get());
+        Job<Optional<Run>> job = space.disk().tryToStart(space.lanes().merges(), diskFor(chosen), writing(merge));
+        ofRuns = job == null ? null : new Merging(merge, job);
       }
     }
+  }
+
+  private IOSupplier<Optional<Run>> writing(Merge merge) {
+    Path path = newFile.get();
+    return () -> merge.write(path);
+  }
+
+  private static long diskFor(List<Run> merged) {
+    return merged.stream().mapToLong(run -> run.path().toFile().length() * run.current / run.size()).sum();
   }
 
   private void installEnded() throws IOException {
@@ -312,7 +323,9 @@ final class VectorStore implements Closeable {
     }
     // A merge of the log may be finding clusters in all the runs, so none is retired meanwhile.
     if (ofRuns != null && ofLog == null && ofRuns.job.isDone()) {
-      install(ofRuns);
+      if (!space.disk().putsOff(ofRuns.job)) {
+        install(ofRuns);
+      }
       ofRuns = null;
     }
   }
@@ -365,9 +378,14 @@ final class VectorStore implements Closeable {
     next = Math.ceilDiv(next, Block.capacity(width)) * Block.capacity(width);
     int free = ofRuns == null ? 0 : runs.indexOf(ofRuns.merge.runs().getLast()) + 1;
     List<Run> last = choice.withLog(runs.subList(free, runs.size()), currentInLog);
-    ofLog =
-        new Merging(
-            new Merge(view(), last, next, locations), space.lanes().drains(), newFile.get());
+    Merge merge = new Merge(view(), last, next, locations);
+    Job<Optional<Run>> job = space.disk().tryToStart(space.lanes().drains(), diskFor(last), writing(merge));
+    if (job == null) {
+      // The log must leave the heap, but no run need be written with it.
+      merge = new Merge(view(), List.of(), next, locations);
+      job = Job.start(space.lanes().drains(), writing(merge));
+    }
+    ofLog = new Merging(merge, job);
     ofLog.fromLog = currentInLog;
     currentInLog = 0;
     if (ofRuns != null && runs.size() - free > MOST_RUNS_THAT_WAIT) {

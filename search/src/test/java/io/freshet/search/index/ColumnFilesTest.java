@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.upkeep.DiskRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.ByteReader;
@@ -105,6 +106,6 @@ class ColumnFilesTest {
     Lanes lanes =
         new Lanes(Runnable::run, Runnable::run, Runnable::run, Runnable::run, Runnable::run);
     return new ColumnFiles(
-        new Workspace(folder, of, lanes, retired, new Buffers(() -> 4096), () -> 0));
+        new Workspace(folder, of, lanes, new DiskRoom(() -> Long.MAX_VALUE, () -> 0), retired, new Buffers(() -> 4096), () -> 0));
   }
 }

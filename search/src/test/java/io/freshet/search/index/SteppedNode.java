@@ -19,6 +19,7 @@ final class SteppedNode {
       Stream.generate(ArrayDeque<Runnable>::new).limit(5).toList();
   final NodeResources resources;
   private final Random random;
+  long freeDiskBytes = Long.MAX_VALUE;
   private long now;
   private long cacheBytes = Long.MAX_VALUE;
 
@@ -35,6 +36,7 @@ final class SteppedNode {
             () -> now,
             heapBytes,
             () -> cacheBytes,
+            () -> freeDiskBytes,
             Release.THIS::newestLevel);
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.search.vector;
 
+import io.freshet.search.index.upkeep.DiskRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,7 +92,7 @@ class VectorIndexTest {
     index =
         new VectorIndex(
             new Workspace(
-                folder, columns, lanes, retired, new Buffers(() -> leastLogBytes), () -> 0));
+                folder, columns, lanes, new DiskRoom(() -> Long.MAX_VALUE, () -> 0), retired, new Buffers(() -> leastLogBytes), () -> 0));
     index.open(null);
     IntStream.range(0, ITEMS).forEach(_ -> columns.addItem());
   }

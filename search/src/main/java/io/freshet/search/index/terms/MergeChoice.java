@@ -131,11 +131,16 @@ final class MergeChoice {
         : largestFirst;
   }
 
-  /** Leaves out the largest until one segment can hold the rest. */
-  List<Segment> fitting(List<Segment> chosen) {
+  /** The terms are written twice, first to a scratch file, and may be nearly all of a segment. */
+  static long diskFor(List<Segment> merged) {
+    return 2 * bytesOf(merged);
+  }
+
+  /** Leaves out the largest until one segment can hold the rest, and the disk can. */
+  List<Segment> fitting(List<Segment> chosen, long spareDiskBytes) {
     List<Segment> rest = new ArrayList<>(chosen);
     while (rest.stream().mapToLong(Segment::currentCount).sum() > MOST_DOCS
-        || (rest.size() > 1 && bytesOf(rest) > mostBytes)) {
+        || (rest.size() > 1 && bytesOf(rest) > mostBytes) || (!rest.isEmpty() && diskFor(rest) > spareDiskBytes)) {
       rest.remove(Collections.max(rest, Comparator.comparingInt(Segment::currentCount)));
     }
     boolean gainsNothing =

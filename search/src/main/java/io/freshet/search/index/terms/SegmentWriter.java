@@ -1,5 +1,6 @@
 package io.freshet.search.index.terms;
 
+import org.apache.lucene.util.IOUtils;
 import static io.freshet.search.index.terms.Postings.CODE_BITS;
 import static io.freshet.search.index.terms.Postings.CODE_MASK;
 import static java.util.Objects.requireNonNull;
@@ -97,17 +98,20 @@ final class SegmentWriter {
 
   static DiskSegment write(Path path, DocOrder order, boolean isText, Yardstick yardstick)
       throws IOException {
-    String name = path.getFileName().toString();
+    String scratch = path.getFileName() + ".terms";
     try (Directory folder =
         new MMapDirectory(requireNonNull(path.getParent()), NoLockFactory.INSTANCE)) {
       try (IndexOutput out = NewFile.create(path);
           Closer opened = Closer.create()) {
-        new SegmentWriter(order, isText, yardstick, out, opened).write(folder, name + ".terms");
+        new SegmentWriter(order, isText, yardstick, out, opened).write(folder, scratch);
       }
 
       folder.syncMetaData();
+      return DiskSegment.open(path);
+    } catch (IOException | RuntimeException | InternalError e) {
+      IOUtils.deleteFilesIgnoringExceptions(path, path.resolveSibling(scratch));
+      throw e;
     }
-    return DiskSegment.open(path);
   }
 
   /** The terms wait in a file of their own, since there may be more than the heap holds. */

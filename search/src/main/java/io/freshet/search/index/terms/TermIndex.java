@@ -1,5 +1,7 @@
 package io.freshet.search.index.terms;
 
+import io.freshet.search.index.upkeep.Job;
+import org.apache.lucene.util.IOSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ByteReader;
@@ -329,9 +331,8 @@ public final class TermIndex implements Closeable {
       install(drains.removeLast());
     }
     drains.forEach(waiting -> waiting.result().hurry());
-    drains.add(
-        rewrite(
-            drains.isEmpty() ? space.lanes().drains() : space.lanes().urgent(), List.of(closed)));
+    Executor lane = drains.isEmpty() ? space.lanes().drains() : space.lanes().urgent();
+    drains.add(new Rewrite(List.of(closed), Job.start(lane, rewriting(List.of(closed)))));
   }
 
   private void startOverlay(Overlay overlay) {
@@ -417,19 +418,27 @@ public final class TermIndex implements Closeable {
         timing.isIdle() && drains.isEmpty()
             ? choice.whileIdle(free, nowNanos)
             : choice.among(free, nowNanos);
-    List<Segment> fitting = choice.fitting(chosen);
-    if (!fitting.isEmpty()) {
-      merges.add(rewrite(lane, fitting));
+    List<Segment> fitting = chosen.isEmpty() ? chosen : choice.fitting(chosen, space.disk().spareBytes());
+    Job<Rewrite.Written> merge =
+        fitting.isEmpty()
+            ? null
+            : space.disk().tryToStart(lane, MergeChoice.diskFor(fitting), rewriting(fitting));
+    if (merge != null) {
+      merges.add(new Rewrite(fitting, merge));
     }
   }
 
-  private Rewrite rewrite(Executor lane, List<Segment> sources) {
+  private IOSupplier<Rewrite.Written> rewriting(List<Segment> sources) {
     int id = takeId();
-    return Rewrite.start(lane, sources, id, path(id), isText, yardsticks.latest, sections.get());
+    return Rewrite.of(sources, id, path(id), isText, yardsticks.latest, sections.get());
   }
 
   /** Moves to the written segment each item whose document is still in one of its sources. */
   private void install(Rewrite rewrite) throws IOException {
+    boolean isMerge = rewrite.sources().getFirst().contents instanceof DiskSegment;
+    if (isMerge && space.disk().putsOff(rewrite.result())) {
+      return;
+    }
     Rewrite.Written result = rewrite.result().await();
     Segment written = result.segment();
     for (int doc = 0; doc < written.maxDoc(); doc++) {

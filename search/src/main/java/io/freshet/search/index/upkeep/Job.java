@@ -23,12 +23,22 @@ public final class Job<T> {
    */
   private final AtomicReference<@Nullable Job<T>> queued = new AtomicReference<>(this);
 
-  private Job(IOSupplier<T> work) {
+  private @Nullable Runnable atEnd;
+
+  private Job(IOSupplier<T> work, Runnable atEnd) {
     this.work = work;
+    this.atEnd = atEnd;
   }
 
   public static <T> Job<T> start(Executor executor, IOSupplier<T> work) {
-    Job<T> job = new Job<>(work);
+    return start(executor, work, () -> {});
+  }
+
+  /**
+   * @param atEnd runs once, when the work has ended or is skipped
+   */
+  static <T> Job<T> start(Executor executor, IOSupplier<T> work, Runnable atEnd) {
+    Job<T> job = new Job<>(work, atEnd);
     AtomicReference<@Nullable Job<T>> queued = job.queued;
     executor.execute(() -> {
       Job<T> due = queued.get();
@@ -71,6 +81,7 @@ public final class Job<T> {
     hurry();
     synchronized (this) {
       work = null;
+      end();
       return result;
     }
   }
@@ -89,7 +100,15 @@ public final class Job<T> {
       failure = e;
     } finally {
       PoliteThread.end();
+      end();
       done = true;
+    }
+  }
+
+  private void end() {
+    if (atEnd != null) {
+      atEnd.run();
+      atEnd = null;
     }
   }
 }

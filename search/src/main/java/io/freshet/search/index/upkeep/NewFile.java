@@ -1,5 +1,6 @@
 package io.freshet.search.index.upkeep;
 
+import org.apache.lucene.util.IOUtils;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a file, on one thread, that is durable once it is closed. It goes to the disk in steps, or
- * else the kernel would save it all at once, and hold up the fsyncs that writers wait for.
+ * else the kernel would save it all at once, and hold up the fsyncs that writers wait for. One that cannot be written is removed.
  */
 public final class NewFile extends OutputStream {
   /**
@@ -35,6 +36,7 @@ public final class NewFile extends OutputStream {
   private final @Nullable Arena arena;
   private final ByteBuffer unwritten;
   private long unsaved;
+  private boolean hasFailed;
 
   @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.
   private NewFile(Path path, boolean staysCached, @Nullable ByteBuffer lent) throws IOException {
@@ -85,6 +87,15 @@ public final class NewFile extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int from, int length) throws IOException {
+    try {
+      take(bytes, from, length);
+    } catch (IOException e) {
+      hasFailed = true;
+      throw e;
+    }
+  }
+
+  private void take(byte[] bytes, int from, int length) throws IOException {
     for (int done = 0; done < length; ) {
       int part = Math.min(length - done, unwritten.remaining());
       unwritten.put(bytes, from + done, part);
@@ -119,6 +130,13 @@ public final class NewFile extends OutputStream {
         arena) {
       writeOut();
       save();
+    } catch (IOException e) {
+      hasFailed = true;
+      throw e;
+    } finally {
+      if (hasFailed) {
+        IOUtils.deleteFilesIgnoringExceptions(path);
+      }
     }
   }
 }

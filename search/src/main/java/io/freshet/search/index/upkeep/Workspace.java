@@ -14,6 +14,7 @@ public record Workspace(
     Path folder,
     Columns columns,
     Lanes lanes,
+    DiskRoom disk,
     Retired retired,
     Buffers logBuffers,
     LongSupplier cachedLogBytes,
@@ -22,6 +23,7 @@ public record Workspace(
       Path folder,
       Columns columns,
       Lanes lanes,
+    DiskRoom disk,
       Retired retired,
       Buffers logBuffers,
       LongSupplier cachedLogBytes) {
@@ -29,6 +31,7 @@ public record Workspace(
         folder,
         columns,
         lanes,
+        disk,
         retired,
         logBuffers,
         cachedLogBytes,
