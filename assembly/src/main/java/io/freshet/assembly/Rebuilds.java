@@ -218,15 +218,14 @@ public final class Rebuilds {
     Configuration present = map == null ? null : map.configuration();
     if (advancing
         || present == null
-        || present.transition().second() == null
+        || (present.transition().second() == null && !hasValuesInReason(present))
         || !env.self().equals(admin.status().leader())) {
       return;
     }
     advancing = true;
-    Configuration target = present.building();
     Futures.guard(
         env.loop(),
-        (target != null ? finishBuild(present, target) : retire(present))
+        advance(present)
             .handle((_, failure) -> {
               advancing = false;
               // Invalid means that an operator or another leader came first.
@@ -235,6 +234,20 @@ public final class Rebuilds {
               }
               return true;
             }));
+  }
+
+  private static boolean hasValuesInReason(Configuration present) {
+    String why = present.transition().abandoned();
+    return !why.isEmpty() && !StoredReason.withoutValues(why).equals(why);
+  }
+
+  private CompletableFuture<Void> advance(Configuration present) {
+    if (present.transition().second() == null) {
+      return admin.install(
+          Transition.abandon(present, StoredReason.withoutValues(present.transition().abandoned())));
+    }
+    Configuration target = present.building();
+    return target != null ? finishBuild(present, target) : retire(present);
   }
 
   private CompletableFuture<Void> finishBuild(Configuration present, Configuration target) {
@@ -247,7 +260,7 @@ public final class Rebuilds {
           String why = standing.obstacle();
           if (why != null) {
             LOG.warn("index {} is given up: {}", target.index(), withoutExamples(why));
-            return admin.install(Transition.abandon(present, why));
+            return admin.install(Transition.abandon(present, StoredReason.withoutValues(why)));
           }
           if (standing.shardsReady() < standing.shards()) {
             return CompletableFuture.allOf();

@@ -96,6 +96,12 @@ public final class Conversions {
         });
   }
 
+  /** Whether a value that is no vector converts to a type, and is not rounded by that. */
+  public static boolean fits(FieldType type, Object value) {
+    Object converted = convert(new FieldSpec(0, "", type, false, 1, false, 0), value);
+    return converted != null && !isRounded(value, converted);
+  }
+
   private static @Nullable String firstMisfit(
       GroupSpec group, Fields stored, Predicate<FieldSpec> countsRounding) {
     if (group.many()) {

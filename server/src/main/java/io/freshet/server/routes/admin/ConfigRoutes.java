@@ -1,5 +1,6 @@
 package io.freshet.server.routes.admin;
 
+import io.freshet.assembly.StoredReason;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -223,11 +224,11 @@ public final class ConfigRoutes {
         .thenCompose(present -> {
           Configuration target = present.building();
           return target == null
-              ? nextModels(present).thenApply(models -> change(call, present, null, models))
+              ? nextModels(present).thenCombine(whyGivenUp(call, present), (models, why) -> change(present, null, models, why))
               : backend
                   .rebuilds()
                   .standing(target.index())
-                  .thenApply(standing -> change(call, present, standing, List.of()));
+                  .thenApply(standing -> change(present, standing, List.of(), ""));
         });
   }
 
@@ -257,11 +258,17 @@ public final class ConfigRoutes {
             .sum();
   }
 
+  /** The examples may be of hidden items. */
+  private CompletableFuture<String> whyGivenUp(Call call, Configuration present) {
+    return call.grant().isAdmin()
+        ? StoredReason.withValues(present, backend.staging())
+        : completedFuture(Rebuilds.withoutExamples(present.transition().abandoned()));
+  }
+
   private Reply change(
-      Call call,
       Configuration present,
       Rebuilds.@Nullable Standing standing,
-      List<NextModel> nextModels) {
+      List<NextModel> nextModels, String whyGivenUp) {
     Configuration target = present.building();
     Transition transition = present.transition();
     return Reply.object(out -> {
@@ -287,13 +294,8 @@ public final class ConfigRoutes {
         nextModels.forEach(next -> next.write(out));
         out.writeEndArray();
       }
-      if (!transition.abandoned().isEmpty()) {
-        // The examples may be of hidden items.
-        out.writeStringProperty(
-            "abandoned",
-            call.grant().isAdmin()
-                ? transition.abandoned()
-                : Rebuilds.withoutExamples(transition.abandoned()));
+      if (!whyGivenUp.isEmpty()) {
+        out.writeStringProperty("abandoned", whyGivenUp);
       }
     });
   }
