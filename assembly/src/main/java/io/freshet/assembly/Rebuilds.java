@@ -244,7 +244,8 @@ public final class Rebuilds {
   private CompletableFuture<Void> advance(Configuration present) {
     if (present.transition().second() == null) {
       return admin.install(
-          Transition.abandon(present, StoredReason.withoutValues(present.transition().abandoned())));
+          Transition.abandon(
+              present, StoredReason.withoutValues(present.transition().abandoned())));
     }
     Configuration target = present.building();
     return target != null ? finishBuild(present, target) : retire(present);

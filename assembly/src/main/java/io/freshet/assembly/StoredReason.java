@@ -6,14 +6,13 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.json.Conversions;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
+import io.freshet.model.json.Conversions;
 import io.freshet.staging.Staging;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.MatchResult;
@@ -47,9 +46,19 @@ public final class StoredReason {
     String why = present.transition().abandoned();
     // A long id has been cut short, and may be no valid one.
     return completedFuture(why)
-        .thenApply(_ -> EXAMPLE.matcher(why).results().map(one -> ItemId.of(one.group("id"))).distinct().toList())
-        .thenCompose(ids -> ids.isEmpty() ? completedFuture(Map.<ItemId, Row>of()) : staging.rows(ids))
-        .thenApply(rows -> EXAMPLE.matcher(why).replaceAll(one -> Matcher.quoteReplacement(filled(one, present, rows))))
+        .thenApply(_ ->
+            EXAMPLE
+                .matcher(why)
+                .results()
+                .map(one -> ItemId.of(one.group("id")))
+                .distinct()
+                .toList())
+        .thenCompose(
+            ids -> ids.isEmpty() ? completedFuture(Map.<ItemId, Row>of()) : staging.rows(ids))
+        .thenApply(rows ->
+            EXAMPLE
+                .matcher(why)
+                .replaceAll(one -> Matcher.quoteReplacement(filled(one, present, rows))))
         .exceptionally(_ -> why);
   }
 
@@ -61,7 +70,8 @@ public final class StoredReason {
     Object value = field == null || stored == null ? null : stored.get(field.id());
     if (value == null
         || Arrays.stream(FieldType.values())
-            .anyMatch(type -> type.label().equals(example.group("type")) && Conversions.fits(type, value))) {
+            .anyMatch(type ->
+                type.label().equals(example.group("type")) && Conversions.fits(type, value))) {
       return example.group();
     }
     String place = example.group().substring(0, example.group().length() - LEFT_OUT.length());

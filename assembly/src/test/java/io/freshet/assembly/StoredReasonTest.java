@@ -26,10 +26,13 @@ class StoredReasonTest {
     Configuration building = second.next(YAML.formatted(next)).next();
     Fields value = Fields.of(type.equals("text") ? "phone\n" + written : written);
     Misfits misfits = new Misfits(building, building.building());
-    misfits.check(ItemId.of("v7"), Row.EMPTY.with(new Cell(0, 1, Version.of(1), null, false, 0, value)));
+    misfits.check(
+        ItemId.of("v7"), Row.EMPTY.with(new Cell(0, 1, Version.of(1), null, false, 0, value)));
     String why = Misfits.describe(misfits.examples());
 
     assertThat(why).contains("555");
-    assertThat(StoredReason.withoutValues(why)).contains("'v7', catalog.year").doesNotContain("555");
+    assertThat(StoredReason.withoutValues(why))
+        .contains("'v7', catalog.year")
+        .doesNotContain("555");
   }
 }

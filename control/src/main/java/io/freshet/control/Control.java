@@ -159,6 +159,18 @@ public final class Control {
         : machine.purgeOnceAt(revision, env.workers().serial("erasure"));
   }
 
+  /** Whether this node has a store of the control group, or is getting one. */
+  public boolean hasStore() {
+    return seat.replica() != null;
+  }
+
+  /** Whether it has one that it has not purged, such as a new copy of another member's. */
+  public boolean hasUnpurgedStore() {
+    Replica<ControlMachine, ?> replica = seat.replica();
+    ControlMachine machine = replica == null ? null : replica.machine();
+    return replica != null && (machine == null || !machine.wasPurged());
+  }
+
   public Admin admin() {
     return admin;
   }

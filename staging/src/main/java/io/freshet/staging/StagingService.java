@@ -381,7 +381,8 @@ public final class StagingService {
         .getErasureBuilder()
         .setWholly(wholly)
         .addAllIds(ids.stream().map(id -> ByteString.copyFrom(id.utf8())).toList());
-    return Futures.onLoop(env.loop(), () -> client.link(shard, batch.build(), 0))
+    return Futures.onLoop(
+            env.loop(), () -> client.link(shard, batch.build(), wholly ? 0 : ids.size()))
         .thenAccept(answer -> {
           if (answer.isEmpty()) {
             throw new UnavailableException("shard " + shard + " did not take the erasure");

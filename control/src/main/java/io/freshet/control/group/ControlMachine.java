@@ -38,6 +38,7 @@ public final class ControlMachine implements StateMachine<Reply> {
   private final List<KeyValueStore.Write> unwritten = new ArrayList<>();
   private Layout layout = Layout.NONE;
   private long applied;
+  private boolean wasPurged;
 
   /**
    * @param worker a serial one, for the store
@@ -131,7 +132,15 @@ public final class ControlMachine implements StateMachine<Reply> {
         ? completedFuture(false)
         : writeBack()
             .thenCompose(_ -> Futures.run(loop, purging, store::purge))
-            .thenApply(_ -> true);
+            .thenApply(_ -> {
+              wasPurged = true;
+              return true;
+            });
+  }
+
+  /** Whether that has happened since the store was opened, as one is after it was copied. */
+  public boolean wasPurged() {
+    return wasPurged;
   }
 
   /** Runs on the worker. A batch that failed goes again with the next, so that none is skipped. */

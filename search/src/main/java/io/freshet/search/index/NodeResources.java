@@ -1,10 +1,10 @@
 package io.freshet.search.index;
 
-import io.freshet.search.index.upkeep.DiskRoom;
 import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.search.index.upkeep.Buffers;
 import io.freshet.search.index.upkeep.CacheKeeper;
+import io.freshet.search.index.upkeep.DiskRoom;
 import io.freshet.search.index.upkeep.Lanes;
 import java.nio.file.Path;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import io.freshet.search.index.upkeep.DiskRoom;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +13,7 @@ import io.freshet.runtime.disk.PageCache;
 import io.freshet.runtime.level.Release;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
+import io.freshet.search.index.upkeep.DiskRoom;
 import io.freshet.search.index.upkeep.Lanes;
 import io.freshet.search.index.upkeep.PoliteThread;
 import java.io.File;
@@ -65,7 +65,14 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
             lane(task -> new PoliteThread("index-merges", task)),
             lane(named("index-checkpoints")),
             keep(Executors.newFixedThreadPool(2, named("index-urgent"))));
-    resources = new NodeResources(lanes, System::nanoTime, heapBytes, PageCache::mostBytes, root.toFile()::getUsableSpace, level);
+    resources =
+        new NodeResources(
+            lanes,
+            System::nanoTime,
+            heapBytes,
+            PageCache::mostBytes,
+            root.toFile()::getUsableSpace,
+            level);
     keeper = named("index-cache").newThread(resources.keeper::run);
     keeper.start();
   }
@@ -143,7 +150,8 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   }
 
   private boolean hasRoomFor(long bytes) {
-    return resources.disk.spareBytes() + DiskRoom.KEPT_FREE_BYTES >= bytes + FREE_BYTES_BESIDE_A_COPY;
+    return resources.disk.spareBytes() + DiskRoom.KEPT_FREE_BYTES
+        >= bytes + FREE_BYTES_BESIDE_A_COPY;
   }
 
   private static long bytesIn(Path folder) {

@@ -1,9 +1,9 @@
 package io.freshet.search.replica;
 
-import io.freshet.search.index.upkeep.DiskRoom;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import io.freshet.runtime.Loop;
+import io.freshet.search.index.upkeep.DiskRoom;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.freshet.search.vector;
 
-import org.apache.lucene.util.IOSupplier;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.column.Column;
@@ -15,9 +14,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A field's vectors of one width: some runs, and the log since. Only the writer calls it. */
@@ -293,7 +292,8 @@ final class VectorStore implements Closeable {
           choice.among(runs, hurriedAt == null || nowNanos - hurriedAt >= CALM_GAP.toNanos());
       if (!chosen.isEmpty()) {
         Merge merge = new Merge(view(), chosen, chosen.getLast().end, locations);
-        Job<Optional<Run>> job = space.disk().tryToStart(space.lanes().merges(), diskFor(chosen), writing(merge));
+        Job<Optional<Run>> job =
+            space.disk().tryToStart(space.lanes().merges(), diskFor(chosen), writing(merge));
         ofRuns = job == null ? null : new Merging(merge, job);
       }
     }
@@ -305,7 +305,9 @@ final class VectorStore implements Closeable {
   }
 
   private static long diskFor(List<Run> merged) {
-    return merged.stream().mapToLong(run -> run.path().toFile().length() * run.current / run.size()).sum();
+    return merged.stream()
+        .mapToLong(run -> run.path().toFile().length() * run.current / run.size())
+        .sum();
   }
 
   private void installEnded() throws IOException {
@@ -379,7 +381,8 @@ final class VectorStore implements Closeable {
     int free = ofRuns == null ? 0 : runs.indexOf(ofRuns.merge.runs().getLast()) + 1;
     List<Run> last = choice.withLog(runs.subList(free, runs.size()), currentInLog);
     Merge merge = new Merge(view(), last, next, locations);
-    Job<Optional<Run>> job = space.disk().tryToStart(space.lanes().drains(), diskFor(last), writing(merge));
+    Job<Optional<Run>> job =
+        space.disk().tryToStart(space.lanes().drains(), diskFor(last), writing(merge));
     if (job == null) {
       // The log must leave the heap, but no run need be written with it.
       merge = new Merge(view(), List.of(), next, locations);

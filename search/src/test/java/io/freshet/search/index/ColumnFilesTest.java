@@ -1,12 +1,12 @@
 package io.freshet.search.index;
 
-import io.freshet.search.index.upkeep.DiskRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.upkeep.Buffers;
+import io.freshet.search.index.upkeep.DiskRoom;
 import io.freshet.search.index.upkeep.Lanes;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
@@ -106,6 +106,13 @@ class ColumnFilesTest {
     Lanes lanes =
         new Lanes(Runnable::run, Runnable::run, Runnable::run, Runnable::run, Runnable::run);
     return new ColumnFiles(
-        new Workspace(folder, of, lanes, new DiskRoom(() -> Long.MAX_VALUE, () -> 0), retired, new Buffers(() -> 4096), () -> 0));
+        new Workspace(
+            folder,
+            of,
+            lanes,
+            new DiskRoom(() -> Long.MAX_VALUE, () -> 0),
+            retired,
+            new Buffers(() -> 4096),
+            () -> 0));
   }
 }

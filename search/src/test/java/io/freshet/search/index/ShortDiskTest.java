@@ -3,14 +3,12 @@ package io.freshet.search.index;
 import static io.freshet.search.index.ShardIndexTest.advance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.DiskRoom;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;

@@ -1,6 +1,5 @@
 package io.freshet.search.vector;
 
-import io.freshet.search.index.upkeep.DiskRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.upkeep.Buffers;
+import io.freshet.search.index.upkeep.DiskRoom;
 import io.freshet.search.index.upkeep.Lanes;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
@@ -92,7 +92,13 @@ class VectorIndexTest {
     index =
         new VectorIndex(
             new Workspace(
-                folder, columns, lanes, new DiskRoom(() -> Long.MAX_VALUE, () -> 0), retired, new Buffers(() -> leastLogBytes), () -> 0));
+                folder,
+                columns,
+                lanes,
+                new DiskRoom(() -> Long.MAX_VALUE, () -> 0),
+                retired,
+                new Buffers(() -> leastLogBytes),
+                () -> 0));
     index.open(null);
     IntStream.range(0, ITEMS).forEach(_ -> columns.addItem());
   }

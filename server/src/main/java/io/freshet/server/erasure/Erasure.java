@@ -9,7 +9,6 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.Control;
 import io.freshet.control.Placement;
 import io.freshet.control.wire.Split;
-import io.freshet.model.Cell;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
@@ -25,18 +24,22 @@ import io.freshet.server.routes.Fences;
 import io.freshet.sources.stream.ErasedLetters;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Staging;
+import io.freshet.staging.Staging.Item;
 import io.freshet.staging.StagingService;
+import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.Erasures;
-import io.freshet.staging.rules.FieldEdits;
 import io.freshet.staging.rules.Parents;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +84,15 @@ public final class Erasure {
     }
   }
 
+  /** Thrown for a row that only the rules of release 0.6.0 erase rightly. */
+  public static final class NeedsUpgradeException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private NeedsUpgradeException() {
+      super("this erasure needs the rules of release 0.6.0. Run `freshet upgrade finish` first");
+    }
+  }
+
   private final Environment env;
   private final Control control;
   private final StagingService shards;
@@ -88,6 +100,7 @@ public final class Erasure {
 
   private final Purger purger;
   private CompletableFuture<?> ownPass = completedFuture(true);
+  private volatile boolean passNeedsUpgrade;
 
   public Erasure(Environment env, Control control, StagingService shards, Purger purger) {
 
@@ -108,10 +121,13 @@ public final class Erasure {
   }
 
   private void tick() {
-    if (ownPass.isDone() && env.self().equals(control.admin().status().leader())) {
+    if (ownPass.isDone()
+        && (!passNeedsUpgrade || env.level().isSince06())
+        && env.self().equals(control.admin().status().leader())) {
       ownPass =
           Task.inBackground(this::passIfDue)
               .exceptionally(failure -> {
+                passNeedsUpgrade = Futures.cause(failure) instanceof NeedsUpgradeException;
                 LOG.debug(
                     "The pass of erasure begins again: {}", Futures.cause(failure).getMessage());
                 return false;
@@ -144,9 +160,12 @@ public final class Erasure {
                     ? completedFuture(List.of())
                     : failedFuture(new InvalidInputException("this cluster has had no such round"));
               }
-              if (round == 0 && (order.awaitsPass() || order.round() == 0)) {
-                return completedFuture(
-                    order.awaitsPass() ? List.of("the rows are being looked through") : List.of());
+              OptionalLong last = order.completing(round);
+              if (last.isEmpty()) {
+                return completedFuture(List.of(whyPassLasts()));
+              }
+              if (last.getAsLong() == 0) {
+                return completedFuture(List.of());
               }
               return Futures.all(
                       map().nodes().keySet().stream()
@@ -155,8 +174,7 @@ public final class Erasure {
                                       env.rpc(),
                                       Purger.HURRY,
                                       node,
-                                      new Purger.Question(
-                                          round == 0 ? order.round() : round, order))
+                                      new Purger.Question(last.getAsLong(), order))
                                   .handle((report, _) ->
                                       Optional.ofNullable(
                                               report == null ? "does not answer" : report.left())
@@ -167,63 +185,119 @@ public final class Erasure {
             env.loop());
   }
 
+  private String whyPassLasts() {
+    return "the rows are being looked through"
+        + (env.level().isSince06()
+            ? ""
+            : ", and some may have to wait for `freshet upgrade finish`");
+  }
+
   private Begun eraseNow(ItemId id) throws InterruptedException {
+    Task.await(control.admin().catchUp());
     ClusterMap map = mapWithoutSplits();
     Configuration configuration = configuration();
-    Row item = Task.await(staging.read(id));
-    boolean exists = item.sequence() > 0;
-    List<ItemId> rows = new ArrayList<>(item.isDeleted() ? List.of(id) : List.of());
-    List<String> erased = new ArrayList<>(item.isDeleted() ? List.of("item") : List.of());
-    Set<Integer> groups = new HashSet<>();
-    for (GroupSpec group : configuration.groups()) {
-      Cell parent =
-          group.link() == null
-              ? null
-              : Task.await(staging.readParent(group.id(), id)).cell(group.id());
-      // Over HTTP, a parent is deleted by writing it without fields.
-      if (parent != null
-          && parent.version() != null
-          && (!parent.hasRow() || holdsOnlyItsBan(group, parent))) {
-        rows.add(Parents.id(group.id(), id.utf8()));
-        erased.add(group.name());
-        groups.add(group.id());
-      } else if (parent == null && item.isDeleted()) {
-        groups.add(group.id());
-      }
-      exists |= parent != null && parent.latest() != null;
-    }
-    if (rows.isEmpty()) {
-      throw new NotDeletedException(id, exists);
-    }
+    Orphans orphans = new Orphans(staging, configuration);
+    List<Item> rows = deletedRowsOf(id, orphans);
+    List<ItemId> ids = toCut(configuration, rows, /* wholly= */ true);
+    boolean isTidy = order().isTidyUnder(configuration);
     ErasedLetters letters = new ErasedLetters(staging, configuration);
     Set<Integer> touched = new TreeSet<>();
     for (String source : letters.sources()) {
       addWithAncestors(map.shardOf(ItemId.of(source)), map, touched);
     }
-    letters.removeAllOf(
-        id,
-        group ->
-            groups.contains(group) || (item.isDeleted() && configuration.group(group) == null));
+    letters.removeAllOf(id, rows.stream().map(Item::id).toList());
     addWithAncestors(map.shardOf(id), map, touched);
-    if (rows.stream().anyMatch(Parents::isParent)) {
+    if (!isTidy
+        || rows.stream().anyMatch(row -> row.id().isApart())
+        || mayHaveChildRows(configuration)) {
       map.shards().forEach(shard -> touched.add(shard.shard()));
     }
     for (int shard : touched) {
       Task.await(
           shards.erase(
               shard,
-              rows.stream().filter(row -> map.shardOf(row) == shard).toList(),
+              ids.stream().filter(row -> map.shardOf(row) == shard).toList(),
               /* wholly= */ true));
     }
     Fence through = new Fence(Maps.filterKeys(settle().sequences(), touched::contains));
     requireNoSplitSince(map);
-    return new Begun(update(order -> order.plus(through)).round(), erased);
+    boolean needsPass = !isTidy && (orphans.mayExist() || bringsLinksBack(configuration));
+    Order made =
+        update(order -> needsPass ? order.plus(through).behindPass() : order.plus(through));
+    return new Begun(
+        made.round(),
+        rows.stream().map(row -> nameOf(row.id(), configuration)).distinct().toList());
   }
 
-  private static boolean holdsOnlyItsBan(GroupSpec group, Cell parent) {
-    Fields value = requireNonNull(parent.fields());
-    return Fields.EMPTY.equals(value)
-        || (group.hides(value) && FieldEdits.only(value, group.hideWhen().keySet()).equals(value));
+  /** The item and the parents that had the id, and are deleted. There is at least one. */
+  private List<Item> deletedRowsOf(ItemId id, Orphans orphans) throws InterruptedException {
+    List<ItemId> ids = new ArrayList<>(List.of(id));
+    for (int group = 0; group < orphans.configuration().fieldIdsUsed().size(); group++) {
+      GroupSpec spec = Erasures.specOf(orphans.configuration(), group);
+      if (spec == null || spec.link() != null) {
+        ids.add(Parents.id(group, id.utf8()));
+      }
+    }
+    Map<ItemId, Row> rows = Task.await(staging.rows(ids));
+    List<Item> written =
+        ids.stream()
+            .map(one -> new Item(one, requireNonNull(rows.get(one))))
+            .filter(one -> !one.row().cells().isEmpty() || one.row().isDeleted())
+            .toList();
+    // A pass drops the rows of groups that are gone for good, whether or not the id is deleted.
+    List<Item> known = written.stream().filter(one -> !orphans.isGoneForGood(one)).toList();
+    List<Item> found = known.isEmpty() ? written : known;
+    List<Item> orphaned = orphans.among(found);
+    List<Item> ended = orphans.ended(orphaned);
+    List<Item> deleted =
+        found.stream()
+            .filter(one -> ended.contains(one) || orphans.isDeleted(one.id(), one.row()))
+            .toList();
+    // Nothing can delete these, so it is these that the operator means if nothing else is deleted.
+    List<Item> meant = deleted.isEmpty() && orphaned.equals(found) ? orphaned : deleted;
+    if (meant.isEmpty()) {
+      throw new NotDeletedException(id, !found.isEmpty());
+    }
+    return meant;
+  }
+
+  private static String nameOf(ItemId row, Configuration configuration) {
+    if (!row.isApart()) {
+      return "item";
+    }
+    GroupSpec group = Erasures.specOf(configuration, Parents.groupOf(row));
+    return group == null ? "a removed group" : group.name();
+  }
+
+  /** A child's own row lies in any shard, and names its item no more once it is deleted. */
+  private static boolean mayHaveChildRows(Configuration configuration) {
+    return configuration.groups().stream()
+        .anyMatch(group -> group.many() && configuration.connectorOf(group) != null);
+  }
+
+  /**
+   * Those of the rows that have something to lose.
+   *
+   * @throws NeedsUpgradeException if the rules that are still in force would cut one wrongly
+   */
+  private List<ItemId> toCut(Configuration configuration, List<Item> rows, boolean wholly) {
+    List<ItemId> ids = new ArrayList<>();
+    for (Item item : rows) {
+      Row row = item.row();
+      Function<Edition, Row> erased =
+          edition ->
+              new Erasures(
+                      configuration, row, _ -> Fields.EMPTY, row.sequence() + 1, edition, wholly)
+                  .erased(item.id());
+      Row left = erased.apply(Edition.CURRENT);
+      if (!env.level().isSince06() && !left.equals(erased.apply(Edition.WITH_LIVES))) {
+        throw new NeedsUpgradeException();
+      }
+      if (!left.equals(row)) {
+        ids.add(item.id());
+      }
+    }
+    return ids;
   }
 
   /** A shard's files may still hold what it has handed to a child. */
@@ -236,49 +310,83 @@ public final class Erasure {
 
   private boolean passIfDue() throws InterruptedException {
     long now = env.loop().wallMillis();
-    Optional<Order.Stored> stored = Task.await(Order.read(control.metadata()));
-    Order before = stored.isPresent() ? stored.get().order() : update(first -> first);
+    Order before = order();
     // A clock that was far ahead must not put the next pass off.
     if (!before.awaitsPass()
         && Math.abs(now - before.pass().beganMillis()) < BETWEEN_PASSES.toMillis()) {
       return false;
     }
     ClusterMap map = mapWithoutSplits();
+    Configuration configuration = configuration();
+    requireNoLinksBackSince(configuration);
     Fence began = Task.await(staging.fence());
-    new ErasedLetters(staging, configuration()).removeOvertaken();
+    boolean leftChildren = false;
     for (Placement shard : map.shards()) {
-      eraseDeletedRows(shard.shard(), before.pass().through().getOrDefault(shard.shard(), 0L));
+      // Under another configuration or release, a row that has not changed may have more to lose.
+      long changedAfter =
+          Objects.equals(before.pass().tidyUnder(), configuration.version())
+                  && !new Orphans(staging, configuration).mayHaveParents()
+              ? before.pass().through().getOrDefault(shard.shard(), 0L)
+              : 0;
+      leftChildren |= eraseRows(configuration, shard.shard(), changedAfter);
     }
+    patiently(() -> new ErasedLetters(staging, configuration).removeOvertaken());
     Fence through = patiently(this::settle);
     requireNoSplitSince(map);
-    update(order ->
-        order.plus(through).after(new Order.Pass(now, began.sequences(), before.passesAsked())));
+    requireNoLinksBackSince(configuration);
+    Long tidyUnder = leftChildren ? null : configuration.version();
+    update(order -> order.plus(through).after(before, now, began, tidyUnder));
     return true;
   }
 
-  private void eraseDeletedRows(int shard, long changedAfter) throws InterruptedException {
-    Configuration configuration = configuration();
+  /** Says whether it has left orphaned children, whose items may yet be deleted. */
+  private boolean eraseRows(Configuration configuration, int shard, long changedAfter)
+      throws InterruptedException {
+    Orphans orphans = new Orphans(staging, configuration);
+    boolean leftChildren = false;
     ItemId next = null;
     do {
       ItemId from = next;
       Staging.Page page =
           patiently(
               () -> Task.await(staging.scanWithParents(shard, changedAfter, from, PAGE_ROWS)));
-      List<ItemId> ids =
-          page.items().stream()
-              .filter(item ->
-                  !new Erasures(
-                          configuration, item.row(), _ -> Fields.EMPTY, page.sequence() + 1, false)
-                      .erased(item.id())
-                      .equals(item.row()))
-              .map(Staging.Item::id)
-              .toList();
+      List<Item> orphaned = orphans.among(page.items());
+      List<Item> ended = patiently(() -> orphans.ended(orphaned));
+      leftChildren |=
+          orphaned.stream().filter(orphans::isChild).count()
+              > ended.stream().filter(orphans::isChild).count();
+      List<ItemId> wholly = toCut(configuration, ended, /* wholly= */ true);
+      if (!wholly.isEmpty()) {
+        cut(shard, wholly, /* wholly= */ true);
+      }
+      List<ItemId> ids = toCut(configuration, page.items(), /* wholly= */ false);
       if (!ids.isEmpty() || page.next() == null) {
-        patiently(
-            () -> Task.await(shards.erase(shard, ids, /* wholly= */ false).thenApply(_ -> true)));
+        cut(shard, ids, /* wholly= */ false);
       }
       next = page.next();
     } while (next != null);
+    return leftChildren;
+  }
+
+  private void cut(int shard, List<ItemId> ids, boolean wholly) throws InterruptedException {
+    patiently(() -> Task.await(shards.erase(shard, ids, wholly).thenApply(_ -> true)));
+  }
+
+  /** Whether a linked group is kept that a configuration does not serve. Its copies may be old. */
+  private boolean bringsLinksBack(Configuration served) {
+    return Parents.linkedGroups(configuration()).stream()
+        .anyMatch(group -> served.group(group.id()) == null);
+  }
+
+  private void requireNoLinksBackSince(Configuration began) {
+    if (bringsLinksBack(began)) {
+      throw new UnavailableException("a linked group is being added, and erasure waits for that");
+    }
+  }
+
+  private Order order() throws InterruptedException {
+    Optional<Order.Stored> stored = Task.await(Order.read(control.metadata()));
+    return stored.isPresent() ? stored.get().order() : update(first -> first);
   }
 
   private interface Step<T> {

@@ -157,7 +157,11 @@ public final class Purger {
         ? completedFuture(false)
         : search
             .unclean(order.fence())
-            .thenApply(indexes -> indexes.isEmpty() && uncleanStores(order).isEmpty());
+            .thenApply(indexes -> indexes.isEmpty() && areStoresClean(order));
+  }
+
+  private boolean areStoresClean(Order order) {
+    return uncleanStores(order).isEmpty() && !control.hasUnpurgedStore();
   }
 
   private void wake() {
@@ -194,16 +198,13 @@ public final class Purger {
   }
 
   private CompletableFuture<Boolean> carryOut(Order order) {
-    if (done != null && !uncleanStores(done).isEmpty()) {
+    if (done != null && !areStoresClean(done)) {
       // The log of a new replica may have brought old entries.
       done = null;
     }
     return repeat(() -> completedFuture(purgeStores(order)))
         .thenCompose(_ -> cleanIndexesUntil(order, () -> List.of(env.self())))
-        .thenCompose(_ ->
-            control.admin().status().controllers().contains(env.self())
-                ? purgeControl(order)
-                : completedFuture(true))
+        .thenCompose(_ -> control.hasStore() ? purgeControl(order) : completedFuture(true))
         .thenCompose(_ -> {
           doing = "is dropping its log";
           BooleanSupplier isGone = consensus.beginLogAnew();

@@ -10,10 +10,10 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.LetterStore;
 import io.freshet.staging.Staging;
+import io.freshet.staging.rules.Erasures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 
 /**
  * Removes the dead letters of deleted items and parents. Unlike a discard it ends no hold, so a
@@ -41,23 +41,57 @@ public final class ErasedLetters {
         configuration.sources().keySet(), Set.copyOf(Task.await(staging.letters().sources())));
   }
 
-  /** Removes every letter of a name in some groups, and gives how many there were. */
-  public int removeAllOf(ItemId name, IntPredicate groups) throws InterruptedException {
-    return remove(letter -> name.toString().equals(letter.item()) && groups.test(letter.group()));
+  /**
+   * Removes every letter of some deleted rows that have one name. With an item go the letters of
+   * all deleted children, since those no longer say whose they were.
+   */
+  public void removeAllOf(ItemId name, List<ItemId> rows) throws InterruptedException {
+    boolean hasItem = rows.contains(name);
+    remove(letter -> {
+      if (letter.item() == null) {
+        return false;
+      }
+      GroupSpec group = Erasures.specOf(configuration, letter.group());
+      if (group != null && namesChildren(group)) {
+        return hasItem && isOvertaken(letter);
+      }
+      return name.toString().equals(letter.item())
+          && (rows.contains(rowApart(letter))
+              || (hasItem
+                  && (group == null || group.link() == null)
+                  && cellApart(letter).latest() == null));
+    });
   }
 
-  /** Removes those that a delete has overtaken. Any other may be of a row that its source has. */
-  public void removeOvertaken() throws InterruptedException {
-    remove(letter -> letter.item() != null && !letter.isRefusedRow() && isOvertaken(letter));
+  /**
+   * Removes those that a delete has overtaken, and gives how many there were. Any other may be of a
+   * row that its source has.
+   */
+  public int removeOvertaken() throws InterruptedException {
+    return remove(letter -> letter.item() != null && !letter.isRefusedRow() && isOvertaken(letter));
+  }
+
+  /** PostgreSQL's letters of children name their item. */
+  private boolean namesChildren(GroupSpec group) {
+    return group.many() && "kafka".equals(configuration.connectorOf(group));
+  }
+
+  private static ItemId rowApart(Letter letter) {
+    return ItemId.apart(letter.group(), letter.target().id().utf8());
+  }
+
+  private Cell cellApart(Letter letter) throws InterruptedException {
+    return Task.await(staging.readParent(letter.group(), letter.target().id()))
+        .cell(letter.group());
   }
 
   private boolean isOvertaken(Letter letter) throws InterruptedException {
-    GroupSpec group = configuration.group(letter.group());
+    GroupSpec group = Erasures.specOf(configuration, letter.group());
     Version withheld = letter.withheld() == null ? null : Version.of(letter.withheld());
-    if (group != null && group.link() != null) {
-      Cell parent =
-          Task.await(staging.readParent(group.id(), letter.target().id())).cell(group.id());
-      return parent.marks().gone() && (withheld == null || !withheld.isAfter(parent.latest()));
+    Cell apart = cellApart(letter);
+    if (apart.latest() != null
+        || (group != null && (group.link() != null || namesChildren(group)))) {
+      return apart.marks().gone() && (withheld == null || !withheld.isAfter(apart.latest()));
     }
     Row row = Task.await(staging.read(letter.target().id()));
     return row.isDeleted()

@@ -27,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 /** Applies one batch of work on linked groups, inside a shard's state machine. */
 final class LinkApplier {
   private final Shard shard;
+  private final Edition edition;
   private final LinkRules rules;
   private final List<GroupSpec> secondHops;
   private final long nowNanos;
 
   LinkApplier(Shard shard, Edition edition, long nowNanos) {
     this.shard = shard;
+    this.edition = edition;
     this.rules = new LinkRules(edition);
     Configuration configuration = shard.configuration();
     this.secondHops = configuration == null ? List.of() : SecondHops.in(configuration);
@@ -61,17 +63,23 @@ final class LinkApplier {
     Configuration configuration = requireNonNull(shard.configuration());
     Rows.Held held = shard.rows.get(id);
     Row erased =
-        new Erasures(configuration, held.row, held, shard.sequence() + 1, wholly).erased(id);
+        new Erasures(configuration, held.row, held, shard.sequence() + 1, edition, wholly)
+            .erased(id);
     if (erased.equals(held.row)) {
       return;
     }
     if (Parents.isParent(id)) {
       int group = Parents.groupOf(id);
-      shard.links.parentChanged(id, erased.sequence(), false);
+      if (!edition.isSince06() || shard.linkedGroup(group) != null) {
+        shard.links.parentChanged(id, erased.sequence(), false);
+      }
       shard.commit(held, erased, group, requireNonNull(erased.cell(group).latest()), nowNanos);
-    } else {
+    } else if (erased.isDeleted()) {
       shard.commit(
           held, erased, configuration.owner(), requireNonNull(erased.deletedAt()), nowNanos);
+    } else {
+      Cell removed = erased.cellsChangedAfter(shard.sequence()).getFirst();
+      shard.commit(held, erased, removed.group(), requireNonNull(removed.latest()), nowNanos);
     }
   }
 

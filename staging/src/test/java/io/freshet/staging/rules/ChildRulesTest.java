@@ -73,7 +73,7 @@ class ChildRulesTest {
     return Child.removed(key, Version.of(version));
   }
 
-  private static Change.Children some(int group, Child... children) {
+  static Change.Children some(int group, Child... children) {
     return Change.Children.some(A, group, List.of(children));
   }
 
@@ -255,13 +255,19 @@ class ChildRulesTest {
   }
 
   @Test
-  void erasedItemKeepsItsBlocksApartButNotTheirOtherValues() {
+  void entryOfRelease05KeepsAnErasedItemsBlocksApartButNotTheirOtherValues() {
     item.live(new Change.Put(A, 0, Version.of(1), Fields.of("title")));
     item.live(some(BLOCKS, live("1", 1, "down", "secret"), live("2", 1, "down", "secret")));
     item.live(new Change.Delete(A, 0, Version.of(2)));
 
     item.row =
-        new Erasures(CONFIGURATION, item.row, _ -> Fields.EMPTY, item.row.sequence(), true)
+        new Erasures(
+                CONFIGURATION,
+                item.row,
+                _ -> Fields.EMPTY,
+                item.row.sequence(),
+                Edition.WITH_LIVES,
+                true)
             .erased(A);
     item.live(some(BLOCKS, removed("1", 3)));
 

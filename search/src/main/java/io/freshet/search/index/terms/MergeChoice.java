@@ -140,7 +140,8 @@ final class MergeChoice {
   List<Segment> fitting(List<Segment> chosen, long spareDiskBytes) {
     List<Segment> rest = new ArrayList<>(chosen);
     while (rest.stream().mapToLong(Segment::currentCount).sum() > MOST_DOCS
-        || (rest.size() > 1 && bytesOf(rest) > mostBytes) || (!rest.isEmpty() && diskFor(rest) > spareDiskBytes)) {
+        || (rest.size() > 1 && bytesOf(rest) > mostBytes)
+        || (!rest.isEmpty() && diskFor(rest) > spareDiskBytes)) {
       rest.remove(Collections.max(rest, Comparator.comparingInt(Segment::currentCount)));
     }
     boolean gainsNothing =

@@ -1,11 +1,10 @@
 package io.freshet.search.index.terms;
 
-import org.apache.lucene.util.IOSupplier;
 import io.freshet.search.index.upkeep.Job;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.IntUnaryOperator;
+import org.apache.lucene.util.IOSupplier;
 
 /** A drain or a merge that is under way. */
 record Rewrite(List<Segment> sources, Job<Written> result) {
@@ -17,7 +16,12 @@ record Rewrite(List<Segment> sources, Job<Written> result) {
    * @param sections gives an item's section to the lane's thread
    */
   static IOSupplier<Written> of(
-      List<Segment> sources, int id, Path path, boolean isText, Yardstick by, IntUnaryOperator sections) {
+      List<Segment> sources,
+      int id,
+      Path path,
+      boolean isText,
+      Yardstick by,
+      IntUnaryOperator sections) {
     List<SegmentView> kept = sources.stream().map(Segment::currentDocs).toList();
     return () -> {
       for (Segment source : sources) {

@@ -1,6 +1,5 @@
 package io.freshet.search.index.terms;
 
-import org.apache.lucene.util.IOUtils;
 import static io.freshet.search.index.terms.Postings.CODE_BITS;
 import static io.freshet.search.index.terms.Postings.CODE_MASK;
 import static java.util.Objects.requireNonNull;
@@ -23,6 +22,7 @@ import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOUtils;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.freshet.search.index.terms;
 
-import io.freshet.search.index.upkeep.Job;
-import org.apache.lucene.util.IOSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ByteReader;
@@ -9,6 +7,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.packing.CodedText;
 import io.freshet.packing.Vocabulary;
 import io.freshet.search.index.column.Column;
+import io.freshet.search.index.upkeep.Job;
 import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
@@ -24,6 +23,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An inverted index with at most one current document for each item. Only the writer calls it. */
@@ -418,7 +418,8 @@ public final class TermIndex implements Closeable {
         timing.isIdle() && drains.isEmpty()
             ? choice.whileIdle(free, nowNanos)
             : choice.among(free, nowNanos);
-    List<Segment> fitting = chosen.isEmpty() ? chosen : choice.fitting(chosen, space.disk().spareBytes());
+    List<Segment> fitting =
+        chosen.isEmpty() ? chosen : choice.fitting(chosen, space.disk().spareBytes());
     Job<Rewrite.Written> merge =
         fitting.isEmpty()
             ? null

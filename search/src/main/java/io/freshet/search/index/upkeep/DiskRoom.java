@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Shares a node's free disk among the merges of its indexes. A merge can wait, so none may take what
- * the log needs for takedowns. Any thread may call.
+ * Shares a node's free disk among the merges of its indexes. A merge can wait, so none may take
+ * what the log needs for takedowns. Any thread may call.
  */
 public final class DiskRoom {
   private static final Logger LOG = LoggerFactory.getLogger(DiskRoom.class);
@@ -46,7 +46,8 @@ public final class DiskRoom {
     return causes.stream().noneMatch(CorruptIndexException.class::isInstance)
         && causes.stream()
             .filter(IOException.class::isInstance)
-            .anyMatch(cause -> SHORTAGES.stream().anyMatch(String.valueOf(cause.getMessage())::contains));
+            .anyMatch(
+                cause -> SHORTAGES.stream().anyMatch(String.valueOf(cause.getMessage())::contains));
   }
 
   /** How much one more piece of work may write. */
@@ -55,12 +56,16 @@ public final class DiskRoom {
   }
 
   private synchronized long spareOf(long free) {
-    return nanoTime.getAsLong() - closedUntilNanos < 0 ? -1 : free - KEPT_FREE_BYTES - reservedBytes;
+    return nanoTime.getAsLong() - closedUntilNanos < 0
+        ? -1
+        : free - KEPT_FREE_BYTES - reservedBytes;
   }
 
   /** Starts a merge that writes at most so much; null if there is no room for it. */
   public <T> @Nullable Job<T> tryToStart(Executor lane, long bytes, IOSupplier<T> merge) {
-    return reserve(bytes, freeBytes.getAsLong()) ? Job.start(lane, merge, () -> release(bytes)) : null;
+    return reserve(bytes, freeBytes.getAsLong())
+        ? Job.start(lane, merge, () -> release(bytes))
+        : null;
   }
 
   private synchronized boolean reserve(long bytes, long free) {
@@ -74,8 +79,8 @@ public final class DiskRoom {
   }
 
   /**
-   * Waits for a merge, and says whether it met a shortage all the same. Its sources then stay as they
-   * are, and no merge starts for a while.
+   * Waits for a merge, and says whether it met a shortage all the same. Its sources then stay as
+   * they are, and no merge starts for a while.
    */
   public boolean putsOff(Job<?> merge) throws IOException {
     try {

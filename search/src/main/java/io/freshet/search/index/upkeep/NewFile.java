@@ -1,6 +1,5 @@
 package io.freshet.search.index.upkeep;
 
-import org.apache.lucene.util.IOUtils;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -13,11 +12,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a file, on one thread, that is durable once it is closed. It goes to the disk in steps, or
- * else the kernel would save it all at once, and hold up the fsyncs that writers wait for. One that cannot be written is removed.
+ * else the kernel would save it all at once, and hold up the fsyncs that writers wait for. One that
+ * cannot be written is removed.
  */
 public final class NewFile extends OutputStream {
   /**

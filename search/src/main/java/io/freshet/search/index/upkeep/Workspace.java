@@ -23,7 +23,7 @@ public record Workspace(
       Path folder,
       Columns columns,
       Lanes lanes,
-    DiskRoom disk,
+      DiskRoom disk,
       Retired retired,
       Buffers logBuffers,
       LongSupplier cachedLogBytes) {

@@ -1,6 +1,5 @@
 package io.freshet.server.routes.admin;
 
-import io.freshet.assembly.StoredReason;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -8,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Utf8;
 import io.freshet.assembly.Rebuilds;
 import io.freshet.assembly.Reveals;
+import io.freshet.assembly.StoredReason;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
@@ -224,7 +224,10 @@ public final class ConfigRoutes {
         .thenCompose(present -> {
           Configuration target = present.building();
           return target == null
-              ? nextModels(present).thenCombine(whyGivenUp(call, present), (models, why) -> change(present, null, models, why))
+              ? nextModels(present)
+                  .thenCombine(
+                      whyGivenUp(call, present),
+                      (models, why) -> change(present, null, models, why))
               : backend
                   .rebuilds()
                   .standing(target.index())
@@ -268,7 +271,8 @@ public final class ConfigRoutes {
   private Reply change(
       Configuration present,
       Rebuilds.@Nullable Standing standing,
-      List<NextModel> nextModels, String whyGivenUp) {
+      List<NextModel> nextModels,
+      String whyGivenUp) {
     Configuration target = present.building();
     Transition transition = present.transition();
     return Reply.object(out -> {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ItemId;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.server.erasure.Erasure;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
@@ -45,6 +46,9 @@ public final class ErasureRoutes {
   private static Reply reply(Erasure.@Nullable Begun begun, @Nullable Throwable failure) {
     if (failure == null) {
       return Reply.value(requireNonNull(begun));
+    }
+    if (Futures.cause(failure) instanceof Erasure.NeedsUpgradeException early) {
+      return Refusal.replyTo(new UnavailableException(String.valueOf(early.getMessage())));
     }
     return Refusal.replyTo(
         Futures.cause(failure) instanceof Erasure.NotDeletedException refused
