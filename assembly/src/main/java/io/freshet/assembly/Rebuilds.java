@@ -105,7 +105,7 @@ public final class Rebuilds {
             Reveals.count(
                 env.loop(),
                 staging,
-                plan.next(),
+                plan.present(),
                 plan.target(),
                 shards().stream().map(Placement::shard).toList()));
   }

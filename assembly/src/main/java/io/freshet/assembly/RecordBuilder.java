@@ -14,10 +14,12 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
+import io.freshet.staging.rules.FieldEdits;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the record that is served from the row that is staged. */
@@ -112,7 +114,7 @@ public final class RecordBuilder {
           && cell.marks().gone()
           && !Fields.EMPTY.equals(cell.fields())
           && !matches(group, cell)) {
-        served = served.with(cell.withFields(Fields.EMPTY));
+        served = served.with(withOnlyBounds(cell));
       }
     }
     return served;
@@ -126,29 +128,42 @@ public final class RecordBuilder {
       if (group != null
           && isKeptToHide(group, cell)
           && !group.hides(cell.valueOrEmpty(_ -> Fields.EMPTY))) {
-        served = served.with(cell.withFields(Fields.EMPTY));
+        served = served.with(withOnlyBounds(cell));
       }
     }
     return served;
   }
 
+  /** Of a value that was kept to hide, queries need the times, since they apply the clock. */
+  private Cell withOnlyBounds(Cell cell) {
+    Set<Integer> bounds = configuration.boundsAcrossRollback(cell.group());
+    Fields value = cell.fields();
+    if (bounds.isEmpty()) {
+      return cell.withFields(Fields.EMPTY);
+    }
+    return value == null ? cell : cell.withFields(FieldEdits.only(value, bounds));
+  }
+
   /**
    * What is derived from, or linked by, a value that is not served is not served either. A
-   * withdrawal keeps such inputs only to keep the item hidden.
+   * withdrawal keeps such inputs only to keep the item hidden. A group with inputs in other groups
+   * too is derived again.
    */
   private Row followingInput(Row served, Row stored, GroupSpec group, GroupSpec source) {
     Cell input = stored.cell(source.id());
     Cell cell = served.cell(group.id());
     Row result = served;
     Cell firstHop = source.link() == null ? null : served.cell(source.id());
-    if (firstHop != null && Fields.EMPTY.equals(firstHop.fields()) && cell.version() != null) {
-      cell = cell.withFields(Fields.EMPTY);
+    if (firstHop != null && cell.version() != null && showsNoRow(source, firstHop, stored)) {
+      cell = withOnlyBounds(cell);
       result = result.with(cell);
     }
     if (isKeptToHide(source, input)) {
-      result = result.with(input.withFields(Fields.EMPTY));
-      cell = cell.version() == null ? cell : cell.withFields(Fields.EMPTY);
-      result = cell.version() == null ? result : result.with(cell);
+      result = result.with(withOnlyBounds(input));
+      if (cell.version() != null && requireNonNull(sources.get(group.id())).size() == 1) {
+        cell = withOnlyBounds(cell);
+        result = result.with(cell);
+      }
     }
     boolean isOutdated =
         (input.owed() != null && (!source.serveStale() || input.waitsForNextLife()))
@@ -157,6 +172,13 @@ public final class RecordBuilder {
       return result.with(pendingBehind(served, source, cell));
     }
     return (isOutdated && cell.owed() == null) ? result.with(asPending(cell)) : result;
+  }
+
+  private boolean showsNoRow(GroupSpec linked, Cell served, Row stored) {
+    return Fields.EMPTY.equals(served.fields())
+        || (served.version() != null
+            && lacksRow(linked, stored)
+            && !configuration.boundsAcrossRollback(linked.id()).isEmpty());
   }
 
   /** If it were left absent, a filter that asks for the lack of some value would let it pass. */

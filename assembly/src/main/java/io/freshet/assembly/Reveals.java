@@ -97,15 +97,14 @@ public final class Reveals {
                 || (exists(row.cell(present.owner())) && onlyWaits(row, before, after)));
   }
 
-  private static Predicate<Row> bySchedule(
-      Configuration present, Configuration target, long millis) {
+  static Predicate<Row> bySchedule(Configuration present, Configuration target, long millis) {
     RecordBuilder before = new RecordBuilder(present);
     RecordBuilder after = onceDerived(present, target);
     DueItems wasDue = new DueItems(present.schedule(), millis);
     DueItems isDue = new DueItems(target.schedule(), millis);
     ItemId any = ItemId.of("any");
     return row ->
-        !target.schedule().keeps(present.schedule())
+        present.schedule().isSet()
             && wasDue.judge(before.build(any, row)).visibility() == ItemRecord.Visibility.HIDDEN
             && isDue.judge(after.build(any, row)).visibility() == ItemRecord.Visibility.VISIBLE;
   }
@@ -140,20 +139,21 @@ public final class Reveals {
 
   /** Whether a plan could serve an item that the rules in force hide, now or before its switch. */
   public static boolean needsYes(Plan plan) {
-    return loosens(plan.next(), plan.target());
+    return loosens(plan.present(), plan.target());
   }
 
   private static boolean loosens(Configuration present, Configuration target) {
     return !target.schedule().keeps(present.schedule())
-        || present.groups().stream().anyMatch(was -> hidesLess(was, target.group(was.name())));
+        || present.groups().stream()
+            .anyMatch(was -> hidesLess(present, was, target.group(was.name())));
   }
 
-  private static boolean hidesLess(GroupSpec was, @Nullable GroupSpec now) {
+  private static boolean hidesLess(Configuration present, GroupSpec was, @Nullable GroupSpec now) {
     if (now == null) {
-      return was.required() || was.hasHideWhen();
+      return was.required() || present.isJudged(was);
     }
     return (was.required() && !now.required())
-        || (was.hasHideWhen() && now.serveStale() && !was.serveStale())
+        || (present.valueCanHide(was) && now.serveStale() && !was.serveStale())
         || was.fields().stream()
             .anyMatch(field -> !hiding(now, field.name()).containsAll(hiding(was, field.name())));
   }

@@ -7,6 +7,8 @@ import io.freshet.model.Fields;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Plan;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -74,6 +76,27 @@ class RevealsTest {
     assertThat(reveals(UNMODERATED, down.with(outdated(cell("catalog", "rye"))))).isTrue();
     assertThat(reveals(YAML.replace("required: true, ", ""), ITEM.with(outdated(gore)))).isTrue();
     assertThat(reveals(UNMODERATED, UNJUDGED.with(outdated(gore)))).isFalse();
+  }
+
+  @Test
+  void droppingABoundOrServingItStaleNeedsAYesAndIsCounted() {
+    String untimed =
+        "owner: catalog\ngroups:\n  catalog: {fields: {title: text}}\n  rights: {fields: {at: timestamp, other: timestamp}}\n";
+    String timed = untimed + "serve: {from: rights.at}";
+    Configuration present = Configuration.parse(timed);
+    Row row =
+        ITEM.with(new Cell(1, 1, Version.of(7), Version.of(8), false, 0, Fields.of(Instant.EPOCH)));
+    Plan stale = present.next(timed.replace("rights: {", "rights: {serve_stale: true, "));
+
+    assertThat(
+            List.of(
+                stale,
+                present.next(untimed),
+                present.next(timed.replace("rights.at", "rights.other")),
+                Configuration.parse(untimed).next(timed).next().rollback()))
+        .allMatch(Reveals::needsYes);
+    assertThat(Reveals.bySchedule(stale.present(), stale.target(), 1)).accepts(row);
+    assertThat(Reveals.needsYes(present.next(untimed).next().next(untimed))).isFalse();
   }
 
   @Test

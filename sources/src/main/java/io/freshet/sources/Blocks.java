@@ -32,7 +32,7 @@ final class Blocks {
       Setting text = awaitsSwitch ? Setting.root(configuration.servedYaml()) : root;
       Setting spec = text.get("groups").get(group.givenName());
       if (group.lookup() != null) {
-        lookups.put(group.id(), new LookupSettings(spec.get("lookup"), group));
+        lookups.put(group.id(), new LookupSettings(spec.get("lookup"), group, configuration));
       }
       if (group.derive() != null) {
         derivations.put(group.id(), new DeriveSettings(spec.get("derive"), group, configuration));

@@ -2,9 +2,12 @@ package io.freshet.model.config;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
+import io.freshet.model.Cell;
+import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -129,6 +133,55 @@ public record Configuration(
   /** Whether the group has {@link #hidingFields}, so that losing a value could reveal an item. */
   public boolean valueCanHide(GroupSpec group) {
     return !hidingFields(group).isEmpty();
+  }
+
+  /** Those of the {@link #hidingFields} that {@code hide_when} or {@code serve} names. */
+  public Set<Integer> judgedFields(GroupSpec group) {
+    return Sets.union(group.hideWhen().keySet(), schedule.boundsIn(group.id()));
+  }
+
+  /** Whether the group has {@link #judgedFields}. Its item is then hidden while it is pending. */
+  public boolean isJudged(GroupSpec group) {
+    return group.hasHideWhen() || schedule.reads(group.id());
+  }
+
+  /** Whether this value of the group hides its item at a time, by its {@link #judgedFields}. */
+  public boolean hidesAt(GroupSpec group, Fields value, long millis) {
+    return group.hides(value) || schedule.excludes(group.id(), value, millis);
+  }
+
+  /** The same for any time at all, since the write rules have no clock. */
+  public boolean hidesEver(GroupSpec group, Fields value) {
+    return group.hides(value) || schedule.isBoundBy(group.id(), value);
+  }
+
+  /** Whether a parent's value that hides its items stands when the parent's row is deleted. */
+  public boolean keepsBans(GroupSpec group) {
+    return group.link() != null && !group.deletePardons() && isJudged(group);
+  }
+
+  /**
+   * What a derived group is given of an input's value. A withdrawal keeps fields only to keep the
+   * item hidden, so only a group that can hide gets those.
+   */
+  public Fields inputFor(GroupSpec derived, Cell input, Fields value) {
+    return !input.isWithdrawn()
+            || input.group() == owner
+            || withRollback().anyMatch(each -> each.valueCanHide(derived))
+        ? value
+        : Fields.EMPTY;
+  }
+
+  /** This configuration, and any that a rollback would bring back. */
+  public Stream<Configuration> withRollback() {
+    return Stream.concat(Stream.of(this), Stream.ofNullable(transition.previous()));
+  }
+
+  /** The ids of the group's fields that {@code serve} names, now or after a rollback. */
+  public Set<Integer> boundsAcrossRollback(int group) {
+    return withRollback()
+        .flatMap(each -> each.schedule.boundsIn(group).stream())
+        .collect(Collectors.toSet());
   }
 
   /**

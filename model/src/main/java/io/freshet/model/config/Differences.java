@@ -62,7 +62,7 @@ final class Differences {
         rebuildIf(true, "restore group " + group.name());
       } else if (group.required()) {
         rebuildIf(true, "add required group " + group.name());
-      } else if (group.link() != null && group.hasHideWhen()) {
+      } else if (group.link() != null && after.valueCanHide(group)) {
         // A ban can reach only the items whose links are indexed, which the build waits for.
         rebuildIf(true, "add linked group " + group.name() + ", which can hide items");
       } else if (group.derive() != null && group.hasHideWhen() && !group.serveStale()) {

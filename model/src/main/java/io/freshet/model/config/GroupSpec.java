@@ -215,11 +215,6 @@ public record GroupSpec(
     return false;
   }
 
-  /** Whether a parent's value that hides its items stands when the parent's row is deleted. */
-  public boolean keepsBans() {
-    return link != null && hasHideWhen() && !deletePardons;
-  }
-
   /** Other values can hide an item too, which {@link Configuration#valueCanHide} knows of. */
   public boolean hasHideWhen() {
     return !hideWhen.isEmpty();

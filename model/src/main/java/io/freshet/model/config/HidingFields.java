@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * The one definition of the values that can hide an item: those of {@code hide_when} and {@code
- * serve}, and the links and inputs that lead to them.
+ * serve}, and the links and inputs that lead to them. A classifier's next model counts already,
+ * since its values decide from the switch on.
  */
 final class HidingFields {
   private final ImmutableSetMultimap<Integer, Integer> byGroup;
@@ -17,6 +18,13 @@ final class HidingFields {
     SetMultimap<Integer, Integer> found = TreeMultimap.create();
     groups.forEach(group -> found.putAll(group.id(), group.hideWhen().keySet()));
     schedule.bounds().forEach(bound -> found.put(bound.group(), bound.field()));
+    for (GroupSpec next : groups) {
+      if (next.isNextModel()
+          && groups.stream()
+              .anyMatch(served -> served.name().equals(next.givenName()) && served.hasHideWhen())) {
+        next.fields().forEach(field -> found.put(next.id(), field.id()));
+      }
+    }
     for (int known = 0; known < found.size(); ) {
       known = found.size();
       for (GroupSpec group : groups) {

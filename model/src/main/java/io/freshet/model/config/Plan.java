@@ -24,6 +24,16 @@ public record Plan(Configuration next, List<Step> steps) {
     return new Plan(first, Differences.between(null, first));
   }
 
+  /**
+   * The rules that are in force before the change. A change that needs no second index replaces
+   * them at once.
+   */
+  public Configuration present() {
+    return next.building() != null || steps.isEmpty()
+        ? next
+        : requireNonNullElse(next.transition().previous(), next);
+  }
+
   /** The configuration that will be in force in the end. */
   public Configuration target() {
     return requireNonNullElse(next.building(), next);

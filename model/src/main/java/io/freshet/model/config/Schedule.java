@@ -1,6 +1,10 @@
 package io.freshet.model.config;
 
+import io.freshet.model.Fields;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,37 @@ public record Schedule(@Nullable FieldRef from, @Nullable FieldRef until) {
 
   public boolean reads(int group) {
     return (from != null && from.group() == group) || (until != null && until.group() == group);
+  }
+
+  /** The ids of the bounds among a group's fields. */
+  public Set<Integer> boundsIn(int group) {
+    return reads(group)
+        ? bounds().stream()
+            .filter(bound -> bound.group() == group)
+            .map(FieldRef::field)
+            .collect(Collectors.toSet())
+        : Set.of();
+  }
+
+  /** Whether a group's value states a bound, and so hides its item at some time. */
+  public boolean isBoundBy(int group, Fields value) {
+    return timeIn(from, group, value) != null || timeIn(until, group, value) != null;
+  }
+
+  /** Whether a group's value hides its item at this time. */
+  public boolean excludes(int group, Fields value, long millis) {
+    Instant first = timeIn(from, group, value);
+    Instant end = timeIn(until, group, value);
+    return (first != null && first.isAfter(Instant.ofEpochMilli(millis)))
+        || (end != null && !end.isAfter(Instant.ofEpochMilli(millis)));
+  }
+
+  private static @Nullable Instant timeIn(@Nullable FieldRef bound, int group, Fields value) {
+    return bound != null
+            && bound.group() == group
+            && value.get(bound.field()) instanceof Instant time
+        ? time
+        : null;
   }
 
   /** Whether this one has all the bounds of another. */

@@ -239,8 +239,8 @@ public final class KafkaSource implements Source {
     }
     JsonMapping mapping =
         debezium
-            ? JsonMapping.read(paths, group, "after", "after.id")
-            : JsonMapping.read(paths, group);
+            ? JsonMapping.read(paths, group, configuration.hidingFields(group), "after", "after.id")
+            : JsonMapping.read(paths, group, configuration.hidingFields(group));
     JsonPath idInKey = paths.get("key").isGiven() ? JsonPath.read(paths.get("key"), ".") : null;
     return new EventReader(configuration, format, mapping, new RecordKeys(idInKey));
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
@@ -16,6 +15,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.sources.support.WriteStep;
 import io.freshet.staging.Origin;
+import io.freshet.staging.rules.FieldEdits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,7 +61,7 @@ record EarlyReleases(
     for (GroupSpec hiding : context.configuration().groups()) {
       for (Table table : tables) {
         int group = table.group().id();
-        if (hiding.hasHideWhen()
+        if (context.configuration().isJudged(hiding)
             && (hiding.id() == group || context.configuration().follows(hiding, group))) {
           deciding.add(group);
         }
@@ -116,7 +116,7 @@ record EarlyReleases(
   private boolean isTakedown(Change change) {
     return deciding.contains(change.group())
         && change instanceof Change.Valued value
-        && Table.feeding(change.group(), all).group().hides(value.fields());
+        && Table.feeding(change.group(), all).mapping().hides(value.fields());
   }
 
   private boolean isInherited(Change.Versioned change) {
@@ -180,13 +180,13 @@ record EarlyReleases(
 
   private boolean hides(Table table, Row row) {
     return Sweep.keepsHidden(context.configuration(), table.group(), row)
-        || (table.group().hasHideWhen() && row.cell(table.group().id()).owed() != null);
+        || (table.mapping().isJudged() && row.cell(table.group().id()).owed() != null);
   }
 
   /** A group that hides the item is left as it is, since no missing row may end a takedown. */
   private boolean mayBeOutdated(Table table, Row row, boolean getsOldValue) {
     Cell cell = row.cell(table.group().id());
-    boolean mayHaveRow = cell.hasRow() || (table.group().hasHideWhen() && !table.mapping().owns());
+    boolean mayHaveRow = cell.hasRow() || (table.mapping().isJudged() && !table.mapping().owns());
     return (getsOldValue || (mayHaveRow && cell.owed() == null))
         && epoch.snapshotVersion().isAfter(cell.latest())
         && !hides(table, row);
@@ -194,13 +194,11 @@ record EarlyReleases(
 
   private Cell onlyItsVerdict(Cell cell) {
     GroupSpec group = context.configuration().group(cell.group());
-    if (group == null || !group.hasHideWhen()) {
+    if (group == null || !context.configuration().isJudged(group)) {
       return cell.withFields(null);
     }
-    @Nullable Object[] values = requireNonNull(cell.fields()).toArray(0);
-    for (int field = 0; field < values.length; field++) {
-      values[field] = group.hideWhen().containsKey(field) ? values[field] : null;
-    }
-    return cell.withFields(Fields.of(values));
+    return cell.withFields(
+        FieldEdits.only(
+            requireNonNull(cell.fields()), context.configuration().judgedFields(group)));
   }
 }

@@ -32,7 +32,7 @@ record HarmlessDebts(Context context, List<Integer> groups) implements WriteStep
   static Context watch(Context context, List<Table> tables) {
     List<Integer> groups =
         tables.stream()
-            .filter(table -> table.group().keepsBans())
+            .filter(table -> table.mapping().keepsBans())
             .map(table -> table.group().id())
             .toList();
     return groups.isEmpty() ? context : new HarmlessDebts(context, groups).before(context);

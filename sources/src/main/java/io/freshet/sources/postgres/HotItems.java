@@ -229,7 +229,7 @@ final class HotItems {
     return switch (logged.given()) {
       case null -> !group.serveStale() && logged.row().hides();
       case Change.Remove _ -> group.required();
-      case Change other -> other.deletes() || group.hasHideWhen();
+      case Change other -> other.deletes() || logged.row().table().mapping().isJudged();
     };
   }
 }

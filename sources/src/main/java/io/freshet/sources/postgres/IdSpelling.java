@@ -91,7 +91,7 @@ public final class IdSpelling {
       CaseFolding folding = table.columns().getFirst().folding();
       if (table.group().link() == null) {
         ofItems = folding;
-      } else if (table.group().keepsBans()) {
+      } else if (table.mapping().keepsBans()) {
         ofParents.put(table.group().name(), folding);
       }
     }

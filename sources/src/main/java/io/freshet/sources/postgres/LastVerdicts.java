@@ -18,12 +18,12 @@ final class LastVerdicts {
   /**
    * Takes each change in order.
    *
-   * @return for a delete, the row to stage just before it, with only its {@code hide_when} fields
+   * @return for a delete, the row to stage just before it, with only its judged fields
    */
   @Nullable LoggedRow before(LoggedRow change) {
     Table.Tuple row = change.row();
     GroupSpec group = row.table().group();
-    if (!group.keepsBans()) {
+    if (!row.table().mapping().keepsBans()) {
       return null;
     }
     Target parent = new Target(row.id(), group.id());

@@ -378,7 +378,7 @@ final class LogReader implements AutoCloseable {
   /** A parent that may be pardoned waits for the changes of items that came before it. */
   private boolean precedesTheItems(HeldChange parent) {
     Table.Tuple row = toStage(parent).row();
-    return parent.ordinal() < firstEdit || !row.table().group().hasHideWhen() || row.hides();
+    return parent.ordinal() < firstEdit || !row.table().mapping().valueCanHide() || row.hides();
   }
 
   private void handOn(List<HeldChange> ofOneId) throws InterruptedException {
@@ -414,7 +414,7 @@ final class LogReader implements AutoCloseable {
     return truncation != null
         && change.given() == null
         && row.place().part(Epoch.ORDINAL_PART) < truncation.ordinal()
-        && (row.table().mapping().owns() ? !row.hides() : !row.table().group().hasHideWhen());
+        && (row.table().mapping().owns() ? !row.hides() : !row.table().mapping().isJudged());
   }
 
   private LoggedRow toStage(HeldChange held) {

@@ -29,17 +29,17 @@ record LoggedRow(Table.Tuple row, long xid, boolean mustBeRead, @Nullable Change
   }
 
   /**
-   * The {@code hide_when} fields of a parent whose ban would outlast it, and whose row the log
-   * gives in part. Null for any other row, and if the log lacks one of them.
+   * The judged fields of a parent whose ban would outlast it, and whose row the log gives in part.
+   * Null for any other row, and if the log lacks one of them.
    */
   Table.@Nullable Tuple verdict() {
     GroupSpec group = row.table().group();
-    if (!group.keepsBans() || !row.isPartial()) {
+    if (!row.table().mapping().keepsBans() || !row.isPartial()) {
       return null;
     }
     @Nullable Object[] values = row.values().clone();
     for (int i = 1; i < values.length; i++) {
-      values[i] = group.hideWhen().containsKey(group.fields().get(i - 1).id()) ? values[i] : null;
+      values[i] = row.table().mapping().judges(group.fields().get(i - 1)) ? values[i] : null;
     }
     Table.Tuple verdict = new Table.Tuple(row.table(), row.place(), values, false);
     return !verdict.isPartial() && verdict.isUsable() ? verdict : null;

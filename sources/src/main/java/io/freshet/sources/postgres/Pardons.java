@@ -32,7 +32,7 @@ final class Pardons {
       // The parent has a row again.
       return Reading.skipped(unread.event());
     }
-    return group.keepsBans()
+    return context.configuration().keepsBans(group)
         ? unread
         : Reading.of(unread.event(), new Change.Remove(parent, group.id(), removedAt));
   }

@@ -182,7 +182,7 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     if (row != null) {
       return new Change.Put(debt.id(), group, debt.version(), row.fields());
     }
-    if (table.group().hasHideWhen()
+    if (table.mapping().valueCanHide()
         && !table.mapping().owns()
         && !ReusedIds.asked(debt.version())) {
       // It may have been a takedown. The sweep asks the user.

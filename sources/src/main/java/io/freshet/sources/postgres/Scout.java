@@ -168,7 +168,7 @@ final class Scout {
       hidden.remove(target);
       if (after == null
           ? table.mapping().owns()
-          : table.group().hasHideWhen() && table.group().hides(after.fields())) {
+          : table.mapping().isJudged() && table.mapping().hides(after.fields())) {
         hidden.add(target);
       }
     } catch (InvalidInputException unfit) {

@@ -31,8 +31,7 @@ record Sighting(Table.Tuple row, long writer, Visibility visibility, boolean isO
    */
   private boolean mayComeEarly(int column) {
     GroupSpec group = row.table().group();
-    boolean isVerdict =
-        column > 0 && group.hideWhen().containsKey(group.fields().get(column - 1).id());
+    boolean isVerdict = column > 0 && row.table().mapping().judges(group.fields().get(column - 1));
     return isOfSoleTable
         && row.table().columns().get(column).attribute().isGenerated()
         && (!isVerdict || row.hides());

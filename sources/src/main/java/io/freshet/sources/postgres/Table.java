@@ -118,7 +118,7 @@ record Table(
     /** False if the row does not fit, or leaves out the field that decides. */
     boolean hides() {
       try {
-        return table.group().hasHideWhen() && table.group().hides(fields());
+        return table.mapping().isJudged() && table.mapping().hides(fields());
       } catch (InvalidInputException unfit) {
         return false;
       }
@@ -309,7 +309,7 @@ record Table(
 
   /** Whether a cell of its group holds a takedown. */
   boolean hides(Cell cell) {
-    return cell.fields() != null && group().hides(Conversions.convert(group(), cell.fields()));
+    return cell.fields() != null && mapping.hides(Conversions.convert(group(), cell.fields()));
   }
 
   static Table feeding(int group, List<Table> tables) {

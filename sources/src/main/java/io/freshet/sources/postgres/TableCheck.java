@@ -150,8 +150,9 @@ final class TableCheck implements Check {
 
   private boolean feedsAHidingGroup() {
     return context.configuration().groups().stream()
-        .anyMatch(
-            other -> other.hasHideWhen() && context.configuration().follows(other, group.id()));
+        .anyMatch(other ->
+            context.configuration().isJudged(other)
+                && context.configuration().follows(other, group.id()));
   }
 
   private boolean isOwner() {

@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.model.Fields;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
@@ -28,7 +29,29 @@ record TableMapping(
     String idColumn,
     List<String> columns,
     List<FieldRef> links,
-    @Nullable FieldSpec life) {
+    @Nullable FieldSpec life,
+    Configuration configuration) {
+  /** Whether a value of the group hides its item now. */
+  boolean hides(Fields value) {
+    return configuration.hidesAt(group, value, System.currentTimeMillis());
+  }
+
+  boolean isJudged() {
+    return configuration.isJudged(group);
+  }
+
+  boolean judges(FieldSpec field) {
+    return configuration.judgedFields(group).contains(field.id());
+  }
+
+  boolean valueCanHide() {
+    return configuration.valueCanHide(group);
+  }
+
+  boolean keepsBans() {
+    return configuration.keepsBans(group);
+  }
+
   static TableMapping read(Setting entry, Configuration configuration) {
     entry.allowOnly("table", "group", "id", "columns", "life", "many");
     GroupSpec group = Settings.writtenGroup(entry.get("group"), configuration);
@@ -52,7 +75,8 @@ record TableMapping(
         Settings.text(entry.get("id"), "id"),
         Stream.of(fields).map(field -> Settings.text(columns.get(field), field)).toList(),
         configuration.groups().stream().map(GroupSpec::link).filter(Objects::nonNull).toList(),
-        entry.get("life").isGiven() ? life(entry.get("life"), group, columns) : null);
+        entry.get("life").isGiven() ? life(entry.get("life"), group, columns) : null,
+        configuration);
   }
 
   private static FieldSpec life(Setting column, GroupSpec group, Setting columns) {

@@ -43,7 +43,7 @@ final class TableNames {
    */
   static Table.@Nullable Tuple inDoubt(Table.Tuple row) {
     Table table = row.table();
-    if (table.group().hasHideWhen() && !table.mapping().owns() && !row.isPartial()) {
+    if (table.mapping().isJudged() && !table.mapping().owns() && !row.isPartial()) {
       return null;
     }
     @Nullable Object[] values = row.values().clone();

@@ -15,7 +15,6 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.model.json.Conversions;
 import io.freshet.sources.reload.Evidence.Verdict;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
@@ -88,7 +87,8 @@ public record Sweep(
 
   /** Whether a value of the group is all that stands between a takedown and its item. */
   public static boolean mayHide(Context context, GroupSpec group) {
-    return group.hasHideWhen() && group.id() != context.configuration().owner();
+    return context.configuration().valueCanHide(group)
+        && group.id() != context.configuration().owner();
   }
 
   public Tally run(Scope scope) throws InterruptedException {
@@ -202,7 +202,7 @@ public record Sweep(
         Target.read(
             context,
             gone.keySet().stream().map(id -> new Target(id, group.id())).toList(),
-            this::withHidingFieldsOnly);
+            cell -> withJudgedFieldsOnly(context.configuration(), cell));
     gone.forEach((id, cell) -> {
       Row row = requireNonNull(rows.get(new Target(id, group.id())));
       if (evidence.owesTakedown(cell) || keepsHidden(context.configuration(), group, row)) {
@@ -214,14 +214,12 @@ public record Sweep(
 
   /** Whether the group's value hides the item, by itself or through a link or a derivation. */
   public static boolean keepsHidden(Configuration configuration, GroupSpec group, Row row) {
-    Fields value = row.cell(group.id()).fields();
-    return (value != null && group.hides(Conversions.convert(group, value)))
-        || !Hiding.inputs(configuration, row, group, Sweep::valueOf).isEmpty();
+    return Hiding.keepsHidden(configuration, row, group, System.currentTimeMillis());
   }
 
-  private Cell withHidingFieldsOnly(Cell cell) {
-    GroupSpec spec = context.configuration().group(cell.group());
-    Set<Integer> hiding = spec == null ? Set.of() : spec.hideWhen().keySet();
+  public static Cell withJudgedFieldsOnly(Configuration configuration, Cell cell) {
+    GroupSpec spec = configuration.group(cell.group());
+    Set<Integer> hiding = spec == null ? Set.of() : configuration.judgedFields(spec);
     return cell.withFields(FieldEdits.only(valueOf(cell), hiding));
   }
 

@@ -5,6 +5,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.support.Context;
 import java.util.Optional;
 
 /**
@@ -15,14 +16,15 @@ final class Contradiction {
   private Contradiction() {}
 
   /** The change that hides the item, if only the reply does. */
-  static Optional<Change.Versioned> takedown(GroupSpec group, Cell cell, Change.Valued reply) {
+  static Optional<Change.Versioned> takedown(
+      Context context, GroupSpec group, Cell cell, Change.Valued reply) {
     Fields stored = cell.fields();
     Version version = cell.sourceVersion();
     boolean missed =
         version != null
             && reply.version().equals(group.counted(version))
-            && group.hides(reply.fields())
-            && (stored == null || !group.hides(stored));
+            && context.hides(group, reply.fields())
+            && (stored == null || !context.hides(group, stored));
     return missed
         ? Optional.of(
             new Change.Correct(

@@ -66,7 +66,7 @@ public final class DeriveSettings {
             derivation.model(),
             inputs,
             JsonPath.read(paths.get("items"), "items"),
-            JsonMapping.read(paths, group));
+            JsonMapping.read(paths, group, configuration.hidingFields(group)));
     limits =
         new Endpoint.Limits(
             Settings.integer(block.get("batch_size"), 1, 10_000, 128),

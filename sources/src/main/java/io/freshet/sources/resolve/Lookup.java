@@ -69,7 +69,7 @@ public final class Lookup implements Payer, Running {
     activity = new Activity(settings.group.name(), "lookup", environment.meters());
     activity.enter("running", "");
     replica = open("url", settings.replica, Budget.UNLIMITED, activity);
-    Budget.Account account = budget.account(settings.group.hasHideWhen());
+    Budget.Account account = budget.account(context.configuration().isJudged(spec));
     primary =
         settings.primary == null ? null : open("primary_url", settings.primary, account, activity);
   }
@@ -167,7 +167,7 @@ public final class Lookup implements Payer, Running {
    * so a group that can hide asks once more on the side. If that fails too, the audit is left.
    */
   public void askAgain(Change announcement) {
-    if (spec.hasHideWhen()) {
+    if (context.configuration().isJudged(spec)) {
       var _ =
           askReplica(Question.of(announcement), Endpoint.Priority.RETRY)
               .thenCompose(answer ->
@@ -178,13 +178,13 @@ public final class Lookup implements Payer, Running {
   }
 
   private CompletableFuture<Boolean> hideIfMissed(Change.Valued reply, @Nullable Life life) {
-    if (!spec.hides(reply.fields())) {
+    if (!context.hides(spec, reply.fields())) {
       return completedFuture(true);
     }
     return context
         .read(reply.id(), group)
         .thenApply(row ->
-            Contradiction.takedown(spec, row.cell(group), reply)
+            Contradiction.takedown(context, spec, row.cell(group), reply)
                 .map(takedown -> takedown.in(life))
                 .stream()
                 .toList())
@@ -273,13 +273,14 @@ public final class Lookup implements Payer, Running {
 
   private CompletableFuture<Change> removal(ItemId id, Version version) {
     Change removal = new Change.Remove(id, group, version);
-    if (!spec.keepsBans()) {
+    if (!context.configuration().keepsBans(spec)) {
       return completedFuture(removal);
     }
     return context
         .read(id, group)
         .thenApply(row -> {
-          if (spec.hides(Objects.requireNonNullElse(row.cell(group).fields(), Fields.EMPTY))) {
+          if (context.hides(
+              spec, Objects.requireNonNullElse(row.cell(group).fields(), Fields.EMPTY))) {
             activity.problem(Context.banStands(spec, id));
           }
           return removal;

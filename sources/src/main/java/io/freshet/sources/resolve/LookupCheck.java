@@ -135,7 +135,7 @@ public final class LookupCheck implements Check {
         ? Optional.of(
             new Change.Found(
                 reply.id(), group.id(), reply.version(), reply.fields(), cell.changedAt()))
-        : Contradiction.takedown(group, cell, reply);
+        : Contradiction.takedown(context, group, cell, reply);
   }
 
   /**

@@ -43,7 +43,7 @@ public final class LookupReload {
       throws InterruptedException {
     Setting block =
         Setting.root(context.configuration().yaml()).get("groups").get(group.name()).get("lookup");
-    LookupSettings settings = new LookupSettings(block, group);
+    LookupSettings settings = new LookupSettings(block, group, context.configuration());
     Reload reload = Reload.ofEvents(context, group.id());
     // By then the copy has the lost changes, and every row that was staged before the fence.
     Thread.sleep(settings.longestLag);

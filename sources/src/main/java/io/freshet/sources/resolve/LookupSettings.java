@@ -1,6 +1,7 @@
 package io.freshet.sources.resolve;
 
 import io.freshet.model.ItemId;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.sources.sql.Database;
@@ -48,7 +49,7 @@ public final class LookupSettings {
   /**
    * @throws InvalidInputException naming the cause and the place
    */
-  public LookupSettings(Setting block, GroupSpec group) {
+  public LookupSettings(Setting block, GroupSpec group, Configuration configuration) {
     this.group = group;
     boolean sql = block.get("query").isGiven();
     List<String> own =
@@ -71,7 +72,7 @@ public final class LookupSettings {
       throw budget.error("needs a primary_url");
     }
     Function<Setting, Copy> reader =
-        url -> sql ? sqlCopy(block, url, group) : httpCopy(block, url, group);
+        url -> sql ? sqlCopy(block, url, group) : httpCopy(block, url, group, configuration);
     replica = reader.apply(block.get("url"));
     primary = primaryUrl.isGiven() ? reader.apply(primaryUrl) : null;
     isSql = sql;
@@ -108,7 +109,8 @@ public final class LookupSettings {
         secrets -> new SqlLookup(database, query, secrets), batched(block), new Pause());
   }
 
-  private static Copy httpCopy(Setting block, Setting url, GroupSpec group) {
+  private static Copy httpCopy(
+      Setting block, Setting url, GroupSpec group, Configuration configuration) {
     if (url.text().matches("(jdbc:)?postgres.*")) {
       throw block.get("query").error("missing; a lookup in PostgreSQL needs a query");
     }
@@ -116,7 +118,7 @@ public final class LookupSettings {
     Setting paths =
         Settings.optionalBlock(
             block.get("paths"), "items", "id", "version", "life", "fields", "deleted", "ignore");
-    JsonMapping mapping = JsonMapping.read(paths, group);
+    JsonMapping mapping = JsonMapping.read(paths, group, configuration.hidingFields(group));
     boolean single = address.url().contains(HttpService.ID);
     if (!single && !block.get("batch_size").isGiven()) {
       throw url.error("needs {id} for a GET of one item, or batch_size for a POST of many");

@@ -17,7 +17,7 @@ import java.util.Optional;
 
 /**
  * Tells whether a switch to a group's next model would take a value from any item. An item that the
- * present model could not derive either loses nothing.
+ * present model could not derive either loses nothing, unless its older value is served.
  */
 public record NextValues(Context context, GroupSpec next) {
   private static final int PAGE = 100;
@@ -76,7 +76,8 @@ public record NextValues(Context context, GroupSpec next) {
   }
 
   private List<Staging.Debt> stillLacking(List<Staging.Debt> debts) throws InterruptedException {
-    int served = requireNonNull(context.configuration().group(next.givenName())).id();
+    GroupSpec present = requireNonNull(context.configuration().group(next.givenName()));
+    int served = present.id();
     Map<ItemId, Row> rows =
         Task.await(
             context
@@ -91,7 +92,8 @@ public record NextValues(Context context, GroupSpec next) {
         .filter(debt -> {
           Row row = requireNonNull(rows.get(debt.id()));
           return debt.version().equals(row.cell(next.id()).owed())
-              && row.cell(served).owed() == null;
+              && (row.cell(served).owed() == null
+                  || (present.serveStale() && row.cell(served).version() != null));
         })
         .toList();
   }

@@ -7,6 +7,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Notice;
 import io.freshet.model.Row;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
@@ -91,14 +92,18 @@ final class RecentDebts implements Resolver.Debts {
     seen = reached;
   }
 
+  private Fields inputFrom(Cell input) {
+    Configuration configuration = context.configuration();
+    return configuration.inputFor(
+        requireNonNull(configuration.group(group)), input, input.valueOrEmpty(_ -> Fields.EMPTY));
+  }
+
   private void note(ItemId id, Row row) {
     Cell cell = row.cell(group);
     forget(id);
     if (cell.owed() != null && (derivation == null || !cell.bulk())) {
       Fields inputs =
-          derivation == null
-              ? null
-              : derivation.inputsIn(input -> row.cell(input).valueOrEmpty(_ -> Fields.EMPTY));
+          derivation == null ? null : derivation.inputsIn(input -> inputFrom(row.cell(input)));
       Staging.Debt debt = Staging.Debt.of(id, cell, inputs);
       byAge.put(id, debt);
       keptBytes += InputRoom.bytesOf(debt);

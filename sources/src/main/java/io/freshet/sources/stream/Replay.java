@@ -233,7 +233,7 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
     return !row.isDeleted()
         && !cell.hasRow()
         && (cell.owed() == null || Sweep.mayHide(context, group))
-        && !group.hides(value.fields());
+        && !context.hides(group, value.fields());
   }
 
   private static boolean isOfARowThatIsGone(Attempt attempt, Change change) {

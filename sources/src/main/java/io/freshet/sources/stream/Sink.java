@@ -72,7 +72,7 @@ public final class Sink implements AutoCloseable {
 
   public Sink(Context context, Origin origin, Activity activity) {
     configuration = context.configuration();
-    ordersPardons = origin.isAtomic() && configuration.groups().stream().anyMatch(Sink::canBan);
+    ordersPardons = origin.isAtomic() && configuration.groups().stream().anyMatch(this::canBan);
     delivery = new Delivery(context, origin, activity);
     open = new Flight(false);
     waiting = new Flight(true);
@@ -164,18 +164,20 @@ public final class Sink implements AutoCloseable {
     sendIfFull();
   }
 
-  private static boolean canBan(GroupSpec group) {
-    return group.link() != null && group.hasHideWhen();
+  private boolean canBan(GroupSpec group) {
+    return group.link() != null && configuration.isJudged(group);
   }
 
   private boolean mayPardon(Change change) {
     GroupSpec group = requireNonNull(configuration.group(change.group()));
-    return canBan(group) && change instanceof Change.Valued row && !group.hides(row.fields());
+    return canBan(group)
+        && change instanceof Change.Valued row
+        && !configuration.hidesAt(group, row.fields(), System.currentTimeMillis());
   }
 
   private boolean hidesItsItem(Change change) {
     return requireNonNull(configuration.group(change.group())).link() == null
-        && Overtaking.isUrgent(configuration, change);
+        && Overtaking.isUrgent(configuration, change, System.currentTimeMillis());
   }
 
   private boolean isHidingAnItem() {

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.Fields;
 import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Context;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,17 +30,20 @@ final class StandingBans {
             .mapToObj(entries::get)
             .filter(entry ->
                 entry.change().unplaced() instanceof Change.Remove
-                    && groupOf(context, entry).keepsBans())
+                    && context.configuration().keepsBans(groupOf(context, entry)))
             .toList();
     Map<Target, Row> rows =
-        Target.read(context, removals.stream().map(entry -> Target.of(entry.change())).toList());
+        Target.read(
+            context,
+            removals.stream().map(entry -> Target.of(entry.change())).toList(),
+            cell -> Sweep.withJudgedFieldsOnly(context.configuration(), cell));
     Map<Event, Rejection> letters = new LinkedHashMap<>();
     for (Batch.Entry entry : removals) {
       Change.Remove removal = (Change.Remove) entry.change().unplaced();
       GroupSpec group = groupOf(context, entry);
       Cell cell = requireNonNull(rows.get(Target.of(removal))).cell(group.id());
       if (removal.version().equals(cell.sourceVersion())
-          && (cell.owed() != null || !Fields.EMPTY.equals(cell.fields()))) {
+          && (cell.owed() != null || context.hides(group, requireNonNull(cell.fields())))) {
         letters.put(
             entry.event(),
             new Rejection(null, group.id(), null, Context.banStands(group, removal.id())));

@@ -229,4 +229,9 @@ public record Context(
   public Stored<Long> lastCompleteImport(int group) {
     return new Stored<>(metadata(), "sources/complete-import/" + group, Long.class);
   }
+
+  /** Whether this value of the group hides its item now. */
+  public boolean hides(GroupSpec group, Fields value) {
+    return configuration().hidesAt(group, value, System.currentTimeMillis());
+  }
 }

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
@@ -58,14 +59,18 @@ public record JsonMapping(
     @Nullable Object read(JsonNode value, FieldSpec field, JsonPath place);
   }
 
-  /** Reads a {@code paths} block, whose keys the caller has checked. */
-  public static JsonMapping read(Setting paths, GroupSpec group) {
-    return read(paths, group, "fields", "id");
+  /**
+   * Reads a {@code paths} block, whose keys the caller has checked.
+   *
+   * @param hiding the ids of the fields that can hide an item
+   */
+  public static JsonMapping read(Setting paths, GroupSpec group, Set<Integer> hiding) {
+    return read(paths, group, hiding, "fields", "id");
   }
 
   /** The same, for documents that usually have their fields and their id elsewhere. */
   public static JsonMapping read(
-      Setting paths, GroupSpec group, String usualContainer, String usualId) {
+      Setting paths, GroupSpec group, Set<Integer> hiding, String usualContainer, String usualId) {
     Setting fields = paths.get("fields");
     boolean byField = fields.json().isObject();
     if (byField) {
@@ -92,7 +97,7 @@ public record JsonMapping(
     if (paths.get("ignore").isGiven()) {
       paths.get("ignore").values().forEach(path -> others.add(JsonPath.read(path, ".")));
     }
-    KeyDrift drift = new KeyDrift(group, container, places, others);
+    KeyDrift drift = new KeyDrift(group, hiding, container, places, others);
     return new JsonMapping(
         id,
         version,

@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class KeyDrift {
   private final GroupSpec group;
+  private final Set<Integer> hiding;
   private final JsonPath container;
   private final Map<FieldSpec, JsonPath> places;
 
@@ -29,8 +30,13 @@ public final class KeyDrift {
    * @param others paths from the document's top that hold no field
    */
   KeyDrift(
-      GroupSpec group, JsonPath container, Map<FieldSpec, JsonPath> places, List<JsonPath> others) {
+      GroupSpec group,
+      Set<Integer> hiding,
+      JsonPath container,
+      Map<FieldSpec, JsonPath> places,
+      List<JsonPath> others) {
     this.group = group;
+    this.hiding = hiding;
     this.container = container;
     this.places = places;
     others.forEach(path -> know(path.pointer()));
@@ -50,13 +56,12 @@ public final class KeyDrift {
     JsonNode object = document.at(container.pointer());
     boolean hasAny =
         places.values().stream().anyMatch(place -> !object.at(place.pointer()).isMissingNode());
-    if (hasAny && !group.hasHideWhen()) {
+    if (hasAny && hiding.isEmpty()) {
       return;
     }
     places.forEach((field, place) -> {
-      String stray =
-          !hasAny || group.hideWhen().containsKey(field.id()) ? strayKey(object, place) : null;
-      if (stray == null && group.hideWhen().containsKey(field.id())) {
+      String stray = !hasAny || hiding.contains(field.id()) ? strayKey(object, place) : null;
+      if (stray == null && hiding.contains(field.id())) {
         stray = movedKey(document, container.pointer().append(place.pointer()));
       }
       if (stray != null) {

@@ -45,6 +45,7 @@ final class ShardWrite {
   record Whole(
       HubRoutes sender,
       Switches switches,
+      long millis,
       Configuration configuration,
       Origin origin,
       List<? extends Change> changes,
@@ -150,7 +151,8 @@ final class ShardWrite {
     add(
         place,
         !whole.origin().bulk()
-            && Overtaking.isUrgent(whole.configuration(), whole.changes().get(place)));
+            && Overtaking.isUrgent(
+                whole.configuration(), whole.changes().get(place), whole.millis()));
   }
 
   private void add(int place, boolean urgent) {
@@ -217,7 +219,8 @@ final class ShardWrite {
     int[] places =
         IntStream.concat(Arrays.stream(throttled), placesOf(parts.subList(index + 1, parts.size())))
             .toArray();
-    Overtaking<WriteResult> order = new Overtaking<>(whole.configuration(), changesAt(places));
+    Overtaking<WriteResult> order =
+        new Overtaking<>(whole.configuration(), changesAt(places), whole.millis());
     for (int at = 0; at < places.length; at++) {
       boolean wasRefused = at < throttled.length && !wasCutOff(places[at]);
       WriteResult refusal = wasRefused ? whole.results()[places[at]] : order.heldBack(at);
@@ -279,8 +282,8 @@ final class ShardWrite {
     urgent.takesAlong = true;
     BitSet going =
         whole.origin().isAtomic()
-            ? Overtaking.urgentItems(whole.configuration(), changesAt(places))
-            : Overtaking.urgentPlaces(whole.configuration(), changesAt(places));
+            ? Overtaking.urgentItems(whole.configuration(), changesAt(places), whole.millis())
+            : Overtaking.urgentPlaces(whole.configuration(), changesAt(places), whole.millis());
     going.stream().forEach(at -> urgent.add(places[at], true));
     return urgent.send();
   }

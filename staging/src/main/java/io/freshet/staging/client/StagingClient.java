@@ -112,7 +112,13 @@ public final class StagingClient implements Staging {
     List<? extends Change> addressed = addressed(configuration, changes);
     ShardWrite.Whole whole =
         new ShardWrite.Whole(
-            routes, switches, configuration, origin, addressed, new WriteResult[changes.size()]);
+            routes,
+            switches,
+            loop.wallMillis(),
+            configuration,
+            origin,
+            addressed,
+            new WriteResult[changes.size()]);
 
     List<ShardWrite> writes = ShardWrite.route(whole, map, IntStream.range(0, changes.size()));
     return Futures.onLoop(

@@ -229,7 +229,10 @@ public final class LeaderReads {
                         Conversions.asConfigured(
                             configuration,
                             requireNonNull(configuration.group(input)),
-                            held.row.cell(input).valueOrEmpty(held)))
+                            configuration.inputFor(
+                                requireNonNull(configuration.group(request.getGroup())),
+                                held.row.cell(input),
+                                held.row.cell(input).valueOrEmpty(held))))
                     .bytes()));
       }
       DebtList.Debt whole = debt.build();

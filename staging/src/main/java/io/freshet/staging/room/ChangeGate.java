@@ -39,11 +39,13 @@ final class ChangeGate {
   private final Configuration configuration;
   private final Account account;
   private final ItemSizes sizes;
+  private final long millis;
 
   /**
    * @param inFlight of the batches that were admitted and are not answered yet
    */
-  ChangeGate(Shard shard, Account account, Set<ItemSizes> inFlight) {
+  ChangeGate(Shard shard, Account account, Set<ItemSizes> inFlight, long millis) {
+    this.millis = millis;
     this.shard = shard;
     this.configuration = requireNonNull(shard.configuration());
     this.account = account;
@@ -61,10 +63,11 @@ final class ChangeGate {
     if (allFit && !sizes.mayMatterTo(batch, changes)) {
       return leader.apply(request);
     }
-    Overtaking<String> order = new Overtaking<>(configuration, changes);
+    Overtaking<String> order = new Overtaking<>(configuration, changes, millis);
     boolean isAtomic = batch.getAtomicity() != Atomicity.EACH_ALONE;
-    BitSet withTakedown = isAtomic ? Overtaking.urgentItems(configuration, changes) : new BitSet();
-    BitSet urgent = allFit ? new BitSet() : Overtaking.urgentPlaces(configuration, changes);
+    BitSet withTakedown =
+        isAtomic ? Overtaking.urgentItems(configuration, changes, millis) : new BitSet();
+    BitSet urgent = allFit ? new BitSet() : Overtaking.urgentPlaces(configuration, changes, millis);
     for (int place = 0; place < changes.size(); place++) {
       Change change = changes.get(place);
       String why = isAtomic ? null : order.heldBack(place);
@@ -125,7 +128,7 @@ final class ChangeGate {
     boolean isNewGroup = isNewId || row.cell(change.group()).latest() == null;
     boolean mayHide = mayHide(change);
     boolean isTakedown =
-        (isBound || Overtaking.isUrgent(configuration, change)) && !(isOwner && isNewGroup);
+        (isBound || Overtaking.isUrgent(configuration, change, millis)) && !(isOwner && isNewGroup);
     long slots = ItemSlots.addedBy(change, held);
     if (slots <= ItemSlots.OF_A_TAKEDOWN && (isTakedown || mayHide)) {
       // The takedown of an unknown id hides nothing yet. It is the last thing to be refused, and is
@@ -156,7 +159,7 @@ final class ChangeGate {
   private boolean mayHide(Change change) {
     GroupSpec group = configuration.group(change.group());
     return change instanceof Change.Withdraw
-        || (group != null && group.hasHideWhen() && group.id() != configuration.owner());
+        || (group != null && configuration.isJudged(group) && group.id() != configuration.owner());
   }
 
   /** Whether the change brings values, and is sure not to hide its item. */
@@ -167,8 +170,8 @@ final class ChangeGate {
       return false;
     }
     return change.unplaced() instanceof Change.Valued
-        ? !group.hides(values)
-        : group.hideWhen().keySet().stream().allMatch(field -> values.get(field) == null);
+        ? !configuration.hidesAt(group, values, millis)
+        : configuration.judgedFields(group).stream().allMatch(field -> values.get(field) == null);
   }
 
   /**

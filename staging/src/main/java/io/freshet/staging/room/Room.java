@@ -125,7 +125,8 @@ public final class Room {
     }
     return changes.isEmpty() || account.isUnlimited()
         ? leader.apply(request)
-        : new ChangeGate(shard, account, inFlight).admit(request, changes, leader);
+        : new ChangeGate(shard, account, inFlight, env.loop().wallMillis())
+            .admit(request, changes, leader);
   }
 
   /** One from which nothing is taken. */

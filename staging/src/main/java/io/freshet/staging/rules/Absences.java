@@ -73,6 +73,10 @@ record Absences(Step step, Cell cell) {
     if (last == null || !cell.hasRow() || !Objects.equals(withdraw.examined(), cell.version())) {
       return Decision.unchanged(Outcome.SUPERSEDED, cell.version());
     }
+    return emptiedAfter(last, step.sequence());
+  }
+
+  private Decision emptiedAfter(Version last, long withdrawnAt) {
     return step.store(
         new Cell(
             cell.group(),
@@ -80,9 +84,45 @@ record Absences(Step step, Cell cell) {
             Version.of(last.part(0) + 1),
             null,
             false,
-            step.sequence(),
+            withdrawnAt,
             isOwner() ? step.valueOf(cell) : withRemovedInputs(kept()),
-            Marks.NONE.withdrawn(step.sequence(), null)));
+            Marks.NONE.withdrawn(withdrawnAt, null)));
+  }
+
+  /**
+   * Drops the inputs that withdrawals kept for a verdict, if this one shows them to be harmless.
+   */
+  static Decision afterVerdict(Step step, GroupSpec derived, Decision answered) {
+    Row row = answered.row();
+    if (row == null || !step.edition().isSince06() || !step.configuration().valueCanHide(derived)) {
+      return answered;
+    }
+    for (int group : requireNonNull(derived.derive()).inputGroups()) {
+      row = new Absences(step.on(row), row.cell(group)).withoutNeedlessFields();
+    }
+    return row.equals(answered.row())
+        ? answered
+        : step.changed(answered.outcome(), requireNonNull(answered.version()), row);
+  }
+
+  private Row withoutNeedlessFields() {
+    Version version = cell.sourceVersion();
+    if (version == null || !cell.isWithdrawn() || cell.owed() != null || !keepsTooMuch()) {
+      return step.row();
+    }
+    Decision dropped =
+        step.groupOf(cell).numberedByStaging()
+            ? emptiedAfter(version, cell.marks().withdrawnAt())
+            : step.store(
+                new SourceRules(step, cell)
+                    .valued(
+                        version,
+                        withRemovedInputs(kept()),
+                        null,
+                        false,
+                        cell.writtenAt(),
+                        cell.marks()));
+    return requireNonNullElse(dropped.row(), step.row());
   }
 
   private boolean isOwner() {
@@ -93,7 +133,9 @@ record Absences(Step step, Cell cell) {
   private boolean mayHoldATakedown() {
     return step.isSince04()
         && !isOwner()
-        && step.groupOf(cell).hasHideWhen()
+        && (step.edition().isSince06()
+            ? step.configuration().valueCanHide(step.groupOf(cell))
+            : step.groupOf(cell).hasHideWhen())
         && Holds.stampOf(cell) != 0;
   }
 
@@ -109,7 +151,7 @@ record Absences(Step step, Cell cell) {
       return value;
     }
     if (step.edition().keepsInputsForRollbacks()) {
-      return FieldEdits.only(value, Hiding.inputsAcrossRollback(step, group));
+      return FieldEdits.only(value, Hiding.outlasting(step, group));
     }
     return step.isSince04()
         ? FieldEdits.only(
@@ -123,8 +165,7 @@ record Absences(Step step, Cell cell) {
       return kept;
     }
     GroupSpec group = step.groupOf(cell);
-    Set<Integer> removed =
-        Sets.filter(Hiding.inputsAcrossRollback(step, group), group.knownFields()::lacks);
+    Set<Integer> removed = Sets.filter(Hiding.outlasting(step, group), group.knownFields()::lacks);
     return FieldEdits.patch(kept, FieldEdits.only(cell.valueOrEmpty(step.largeValues()), removed));
   }
 
@@ -138,7 +179,9 @@ record Absences(Step step, Cell cell) {
     boolean keepsBan = keepsBans() && !removal.pardons();
     Fields stored = step.valueOf(cell);
     Fields left =
-        keepsBan && isBan(stored) ? stored : removal.pardons() ? Fields.EMPTY : linksToBans(stored);
+        keepsBan && isBan(stored)
+            ? stored
+            : removal.pardons() ? Fields.EMPTY : outlastingParent(stored);
     if (!winsTie && source.revealsAtStoredVersion(version, left)) {
       return source.conflictWithTakedown(version);
     }
@@ -155,7 +198,7 @@ record Absences(Step step, Cell cell) {
     if (keepsBans()) {
       marks = marks.withStreamed(keepsBan ? lastValue() : version, false);
     }
-    if (keepsBan && group.keepsBans() && after.owed() == null && mayBeOwedABan(group)) {
+    if (keepsBan && keepsOwnBans(group) && after.owed() == null && mayBeOwedABan(group)) {
       after =
           after.withOwed(
               Version.max(
@@ -166,17 +209,32 @@ record Absences(Step step, Cell cell) {
   }
 
   /**
-   * A deleted parent keeps its own links, by which a ban of its parents goes on hiding its items.
+   * A deleted parent keeps its bounds, and the links by which its own parents go on hiding its
+   * items.
    */
-  private Fields linksToBans(Fields value) {
+  private Fields outlastingParent(Fields value) {
     GroupSpec group = step.groupOf(cell);
     return group.link() == null || group.deletePardons()
         ? Fields.EMPTY
-        : FieldEdits.only(value, Hiding.inputsAcrossRollback(step, group));
+        : FieldEdits.only(value, Hiding.outlasting(step, group));
   }
 
   private boolean keepsBans() {
-    return step.groupOf(cell).keepsBans() || keepingBansAfterRollback() != null;
+    GroupSpec group = step.groupOf(cell);
+    if (step.edition().isSince06()) {
+      return outlastsDeletes(group)
+          && step.configuration().withRollback().anyMatch(rules -> rules.valueCanHide(group));
+    }
+    return keepsOwnBans(group) || keepingBansAfterRollback() != null;
+  }
+
+  private boolean keepsOwnBans(GroupSpec group) {
+    return step.configuration().keepsBans(group)
+        && (step.edition().isSince06() || group.hasHideWhen());
+  }
+
+  private static boolean outlastsDeletes(GroupSpec group) {
+    return group.link() != null && !group.deletePardons();
   }
 
   private boolean isBan(Fields value) {
@@ -189,7 +247,9 @@ record Absences(Step step, Cell cell) {
   private @Nullable GroupSpec keepingBansAfterRollback() {
     GroupSpec was =
         step.edition().keepsBansForRollbacks() ? step.hidingAtLastChange(cell.group()) : null;
-    return (was != null && was.keepsBans() && !step.groupOf(cell).deletePardons()) ? was : null;
+    return (was != null && outlastsDeletes(was) && !step.groupOf(cell).deletePardons())
+        ? was
+        : null;
   }
 
   /** Only a lookup can say of an announced version that it was no ban. */
@@ -213,7 +273,10 @@ record Absences(Step step, Cell cell) {
   Decision keepLastValue(Version version, Fields fields) {
     SourceRules source = new SourceRules(step, cell);
     Version removedAt = requireNonNull(cell.sourceVersion());
-    Fields left = isBan(fields) ? fields : Fields.EMPTY;
+    Fields left =
+        isBan(fields)
+            ? fields
+            : step.edition().isSince06() ? outlastingParent(fields) : Fields.EMPTY;
     Marks marks = cell.marks().withStreamed(version, false);
     Cell after =
         left.equals(step.valueOf(cell))

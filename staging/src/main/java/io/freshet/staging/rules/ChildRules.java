@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -182,6 +183,7 @@ public final class ChildRules {
     private final @Nullable Version bar;
     private final @Nullable Version forgotten;
     private final boolean feedsATakedown;
+    private final Set<Integer> linksToBounds;
     private boolean hasMore;
 
     Pass(
@@ -198,6 +200,8 @@ public final class ChildRules {
       feedsATakedown =
           change.extent() == Extent.ALL_FOUND
               && !Hiding.inputs(step.configuration(), step.row(), group, step::valueOf).isEmpty();
+      linksToBounds =
+          change.extent() == Extent.ALL_FOUND ? Hiding.linksToBounds(step, group) : Set.of();
       hasMore = old.next();
     }
 
@@ -218,7 +222,9 @@ public final class ChildRules {
         boolean goes =
             isPassed
                 && !(change.extent() == Extent.ALL_FOUND
-                    && (feedsATakedown || (group.hasHideWhen() && mayHide(group, old.child()))));
+                    && (feedsATakedown
+                        || namesBoundingParent()
+                        || (group.hasHideWhen() && mayHide(group, old.child()))));
         hasChanged |= goes;
         return !goes;
       }
@@ -228,6 +234,14 @@ public final class ChildRules {
         return false;
       }
       return !isPassed && version.isAfter(forgotten);
+    }
+
+    private boolean namesBoundingParent() {
+      return linksToBounds.stream()
+          .anyMatch(link ->
+              step.valueOf(cell).get(link) instanceof List<?> names
+                  && !names.isEmpty()
+                  && names.getFirst().equals(old.get(link)));
     }
 
     void write(byte[] key, List<Child> writes) {

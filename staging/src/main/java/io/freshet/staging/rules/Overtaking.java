@@ -1,9 +1,11 @@
 package io.freshet.staging.rules;
 
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Schedule;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +26,15 @@ import org.jspecify.annotations.Nullable;
  * @param <R> why a change waits
  */
 public final class Overtaking<R> {
+  private static final long SOON_MILLIS = 5000;
+
   private record Target(ItemId id, int group) {}
 
   /** The changes of a group that wait. */
   private record Waiting<R>(R why, boolean creates) {}
 
   private final Configuration configuration;
+  private final long millis;
   private final Map<ItemId, Map<Integer, Waiting<R>>> waiting = new HashMap<>();
 
   private final List<? extends Change> changes;
@@ -42,26 +48,46 @@ public final class Overtaking<R> {
   /**
    * @param changes they are noted, and asked about, in this order
    */
-  public Overtaking(Configuration configuration, List<? extends Change> changes) {
+  public Overtaking(Configuration configuration, List<? extends Change> changes, long millis) {
     this.configuration = configuration;
+    this.millis = millis;
     this.changes = changes;
   }
 
-  /** Whether the change is a delete, or may be a takedown. */
-  public static boolean isUrgent(Configuration configuration, Change change) {
+  /**
+   * Whether the change is a delete, or may hide its item within the time that a change has to be
+   * served. A link or an input does not say by itself that it will, and nearly every write has one.
+   */
+  public static boolean isUrgent(Configuration configuration, Change change, long millis) {
+    Schedule schedule = configuration.schedule();
+    return isUrgent(configuration, change)
+        || (schedule.reads(change.group())
+            && mayState(
+                change,
+                value ->
+                    schedule.excludes(change.group(), value, millis)
+                        || schedule.excludes(change.group(), value, millis + SOON_MILLIS)));
+  }
+
+  /** Whether the change is a delete, or may state a value that {@code hide_when} lists. */
+  static boolean isUrgent(Configuration configuration, Change change) {
     GroupSpec group = configuration.group(change.group());
     return change.deletes()
         || (group != null
             && group.hasHideWhen()
-            && switch (change.unplaced()) {
-              case Change.Announce _, Change.Withhold _ -> true;
-              case Change.Valued valued -> group.hides(valued.fields());
-              case Change.Children some ->
-                  some.children().stream().anyMatch(child -> ChildRules.mayHide(group, child));
-              case Change.Expect expect -> group.hides(expect.fields());
-              case Change.Patch patch -> group.hides(patch.fields());
-              default -> false;
-            });
+            && (change.unplaced() instanceof Change.Children some
+                ? some.children().stream().anyMatch(child -> ChildRules.mayHide(group, child))
+                : mayState(change, group::hides)));
+  }
+
+  private static boolean mayState(Change change, Predicate<Fields> hides) {
+    return switch (change.unplaced()) {
+      case Change.Announce _, Change.Withhold _ -> true;
+      case Change.Valued valued -> hides.test(valued.fields());
+      case Change.Expect expect -> hides.test(expect.fields());
+      case Change.Patch patch -> hides.test(patch.fields());
+      default -> false;
+    };
   }
 
   public static boolean creates(Change change) {
@@ -76,14 +102,15 @@ public final class Overtaking<R> {
    * The places of the urgent changes, and of those that they must take along. A takedown takes the
    * earlier changes of its group, and a creation among these takes all earlier ones of its item.
    */
-  public static BitSet urgentPlaces(Configuration configuration, List<? extends Change> changes) {
+  public static BitSet urgentPlaces(
+      Configuration configuration, List<? extends Change> changes, long millis) {
     BitSet places = new BitSet();
     Set<Target> takenDown = new HashSet<>();
     Set<ItemId> created = new HashSet<>();
     for (int place = changes.size() - 1; place >= 0; place--) {
       Change change = changes.get(place);
       Target target = new Target(change.id(), change.group());
-      if (isUrgent(configuration, change) && !isVersionedDelete(change)) {
+      if (isUrgent(configuration, change, millis) && !isVersionedDelete(change)) {
         takenDown.add(target);
       }
       if (isVersionedDelete(change)
@@ -99,10 +126,11 @@ public final class Overtaking<R> {
   }
 
   /** The same for an atomic write, in which an urgent change takes along all of its item's. */
-  public static BitSet urgentItems(Configuration configuration, List<? extends Change> changes) {
+  public static BitSet urgentItems(
+      Configuration configuration, List<? extends Change> changes, long millis) {
     Set<ItemId> items = new HashSet<>();
     changes.stream()
-        .filter(change -> isUrgent(configuration, change))
+        .filter(change -> isUrgent(configuration, change, millis))
         .forEach(change -> items.add(change.id()));
     BitSet places = new BitSet();
     for (int place = 0; place < changes.size(); place++) {
@@ -139,7 +167,7 @@ public final class Overtaking<R> {
     if (own != null && (own.creates() || !isOrderedByVersion(change.lifeless()))) {
       return own.why();
     }
-    if (!isUrgent(configuration, change)) {
+    if (!isUrgent(configuration, change, millis)) {
       takenAlong.put(place, first);
     }
     return null;
@@ -150,7 +178,8 @@ public final class Overtaking<R> {
     if (!takenAlong.isEmpty()) {
       int[] going =
           IntStream.range(0, changes.size()).filter(place -> !refused.containsKey(place)).toArray();
-      urgentPlaces(configuration, Arrays.stream(going).mapToObj(changes::get).toList()).stream()
+      urgentPlaces(configuration, Arrays.stream(going).mapToObj(changes::get).toList(), millis)
+          .stream()
           .forEach(at -> takenAlong.remove(going[at]));
       takenAlong.forEach(refused::putIfAbsent);
     }
@@ -158,7 +187,7 @@ public final class Overtaking<R> {
   }
 
   private BitSet urgent() {
-    urgent = urgent != null ? urgent : urgentPlaces(configuration, changes);
+    urgent = urgent != null ? urgent : urgentPlaces(configuration, changes, millis);
     return urgent;
   }
 

@@ -44,7 +44,7 @@ record SeveralInputs(Step step) {
     Cell cell = row.cell(group.id());
     for (int input : derivation.inputGroups()) {
       Cell is = row.cell(input);
-      if (is.changedAt() == step.sequence() && (cell.latest() == null || differs(derivation, is))) {
+      if (is.changedAt() == step.sequence() && (cell.latest() == null || differs(group, is))) {
         Version inputs = derivation.versionOfInputs(row);
         return inputs != null
             ? row.with(step.owingDerived(cell, inputs, derivation))
@@ -54,9 +54,10 @@ record SeveralInputs(Step step) {
     return row;
   }
 
-  private boolean differs(GroupSpec.Derivation derivation, Cell is) {
+  private boolean differs(GroupSpec group, Cell is) {
     List<FieldRef> own =
-        derivation.from().stream().filter(input -> input.group() == is.group()).toList();
-    return Step.differ(own, step.valueOf(step.row().cell(is.group())), step.valueOf(is));
+        group.inputs().stream().filter(input -> input.group() == is.group()).toList();
+    return Step.differ(
+        own, step.inputFor(group, step.row().cell(is.group())), step.inputFor(group, is));
   }
 }

@@ -142,7 +142,10 @@ record Step(
         && group.dependsOn(after.group())
         && !derivation.hasSeveralGroups()
         && ((isSince04() && row.cell(group.id()).latest() == null)
-            || differ(derivation.from(), valueOf(row.cell(after.group())), valueOf(after)))) {
+            || differ(
+                derivation.from(),
+                inputFor(group, row.cell(after.group())),
+                inputFor(group, after)))) {
       return changed.with(
           owingDerived(changed.cell(group.id()), requireNonNull(after.version()), derivation));
     }
@@ -221,6 +224,12 @@ record Step(
       }
     }
     return highest;
+  }
+
+  Fields inputFor(GroupSpec derived, Cell input) {
+    return edition.isSince06()
+        ? configuration.inputFor(derived, input, valueOf(input))
+        : valueOf(input);
   }
 
   Fields valueOf(Cell cell) {

@@ -254,7 +254,8 @@ public final class WriteRules {
     }
     SourceRules source = new SourceRules(step, cell);
     return switch (change) {
-      case Change.Put put when group.derive() != null -> answerDerived(cell, put);
+      case Change.Put put when group.derive() != null ->
+          Absences.afterVerdict(step, group, answerDerived(cell, put));
       case Change.Put put -> source.put(put.version(), put.fields());
       case Change.Create create -> source.put(create.version(), create.fields());
       case Change.Remove remove -> new Absences(step, cell).remove(remove, false);

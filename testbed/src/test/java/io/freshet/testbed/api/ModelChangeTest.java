@@ -101,6 +101,25 @@ class ModelChangeTest {
     assertThat(node.get("/v1/items/v5").status()).isEqualTo(404);
   }
 
+  @Test
+  void noSwitchDropsAStaleVerdictUnasked() throws Exception {
+    String stale = "serve_stale: true, hide_when";
+    start(classifier(1).replace("hide_when", stale));
+    await(() ->
+        served("v2").contains("t2/1")
+            && total("{'count':true}") == ITEMS - 1
+            && node.get("/v1/items/v1?include_hidden=true").body().contains("t1/1"));
+    node.write(put("v1", "catalog", 2, "{'title':'refused from 1'}"));
+    newestKnownModel = 2;
+
+    assertThat(apply(classifier(2).replace("hide_when", stale)).exitCode()).isZero();
+    await(() ->
+        node.get("/v1/config/change").json().at("/next_models/0/owed").asInt(0) <= 1
+            && !node.send("POST", "/v1/config/switch/plan", "").body().contains("is queued"));
+    assertThat(node.send("POST", "/v1/config/switch", "").body()).contains("nothing was switched");
+    assertThat(node.get("/v1/items/v1").status()).isEqualTo(404);
+  }
+
   private String embedding(int model) {
     return yaml(
         model, "fields: {label: keyword, vector: {type: vector, dimensions: " + (model + 1) + "}}");

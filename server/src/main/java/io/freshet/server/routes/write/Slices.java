@@ -76,12 +76,13 @@ final class Slices {
   }
 
   private List<Line> urgentRest() {
+    long now = System.currentTimeMillis();
     List<Line> unsent =
         lines.subList(next, lines.size()).stream().filter(line -> line.change != null).toList();
     Set<ItemId> items =
         unsent.stream()
             .map(Slices::changeOf)
-            .filter(change -> Overtaking.isUrgent(configuration, change))
+            .filter(change -> Overtaking.isUrgent(configuration, change, now))
             .map(Change::id)
             .collect(Collectors.toCollection(HashSet::new));
     // A line that may have landed can be neither passed nor, safely, sent again.
@@ -94,7 +95,7 @@ final class Slices {
             .filter(line -> line.result.outcome() == Outcome.THROTTLED)
             .filter(line -> items.contains(changeOf(line).id()))
             .toList();
-    return Overtaking.urgentPlaces(configuration, open.stream().map(Slices::changeOf).toList())
+    return Overtaking.urgentPlaces(configuration, open.stream().map(Slices::changeOf).toList(), now)
         .stream()
         .mapToObj(open::get)
         .toList();

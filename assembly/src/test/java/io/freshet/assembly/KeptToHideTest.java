@@ -1,0 +1,121 @@
+package io.freshet.assembly;
+
+import static io.freshet.assembly.JudgedItem.ID;
+import static io.freshet.assembly.JudgedItem.NOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Version;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What is kept of a missing row hides its item, and does no other harm. */
+class KeptToHideTest {
+  private static final Instant PAST = NOW.minusSeconds(60);
+  private static final Instant FUTURE = NOW.plusSeconds(60);
+  private static final String SERVE = "serve: {from: rights.publish_at, until: deal.ends_at}\n";
+  private static final String TIMED =
+      """
+      owner: catalog
+      groups:
+        catalog: {fields: {title: text}}
+        rights: {fields: {publish_at: timestamp, deal: keyword, holder: text}}
+        deal: {link: rights.deal, fields: {ends_at: timestamp, price: long}}
+      """;
+  private static final String DERIVED =
+      """
+      owner: catalog
+      groups:
+        catalog: {fields: {title: text}}
+        captions: {fields: {text: text}}
+        terms: {derive: {from: [catalog.title, captions.text]}, fields: {words: keyword}}
+        spam: {derive: {from: [catalog.title, captions.text], model: 1, timeout_ms: 1}, fields: {words: keyword}, hide_when: {words: [pills]}}
+      """;
+
+  @Test
+  void ofAMissingRowAndItsParentOnlyTheTimesAreServed() {
+    JudgedItem item = timed(PAST, FUTURE);
+    item.withdraw("rights");
+
+    assertThat(item.isVisible()).isTrue();
+    assertThat(item.served("rights")).isEqualTo(Fields.of(PAST));
+    assertThat(item.served("deal")).isEqualTo(Fields.of(FUTURE));
+  }
+
+  @Test
+  void rollbackBringsBackTheEmbargoOfARowThatWentMeanwhile() {
+    JudgedItem item = timed(FUTURE, FUTURE);
+    item.install(item.configuration.next(TIMED));
+    item.withdraw("rights");
+    assertThat(item.isVisible()).isTrue();
+    assertThat(item.served("rights"))
+        .as("no rollback builds it again")
+        .isEqualTo(Fields.of(FUTURE));
+
+    item.install(item.configuration.rollback());
+    assertThat(item.isVisible()).isFalse();
+  }
+
+  @Test
+  void expiryThatItsParentsDeleteOvertookStillCounts() {
+    JudgedItem item = timed(PAST, FUTURE);
+    item.write(new Change.Remove(ID, item.id("deal"), Version.of(20)));
+    item.write(new Change.Put(ID, item.id("deal"), Version.of(19), Fields.of(PAST, 5L)));
+    item.settle();
+
+    assertThat(item.isVisible()).isFalse();
+    assertThat(item.served("deal")).isEqualTo(Fields.of(PAST));
+  }
+
+  @Test
+  void inputThatWasKeptForAnOwedVerdictGoesOnceThatIsHarmless() {
+    JudgedItem item = derived("oats");
+    item.put("catalog", "spelt");
+    item.withdraw("captions");
+    item.settle();
+
+    assertThat(item.isVisible()).isTrue();
+    assertThat(item.stated("captions").fields()).isEqualTo(Fields.EMPTY);
+    assertThat(List.of(item.served("terms"), item.served("spam")))
+        .containsOnly(Fields.of(List.of("spelt")));
+  }
+
+  @Test
+  void changeOfAClassifiersSettingsKeepsNoInput() {
+    JudgedItem item = derived("oats");
+    item.install(item.configuration.next(DERIVED.replace("timeout_ms: 1", "timeout_ms: 2")));
+    item.withdraw("captions");
+
+    assertThat(item.stated("captions").fields()).isEqualTo(Fields.EMPTY);
+  }
+
+  @Test
+  void onlyAGroupThatCanHideIsDerivedFromAKeptInput() {
+    JudgedItem item = derived("pills");
+    item.withdraw("captions");
+    item.settle();
+
+    assertThat(item.isVisible()).isFalse();
+    assertThat(item.served("captions")).isEqualTo(Fields.EMPTY);
+    assertThat(item.served("terms")).isEqualTo(Fields.of(List.of("rye")));
+  }
+
+  private static JudgedItem timed(Instant from, Instant until) {
+    JudgedItem item = new JudgedItem(TIMED + SERVE);
+    item.put("catalog", "rye");
+    item.put("rights", from, "it", "a studio");
+    item.put("deal", until, 5L);
+    item.settle();
+    return item;
+  }
+
+  private static JudgedItem derived(String captions) {
+    JudgedItem item = new JudgedItem(DERIVED);
+    item.put("catalog", "rye");
+    item.put("captions", captions);
+    item.settle();
+    return item;
+  }
+}
