@@ -82,8 +82,8 @@ final class JudgedItem {
   }
 
   void erase() {
-    rows.replaceAll(
-        (id, row) -> new Erasures(configuration, row, WHOLE, ++sequence, true).erased(id));
+    rows.replaceAll((id, row) ->
+        new Erasures(configuration, row, WHOLE, ++sequence, Edition.CURRENT, true).erased(id));
   }
 
   void install(Plan plan) {

@@ -94,6 +94,7 @@ class StaysHiddenTest {
     WITHDRAWAL,
     TRUNCATION,
     DELETE_OF_PARENT,
+    ERASURE,
     DEAD_LETTER,
     EDIT,
     CONFIGURATION,
@@ -203,6 +204,7 @@ class StaysHiddenTest {
           item.write(
               new Change.Remove(
                   ID, item.id(oneOf(List.of("creator", "network"))), item.nextVersion()));
+      case ERASURE -> item.erase();
       case DEAD_LETTER -> {
         if (cell.sourceVersion() != null) {
           item.write(new Change.Withhold(ID, group.id(), cell.sourceVersion(), STAMP));

@@ -3,6 +3,7 @@ package io.freshet.sources;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
@@ -21,6 +22,7 @@ import io.freshet.sources.audit.AuditStatus;
 import io.freshet.sources.audit.SourceAudits;
 import io.freshet.sources.children.NewBlocks;
 import io.freshet.sources.kafka.Doubts;
+import io.freshet.sources.postgres.FilterSpelling;
 import io.freshet.sources.postgres.FoldedFields;
 import io.freshet.sources.postgres.LeftSlots;
 import io.freshet.sources.reload.ImportSweep;
@@ -40,6 +42,7 @@ import io.freshet.sources.support.SourceGaps;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -51,6 +54,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -62,6 +66,7 @@ import tools.jackson.databind.node.MissingNode;
  */
 public final class Sources implements AutoCloseable {
   private static final int MAX_LISTED = 1000;
+  private static final Duration IDLE_REFRESH = Duration.ofSeconds(10);
 
   private final Environment environment;
   private final Staging staging;
@@ -72,7 +77,7 @@ public final class Sources implements AutoCloseable {
   private final Errands errands;
   private final Semaphore mapChanges = new Semaphore(0);
   private volatile @Nullable Deployment deployment;
-  private volatile @Nullable FoldedFields foldedFields;
+  private final FoldedFields foldedFields;
   private volatile @Nullable Task supervisor;
 
   public Sources(Environment environment, Staging staging, Metadata metadata, ClusterView view) {
@@ -80,6 +85,7 @@ public final class Sources implements AutoCloseable {
     this.staging = staging;
     this.metadata = metadata;
     this.view = view;
+    foldedFields = new FoldedFields(metadata, Ticker.systemTicker());
     intake = new Intake(environment.rpc(), staging, view, this::lookupsOf);
     reports = new Reports(environment.rpc());
     errands = new Errands(environment.rpc(), this::readyNodes);
@@ -151,6 +157,7 @@ public final class Sources implements AutoCloseable {
           reports.serve(() -> deployment);
           errands.serve(this::runErrand);
           view.watch(_ -> mapChanges.release());
+          environment.loop().repeat(IDLE_REFRESH, this::refreshFoldedFields);
         });
     Activity activity = new Activity("sources", "supervisor", environment.meters());
     supervisor = Task.light("sources", activity, this::supervise);
@@ -167,8 +174,29 @@ public final class Sources implements AutoCloseable {
 
   /** Gives a search back, with the values in its filter spelled as their sources stage them. */
   public CompletableFuture<JsonNode> spellFilter(JsonNode search) {
-    FoldedFields fields = foldedFields;
-    return fields == null ? completedFuture(search) : fields.spellFilter(search);
+    Configuration configuration = configuration();
+    return configuration != null && (search.has("filter") || search.has("boost_when"))
+        ? spell(configuration, spelling -> spelling.ofSearch(search))
+        : completedFuture(search);
+  }
+
+  /** As {@link FoldedFields#spell}. */
+  public <T> CompletableFuture<T> spell(
+      Configuration configuration, Function<FilterSpelling, T> use) {
+    return foldedFields.spell(configuration, use);
+  }
+
+  /** So that an outage of the control group finds an idle gateway with a recent copy. */
+  private void refreshFoldedFields() {
+    Configuration configuration = configuration();
+    if (configuration != null) {
+      var _ = foldedFields.refresh(configuration);
+    }
+  }
+
+  private @Nullable Configuration configuration() {
+    ClusterMap map = view.map();
+    return map == null ? null : map.configuration();
   }
 
   /** Every connector, lookup and derivation of the cluster. */
@@ -367,7 +395,7 @@ public final class Sources implements AutoCloseable {
             intake.wakeUps,
             () -> environment.disk().folder("scratch"),
             environment.level()::current);
-    foldedFields = new FoldedFields(metadata, configuration, foldedFields);
+    var _ = foldedFields.refresh(configuration);
     Deployment next = new Deployment(environment, context, errands, map.shards().size(), alike);
     deployment = next;
     if (current != null) {

@@ -16,7 +16,6 @@ import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Restoring;
-import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -36,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
 
 /** The parts of a node that routes call. */
 public record Backend(
@@ -171,10 +171,18 @@ public record Backend(
    */
   public CompletableFuture<Sight> sightOf(Call call) {
     Sight sight = call.grant().sight();
-    return sight.filter() == null
+    JsonNode filter = sight.filter();
+    return filter == null
         ? completedFuture(sight)
         : sources
-            .spellFilter(Json.MAPPER.createObjectNode().set("filter", sight.filter()))
+            .spell(
+                configuration(),
+                spelling -> {
+                  if (!call.grant().filterMeaning().holds(filter, spelling::hasEnded)) {
+                    throw Sight.outdated();
+                  }
+                  return spelling.ofKey(filter);
+                })
             .thenCompose(_ ->
                 sight.needsTime()
                     ? queries()

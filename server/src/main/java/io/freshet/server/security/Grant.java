@@ -14,6 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param groups the groups that {@link Permission#WRITE} covers
  * @param filter what every item that it reads must pass; null for none
  * @param fields the only groups and fields that it reads; null for all
+ * @param meaning null if it has no filter, or an earlier release made it
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Grant(
@@ -21,7 +22,8 @@ public record Grant(
     Set<Permission> permissions,
     Set<String> groups,
     @Nullable ObjectNode filter,
-    @Nullable List<String> fields) {
+    @Nullable List<String> fields,
+    @Nullable FilterMeaning meaning) {
   /** For every caller of a loopback node that has no credentials. */
   public static final Grant LOOPBACK = new Grant("http", Set.of(Permission.ADMIN), Set.of());
 
@@ -30,12 +32,25 @@ public record Grant(
 
   /** One that reads every item and field that its roles allow. */
   public Grant(String name, Set<Permission> permissions, Set<String> groups) {
-    this(name, permissions, groups, null, null);
+    this(name, permissions, groups, null, null, null);
   }
 
   /** With a filter of its own, which the caller may change. */
   public Sight sight() {
-    return new Sight(allows(Permission.HIDDEN), filter == null ? null : filter.deepCopy(), fields);
+    return new Sight(
+        allows(Permission.HIDDEN),
+        filter == null ? null : filter.deepCopy(),
+        filterMeaning().types(),
+        fields,
+        0);
+  }
+
+  public FilterMeaning filterMeaning() {
+    return meaning == null ? FilterMeaning.UNRECORDED : meaning;
+  }
+
+  public Grant withMeaning(FilterMeaning other) {
+    return new Grant(name, permissions, groups, filter, fields, other);
   }
 
   public boolean isAdmin() {

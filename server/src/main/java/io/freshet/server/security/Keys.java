@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.AgeClock;
@@ -305,6 +306,41 @@ public final class Keys {
         .get(mark)
         .thenCompose(found ->
             found.isEmpty() ? CompletableFuture.allOf() : metadata.put(mark, REVOKED_HERE));
+  }
+
+  /**
+   * Stores what each key's filter means under a configuration that is about to be replaced.
+   *
+   * @return how long some node may still go by a key without that
+   */
+  public static CompletableFuture<Duration> recordMeanings(
+      Metadata metadata, Configuration present) {
+    return metadata
+        .list(PREFIX, "", 2 * MAX_KEYS)
+        .thenCompose(entries ->
+            Futures.all(
+                entries.stream().map(entry -> recordMeaning(metadata, entry, present)).toList()))
+        .thenApply(changed -> changed.contains(true) ? MAX_AGE : Duration.ZERO);
+  }
+
+  /**
+   * Says whether the key changed. Only a revocation or the same record can have come between, so a
+   * lost race needs no retry.
+   */
+  private static CompletableFuture<Boolean> recordMeaning(
+      Metadata metadata, Metadata.Entry entry, Configuration present) {
+    Stored key = decode(entry);
+    Grant grant = key.grant();
+    FilterMeaning meaning =
+        grant.filter() == null ? null : grant.filterMeaning().leaving(grant.filter(), present);
+    return meaning == null || meaning.equals(grant.meaning())
+        ? completedFuture(false)
+        : metadata
+            .compareAndSet(
+                entry.key(),
+                entry.revision(),
+                encode(new Stored(grant.withMeaning(meaning), key.digest(), key.revoked())))
+            .thenApply(_ -> true);
   }
 
   /** For a backup: each stored key's roles and digest, by name. */

@@ -1186,7 +1186,7 @@ components:
       items:
         type: object
         required: [kind, name, value]
-        properties: {kind: {enum: [checkpoint, epoch, floors, gap, import, key, letter, microseconds, read, snapshots, spelling, writer]}, name: {type: string}, value: {type: object}}
+        properties: {kind: {enum: [checkpoint, epoch, floors, folded, gap, import, key, letter, microseconds, read, snapshots, spelling, writer]}, name: {type: string}, value: {type: object}}
     Version:
       oneOf:
         - {type: integer, minimum: 0}

@@ -11,6 +11,7 @@ import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Role;
+import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.simulation.World;
@@ -48,6 +49,19 @@ class KeysTest {
       };
   private final Keys here = start("here", ADMIN);
   private final Keys elsewhere = start("elsewhere", ADMIN);
+
+  @Test
+  void keyOfAnEarlierReleaseGetsItsMeaningBeforeTheConfigurationChanges() {
+    String secret = here.create(FilterMeaningTest.grant("{'catalog.at':{'lte':'now'}}")).join();
+    assertThat(elsewhere.check(secret).join().orElseThrow().meaning()).isNull();
+    Configuration present = Configuration.parse(FilterMeaningTest.YAML);
+
+    world.runFor(Keys.recordMeanings(metadata, present).join());
+
+    assertThat(elsewhere.check(secret).join().orElseThrow().sight().types())
+        .containsOnlyKeys("catalog.at");
+    assertThat(Keys.recordMeanings(metadata, present).join()).isZero();
+  }
 
   @Test
   void onlyTheDigestIsStored() {

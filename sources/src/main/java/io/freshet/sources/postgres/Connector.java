@@ -98,8 +98,7 @@ final class Connector implements Running {
       try {
         Catalog catalog = prepare();
         new IdSpelling(context, activity.name()).requireUnchanged(catalog.tables());
-        FoldedFields.of(context.metadata(), activity.name())
-            .update(before -> FoldedFields.in(catalog.tables(), before));
+        FoldedFields.record(context.metadata(), activity.name(), catalog.tables());
         Connection replication = connectForReplication();
         LeftSlots.note(
             context, activity.name(), Database.column(replication, "IDENTIFY_SYSTEM").getFirst());

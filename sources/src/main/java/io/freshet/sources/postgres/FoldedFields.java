@@ -2,22 +2,26 @@ package io.freshet.sources.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Ticker;
 import io.freshet.control.Metadata;
 import io.freshet.model.CaseFolding;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.Stored;
+import io.freshet.sources.support.Task;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.node.StringNode;
 
 /**
  * The keyword fields that connectors stage in lower case, so that a filter on one may use any case.
@@ -33,30 +37,73 @@ public final class FoldedFields {
   /** Queries go on while the control group is away, with the last copy. */
   private static final long PATIENCE_MILLIS = 250;
 
-  /** One source's, by their names in a filter. */
-  record Recorded(Map<String, CaseFolding> fields) {}
-
-  private final Metadata metadata;
-  private final List<String> sources;
-  private volatile Map<String, CaseFolding> known;
-  private CompletableFuture<?> reading = completedFuture(null);
-  private long askedAt = System.nanoTime() - USABLE_NANOS;
+  /** How long a filter waits that the last copy cannot spell. */
+  private static final long LONGEST_WAIT_MILLIS = 3000;
 
   /**
-   * @param earlier that of the configuration before, whose copy serves until this one has its own
+   * No source has this name. Values outlast their source, so its record has every field that was
+   * ever folded.
    */
-  public FoldedFields(
-      Metadata metadata, Configuration configuration, @Nullable FoldedFields earlier) {
-    known = earlier == null ? Map.of() : earlier.known;
+  private static final String EVER = "@ever";
+
+  /** One source's, by their names in a filter. */
+  public record Recorded(Map<String, CaseFolding> fields) {
+    Recorded plus(Recorded later) {
+      Map<String, CaseFolding> all = new HashMap<>(fields);
+      all.putAll(later.fields);
+      return new Recorded(all);
+    }
+  }
+
+  private record Copy(Map<String, Recorded> records, long configuration, long askedAt) {}
+
+  private final Metadata metadata;
+  private final Ticker ticker;
+  private final AtomicReference<@Nullable Copy> known = new AtomicReference<>();
+  private CompletableFuture<?> reading = completedFuture(null);
+  private long askedAt;
+  private long askedUnder;
+  private long unansweredSince;
+
+  public FoldedFields(Metadata metadata, Ticker ticker) {
     this.metadata = metadata;
-    sources = new ArrayList<>();
-    configuration
-        .sources()
-        .forEach((name, block) -> {
-          if (block.path("type").asString("").equals("postgres")) {
-            sources.add(name);
-          }
-        });
+    this.ticker = ticker;
+  }
+
+  /** Returns once gateways know how the source stages these tables, or know that they may not. */
+  static void record(Metadata metadata, String source, List<Table> tables)
+      throws InterruptedException {
+    Recorded before = of(metadata, source).get();
+    Recorded now = in(tables, before);
+    remember(metadata, before == null ? now : before.plus(now));
+    of(metadata, source).update(_ -> now);
+    if (before == null ? !now.fields().isEmpty() : !before.equals(now)) {
+      Thread.sleep(Duration.ofNanos(USABLE_NANOS));
+    }
+  }
+
+  static void forget(Metadata metadata, String source) throws InterruptedException {
+    remember(metadata, ever(metadata));
+    of(metadata, source).delete();
+  }
+
+  /** Notes that staging may hold folded values of these fields. */
+  public static void remember(Metadata metadata, Recorded folded) throws InterruptedException {
+    if (!folded.fields().isEmpty()) {
+      of(metadata, EVER).update(before -> before == null ? folded : before.plus(folded));
+    }
+  }
+
+  public static Recorded ever(Metadata metadata) throws InterruptedException {
+    return ever(Task.await(read(metadata)));
+  }
+
+  static Recorded ever(Map<String, Recorded> records) {
+    return records.values().stream().reduce(new Recorded(Map.of()), Recorded::plus);
+  }
+
+  static boolean mayFold(Configuration configuration, GroupSpec group) {
+    return "postgres".equals(configuration.connectorOf(group));
   }
 
   static Stored<Recorded> of(Metadata metadata, String source) {
@@ -81,72 +128,90 @@ public final class FoldedFields {
     return new Recorded(fields);
   }
 
-  /** Gives the search back, with its filters' values spelled as they are staged. */
-  public CompletableFuture<JsonNode> spellFilter(JsonNode search) {
-    if (sources.isEmpty() || !(search.has("filter") || search.has("boost_when"))) {
-      return completedFuture(search);
+  /**
+   * Spells filters by a copy that is current, or else by the last one.
+   *
+   * @param use is called again if the last copy leaves it unavailable
+   */
+  public <T> CompletableFuture<T> spell(
+      Configuration configuration, Function<FilterSpelling, T> use) {
+    CompletableFuture<?> read = refresh(configuration);
+    FilterSpelling spelling = spelling(configuration);
+    if (spelling.isCurrent()) {
+      return completedFuture(spelling).thenApply(use);
     }
-    return refreshed()
-        .thenApply(_ -> {
-          Map<String, CaseFolding> fields = known;
-          if (!fields.isEmpty()) {
-            spell(search.path("filter"), CaseFolding.NONE, fields);
-            spell(search.path("boost_when"), CaseFolding.NONE, fields);
-          }
-          return search;
-        });
+    // The queries that waited are parsed next, which must not hold up the node's loop.
+    LongFunction<CompletableFuture<T>> within =
+        millis ->
+            read.copy()
+                .completeOnTimeout(null, millis, TimeUnit.MILLISECONDS)
+                .thenApplyAsync(
+                    _ -> use.apply(spelling(configuration)), Thread::startVirtualThread);
+    return within
+        .apply(patienceLeft())
+        .exceptionallyCompose(failure ->
+            Futures.cause(failure) instanceof UnavailableException
+                ? within.apply(LONGEST_WAIT_MILLIS)
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** Under steady traffic the copy is renewed on the side, and no query waits. */
-  private synchronized CompletableFuture<?> refreshed() {
-    long age = System.nanoTime() - askedAt;
-    if (age >= FRESH_NANOS) {
-      askedAt = System.nanoTime();
-      CompletableFuture<?> read =
-          metadata
-              .list(PREFIX, PREFIX, MAX_SOURCES)
-              .thenAccept(this::adopt)
-              .exceptionally(_ -> null);
-      if (age >= USABLE_NANOS) {
-        // The queries that waited are parsed next, which must not hold up the node's loop.
-        reading =
-            read.copy()
-                .completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
-                .thenRunAsync(() -> {}, Thread::startVirtualThread);
+  public synchronized CompletableFuture<?> refresh(Configuration configuration) {
+    long now = ticker.read();
+    boolean isDue = configuration.version() > askedUnder || now - askedAt >= FRESH_NANOS;
+    if (isDue && !isFinal(known.get(), configuration)) {
+      Copy last = known.get();
+      if (askedUnder == 0 || (last != null && last.askedAt() == askedAt)) {
+        unansweredSince = now;
       }
+      askedAt = now;
+      askedUnder = configuration.version();
+      reading =
+          read(metadata)
+              .thenAccept(records ->
+                  known.updateAndGet(copy ->
+                      copy != null && copy.askedAt() - now > 0
+                          ? copy
+                          : new Copy(records, configuration.version(), now)))
+              .exceptionally(_ -> null);
     }
     return reading;
   }
 
-  private void adopt(List<Metadata.Entry> entries) {
-    Map<String, CaseFolding> fields = new HashMap<>();
-    for (Metadata.Entry entry : entries) {
-      if (sources.contains(entry.key().substring(PREFIX.length()))) {
-        fields.putAll(Stored.decode(entry, Recorded.class).fields());
-      }
-    }
-    known = fields;
+  private synchronized long patienceLeft() {
+    return Math.max(
+        0, PATIENCE_MILLIS - TimeUnit.NANOSECONDS.toMillis(ticker.read() - unansweredSince));
   }
 
-  /** Folds every string that stands anywhere under the name of such a field. */
-  private static JsonNode spell(
-      JsonNode node, CaseFolding folding, Map<String, CaseFolding> fields) {
-    switch (node) {
-      case StringNode text -> {
-        return StringNode.valueOf(folding.fold(text.asString()));
-      }
-      case ArrayNode array -> {
-        for (int i = 0; i < array.size(); i++) {
-          array.set(i, spell(array.get(i), folding, fields));
-        }
-      }
-      case ObjectNode object -> {
-        for (String key : List.copyOf(object.propertyNames())) {
-          object.set(key, spell(object.get(key), fields.getOrDefault(key, folding), fields));
-        }
-      }
-      default -> {}
-    }
-    return node;
+  private FilterSpelling spelling(Configuration configuration) {
+    Copy copy = known.get();
+    return copy == null
+        ? new FilterSpelling(configuration, null, false)
+        : new FilterSpelling(
+            configuration,
+            copy.records(),
+            (copy.configuration() >= configuration.version()
+                    && ticker.read() - copy.askedAt() < USABLE_NANOS)
+                || isFinal(copy, configuration));
+  }
+
+  /** Without a connector, no record changes until the configuration does. */
+  private static boolean isFinal(@Nullable Copy copy, Configuration configuration) {
+    return copy != null
+        && copy.configuration() >= configuration.version()
+        && configuration.groups().stream().noneMatch(group -> mayFold(configuration, group));
+  }
+
+  /** By source, after the record of {@link #EVER}. */
+  private static CompletableFuture<Map<String, Recorded>> read(Metadata metadata) {
+    return metadata
+        .list(PREFIX, PREFIX, MAX_SOURCES)
+        .thenApply(entries -> {
+          Map<String, Recorded> records = new TreeMap<>();
+          entries.forEach(entry ->
+              records.put(
+                  entry.key().substring(PREFIX.length()), Stored.decode(entry, Recorded.class)));
+          return records;
+        });
   }
 }

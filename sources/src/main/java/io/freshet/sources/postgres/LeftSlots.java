@@ -139,7 +139,7 @@ public final class LeftSlots {
   private static void forget(Context context, Note note) throws InterruptedException {
     if (!isConfigured(context, note.source())) {
       new Slots(context, note.source()).forget();
-      FoldedFields.of(context.metadata(), note.source()).delete();
+      FoldedFields.forget(context.metadata(), note.source());
     }
     stored(context, note).delete();
   }

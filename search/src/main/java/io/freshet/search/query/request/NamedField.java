@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A field of the configuration, under the name {@code group.field} by which requests know it. */
 public record NamedField(GroupSpec group, FieldSpec spec) {
@@ -50,12 +51,17 @@ public record NamedField(GroupSpec group, FieldSpec spec) {
     return group.fields().stream().map(field -> new NamedField(group, field)).toList();
   }
 
-  static NamedField find(Configuration configuration, String name, Input at) {
+  static @Nullable NamedField named(Configuration configuration, String name) {
     int dot = name.indexOf('.');
     GroupSpec group = dot < 0 ? null : configuration.group(name.substring(0, dot));
     FieldSpec field = group == null ? null : group.field(name.substring(dot + 1));
-    if (group != null && field != null) {
-      return new NamedField(group, field);
+    return group != null && field != null ? new NamedField(group, field) : null;
+  }
+
+  static NamedField find(Configuration configuration, String name, Input at) {
+    NamedField found = named(configuration, name);
+    if (found != null) {
+      return found;
     }
     List<NamedField> known = all(configuration);
     List<String> withoutGroup =

@@ -3,9 +3,14 @@ package io.freshet.search.query.request;
 import com.google.common.base.Preconditions;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldType;
 import io.freshet.model.json.Json;
 import io.freshet.search.query.wire.Filter;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -15,18 +20,20 @@ import tools.jackson.databind.JsonNode;
  *
  * @param mayIncludeHidden whether it may ask for hidden items
  * @param filter as in a search; null for every item
+ * @param types that the filter's fields must still have, by name
  * @param fields groups and {@code group.field} names; null for all
  * @param cutMillis what {@code now} means in the filter; 0 until it is fixed
  */
 public record Sight(
     boolean mayIncludeHidden,
     @Nullable JsonNode filter,
+    Map<String, FieldType> types,
     @Nullable List<String> fields,
     long cutMillis) {
   public static final Sight ALL = new Sight(true, null, null);
 
   public Sight(boolean mayIncludeHidden, @Nullable JsonNode filter, @Nullable List<String> fields) {
-    this(mayIncludeHidden, filter, fields, 0);
+    this(mayIncludeHidden, filter, Map.of(), fields, 0);
   }
 
   /** Whether it must be given the time of the cut, since no gateway's own clock may decide. */
@@ -35,7 +42,7 @@ public record Sight(
   }
 
   public Sight at(long millis) {
-    return new Sight(mayIncludeHidden, filter, fields, millis);
+    return new Sight(mayIncludeHidden, filter, types, fields, millis);
   }
 
   /**
@@ -71,12 +78,42 @@ public record Sight(
   /** What an item must pass. It may speak of fields that the reader cannot read. */
   public Filter scope(Configuration configuration) {
     Preconditions.checkState(!needsTime());
+    types.forEach((name, was) -> {
+      FieldType now = typeOf(name, configuration);
+      if (now != was && !(was == FieldType.LONG && now == FieldType.DOUBLE)) {
+        throw outdated();
+      }
+    });
     try {
       return parseFilter(configuration, cutMillis);
     } catch (InvalidInputException _) {
-      throw new ForbiddenReadException(
-          "the filter of this key no longer fits the configuration; it needs a new key");
+      throw outdated();
     }
+  }
+
+  public static ForbiddenReadException outdated() {
+    return new ForbiddenReadException(
+        "the filter of this key no longer fits the configuration; it needs a new key");
+  }
+
+  /** The {@code group.field} names in a filter. */
+  public static Set<String> namesIn(JsonNode filter) {
+    Set<String> names = new HashSet<>();
+    filter.propertyNames().stream().filter(key -> key.contains(".")).forEach(names::add);
+    filter.valueStream().filter(JsonNode::isContainer).forEach(part -> names.addAll(namesIn(part)));
+    return names;
+  }
+
+  /** The types of those that a configuration has. */
+  public static Map<String, FieldType> typesIn(JsonNode filter, Configuration configuration) {
+    Map<String, FieldType> found = new HashMap<>();
+    namesIn(filter).forEach(name -> found.computeIfAbsent(name, _ -> typeOf(name, configuration)));
+    return found;
+  }
+
+  private static @Nullable FieldType typeOf(String name, Configuration configuration) {
+    NamedField field = NamedField.named(configuration, name);
+    return field == null ? null : field.spec().type();
   }
 
   private Filter parseFilter(Configuration configuration, long nowMillis) {

@@ -11,6 +11,7 @@ import io.freshet.server.http.Bodies;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Keys;
 import io.freshet.sources.SourceBackups;
+import io.freshet.sources.postgres.FoldedFields;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.ShardBackups;
 import io.freshet.staging.wire.HashRange;
@@ -33,6 +34,7 @@ public final class BackupState {
   private static final String CHECKPOINT = "checkpoint";
   private static final String EPOCH = "epoch";
   private static final String FLOORS = "floors";
+  private static final String FOLDED = "folded";
   private static final String GAP = "gap";
   private static final String IMPORT = "import";
   private static final String KEY = "key";
@@ -117,6 +119,10 @@ public final class BackupState {
       sources
           .gaps()
           .forEach(value -> entries.add(new Entry(GAP, value.path("source").asString(), value)));
+      FoldedFields.Recorded folded = FoldedFields.ever(backend.metadata());
+      if (!folded.fields().isEmpty() && backend.environment().level().isSince06()) {
+        entries.add(new Entry(FOLDED, "", Bodies.MAPPER.valueToTree(folded)));
+      }
       Task.await(Keys.export(backend.metadata()))
           .forEach((name, value) -> entries.add(new Entry(KEY, name, value)));
       return new Page(entries, startOf(sources.nextWithLetters("")));
@@ -153,6 +159,10 @@ public final class BackupState {
           case CHECKPOINT -> sources.restoreCheckpoint(entry.name(), entry.value());
           case EPOCH -> sources.restoreEpoch(entry.name(), entry.value());
           case FLOORS -> sources.restoreFloors(entry.name(), entry.value());
+          case FOLDED ->
+              FoldedFields.remember(
+                  backend.metadata(),
+                  Bodies.MAPPER.treeToValue(entry.value(), FoldedFields.Recorded.class));
           case GAP -> sources.restoreGap(entry.value());
           case IMPORT -> sources.restoreCompleteImport(entry.name(), entry.value());
           case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
@@ -172,6 +182,7 @@ public final class BackupState {
                           CHECKPOINT,
                           EPOCH,
                           FLOORS,
+                          FOLDED,
                           GAP,
                           IMPORT,
                           KEY,

@@ -22,6 +22,7 @@ import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.jobs.TimeLeft;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.security.Keys;
 import io.freshet.server.security.Permission;
 import io.freshet.sources.Sources;
 import io.freshet.sources.children.NewBlocks;
@@ -185,7 +186,10 @@ public final class ConfigRoutes {
   }
 
   private CompletableFuture<Reply> install(Plan plan) {
-    return backend.rebuilds().install(plan).thenCompose(this::applied);
+    return Keys.recordMeanings(backend.metadata(), plan.present())
+        .thenCompose(backend::pause)
+        .thenCompose(_ -> backend.rebuilds().install(plan))
+        .thenCompose(this::applied);
   }
 
   /** A second rollback would undo the first, so no answer after its start invites one. */

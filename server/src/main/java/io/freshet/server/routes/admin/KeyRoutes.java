@@ -10,6 +10,7 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.security.FilterMeaning;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.Permission;
@@ -76,10 +77,23 @@ public final class KeyRoutes {
   }
 
   private CompletableFuture<Reply> create(Grant grant) {
-    return keys()
-        .create(grant)
+    return withMeaning(grant)
+        .thenCompose(keys()::create)
         .thenApply(secret ->
             Reply.value(Map.of("key", secret)).withHeaders(Map.of("Cache-Control", "no-store")));
+  }
+
+  private CompletableFuture<Grant> withMeaning(Grant grant) {
+    ObjectNode filter = grant.filter();
+    return filter == null
+        ? CompletableFuture.completedFuture(grant)
+        : backend
+            .sources()
+            .spell(
+                backend.configuration(),
+                spelling ->
+                    grant.withMeaning(
+                        FilterMeaning.of(filter, spelling.configuration(), spelling::hasEnded)));
   }
 
   private CompletableFuture<Reply> revoke(String name) {
@@ -120,7 +134,8 @@ public final class KeyRoutes {
             permissions,
             Set.copyOf(groups),
             key.filter(),
-            key.fields());
+            key.fields(),
+            null);
     if (key.filter() != null || key.fields() != null) {
       checkBounds(grant);
     }
