@@ -59,7 +59,11 @@ public record ClusterMap(
 
   /** A release's new defaults begin when its upgrade is finished. */
   public boolean isClosedBy(Gap gap, Configuration under) {
-    return gap.closes(under) && (level >= Release.LEVEL_06 || gap.kind().closedBefore06());
+    return gap.closes(under) && (isSince06() || gap.kind().closedBefore06());
+  }
+
+  public boolean isSince06() {
+    return level >= Release.LEVEL_06;
   }
 
   /** The shards that serve, by number. A split adds one, and none is ever taken away. */

@@ -15,6 +15,8 @@ public enum Doubt {
   UNDECIDED("undecided", false),
   /** A lookup has made up for a loss, except in the ids that only the lost events named. */
   UNKNOWN_IDS("unknown-ids", false),
+  /** A lookup has made up for a loss, and is asked about each item that has come since. */
+  LATER_ITEMS("later-items", false),
   /** Some stored ids end in spaces. */
   PADDED_IDS("ids:padded", false),
   /** An id is taken down in one of its spellings, and served in the other. */
@@ -27,8 +29,8 @@ public enum Doubt {
   FIRST_READ("unproven-read", false),
   /** The same for a child table. */
   FIRST_READ_OF_BLOCKS("first-read", true),
-  /** A source reads other tables or fields than those of which it last proved to be current. */
-  NEW_MAPPING("new-mapping", false),
+  /** A source must prove anew that it is current, as when it reads other tables or fields. */
+  CATCHING_UP("catching-up", false),
   /** Debezium has started over, and so may have skipped changes. */
   STARTED_OVER("unended-snapshot", false);
 
@@ -62,7 +64,7 @@ public enum Doubt {
   private Rule rule() {
     return switch (this) {
       case LOSS -> new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD);
-      case UNFILLED, UNKNOWN_IDS -> new Rule(Closes.NONE, Proof.RELOAD);
+      case UNFILLED, UNKNOWN_IDS, LATER_ITEMS -> new Rule(Closes.NONE, Proof.RELOAD);
       case UNDECIDED -> new Rule(Closes.NONE, Proof.RELOAD, Proof.OPERATORS_WORD);
       // A reload may spell the ids as before.
       case PADDED_IDS -> new Rule(Closes.NONE, Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
@@ -74,7 +76,7 @@ public enum Doubt {
       case LIFELESS_VALUES -> new Rule(Closes.ALL, Proof.RELOAD, Proof.OPERATORS_WORD);
       case FIRST_READ, FIRST_READ_OF_BLOCKS ->
           new Rule(Closes.THOSE_THAT_CAN_HIDE, Proof.WHOLE_READ, Proof.NEVER_IN_FORCE);
-      case NEW_MAPPING -> new Rule(Closes.NONE, Proof.WHOLE_READ, Proof.NEVER_IN_FORCE);
+      case CATCHING_UP -> new Rule(Closes.NONE, Proof.WHOLE_READ, Proof.NEVER_IN_FORCE);
       case STARTED_OVER -> new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD, Proof.OPERATORS_WORD);
     };
   }
@@ -97,13 +99,18 @@ public enum Doubt {
     return closedBefore06;
   }
 
+  /** While the lookup keeps up with later items, a reply lacks nothing. */
+  public boolean namesItsSource() {
+    return this != LATER_ITEMS;
+  }
+
   public boolean isFirstRead() {
     return this == FIRST_READ || this == FIRST_READ_OF_BLOCKS;
   }
 
   /** Whether the source's own events may yet end it. */
   public boolean awaitsRows() {
-    return this == FIRST_READ || this == NEW_MAPPING || this == STARTED_OVER;
+    return isFirstRead() || this == CATCHING_UP || this == STARTED_OVER;
   }
 
   /**

@@ -48,6 +48,16 @@ public record Gap(
     return new Gap(source, group, cause, reason, millis, accepted);
   }
 
+  /** The same for another cluster, whose configurations have other numbers. */
+  public Gap inForceAtOnce() {
+    return new Gap(source, group, AHEAD.matcher(cause).replaceFirst(""), reason, openedAtMillis, accepted);
+  }
+
+  /** Whether replies name its source. */
+  public boolean isNamed(Configuration configuration) {
+    return kind().namesItsSource() && isInForce(configuration);
+  }
+
   /** Whether the other is this one, though it may have been accepted or explained anew. */
   public boolean isSameAs(Gap other) {
     return withAccepted(other.accepted).withReason(other.reason).equals(other);

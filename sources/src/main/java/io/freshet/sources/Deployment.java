@@ -1,5 +1,7 @@
 package io.freshet.sources;
 
+import io.freshet.sources.support.Task;
+import io.freshet.sources.support.CatchingUp;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -185,7 +187,9 @@ final class Deployment implements Running {
   private Connector startConnector(String name) {
     Source source = blocks.source(name);
     Activity activity = new Activity(name, source.kind(), meters);
-    return new Connector(activity, source.start(context, activity, errands));
+    Running connector = source.start(context, activity, errands);
+    Task proofs = Task.light("proofs-" + name, activity, () -> new CatchingUp(context).answer(activity));
+    return new Connector(activity, () -> { proofs.close(); connector.close(); });
   }
 
   private Counter errandsRun(String source) {

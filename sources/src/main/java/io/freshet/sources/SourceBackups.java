@@ -93,7 +93,7 @@ public final class SourceBackups {
   public void restoreFirstRead(String source, JsonNode value) throws InterruptedException {
     GroupSpec group = configuration.group(value.path("group").asString(""));
     if (group != null) {
-      new FirstReads(context).note(source, group);
+      new FirstReads(context).noteRestored(source, group);
     }
   }
 
@@ -102,10 +102,9 @@ public final class SourceBackups {
     List<JsonNode> values = new ArrayList<>();
     for (Gap gap : context.gaps().all()) {
       GroupSpec group = configuration.group(gap.group());
-      if (group != null) {
-        values.add(
+      if (group != null && gap.isInForce(configuration)) { values.add(
             Json.MAPPER
-                .<ObjectNode>valueToTree(gap.withAccepted(gap.consent() != 0))
+                .<ObjectNode>valueToTree(gap.inForceAtOnce().withAccepted(gap.consent() != 0))
                 .put("group", group.name())
                 .put("consent", gap.consent()));
       }

@@ -1,5 +1,9 @@
 package io.freshet.sources;
 
+import io.freshet.model.config.Plan;
+import io.freshet.sources.support.FirstReads;
+import io.freshet.sources.support.NewReads;
+import io.freshet.model.FirstReadGaps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,7 +24,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.AuditStatus;
 import io.freshet.sources.audit.SourceAudits;
-import io.freshet.sources.children.NewBlocks;
+
 import io.freshet.sources.kafka.Doubts;
 import io.freshet.sources.postgres.FilterSpelling;
 import io.freshet.sources.postgres.FoldedFields;
@@ -113,9 +117,9 @@ public final class Sources implements AutoCloseable {
         Thread::startVirtualThread);
   }
 
-  public NewBlocks newBlocksOf(Configuration next) {
+  public NewReads newReadsOf(Plan plan) {
     ClusterMap map = requireNonNull(view.map());
-    return new NewBlocks(staging, metadata, map, map.configuration(), next);
+    return new NewReads(contextOf(map, plan.target()), map, plan);
   }
 
   /** Contacts each source's server from here, and says what would keep it from working. */
@@ -273,6 +277,7 @@ public final class Sources implements AutoCloseable {
                       .contains(source))
               .toList();
       gaps.accept(open);
+ new FirstReads(current.context).say(FirstReads.Word.GO_ON, open);
       // No reload comes from a source that has ceased to fill the group.
       for (Gap gap : orphans) {
         gaps.end(Proof.GIVEN_UP, gap.group(), List.of(gap));
@@ -368,6 +373,9 @@ public final class Sources implements AutoCloseable {
     while (true) {
       ClusterMap map = view.map();
       if (map != null && map.configuration() != null) {
+        if (FirstReadGaps.areOfFounding(map.gaps())) {
+          new SourceGaps(metadata).beginWith(map.gaps());
+        }
         deploy(map, map.configuration()).assign(Assignment.of(map, environment.self()));
       }
       mapChanges.acquire();
@@ -384,17 +392,7 @@ public final class Sources implements AutoCloseable {
     if (alike != null && alike.shards == map.shards().size()) {
       return alike;
     }
-    Context context =
-        new Context(
-            configuration,
-            map.clusterId(),
-            () -> requireNonNull(view.map()).shards().size(),
-            staging,
-            metadata,
-            intake,
-            intake.wakeUps,
-            () -> environment.disk().folder("scratch"),
-            environment.level()::current);
+    Context context = contextOf(map, configuration);
     var _ = foldedFields.refresh(configuration);
     Deployment next = new Deployment(environment, context, errands, map.shards().size(), alike);
     deployment = next;
@@ -404,7 +402,19 @@ public final class Sources implements AutoCloseable {
     return next;
   }
 
-  private List<NodeId> readyNodes() {
+  private Context contextOf(ClusterMap map, Configuration configuration) {
+ return new Context(
+            configuration,
+            map.clusterId(),
+            () -> requireNonNull(view.map()).shards().size(),
+            staging,
+            metadata,
+            intake,
+            intake.wakeUps,
+            () -> environment.disk().folder("scratch"), environment.level()::current);
+}
+
+ private List<NodeId> readyNodes() {
     ClusterMap map = requireNonNull(view.map());
     return Assignment.sourceNodes(map).stream().filter(map::isReady).toList();
   }

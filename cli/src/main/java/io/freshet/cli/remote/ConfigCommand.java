@@ -48,8 +48,8 @@ public final class ConfigCommand extends CommandGroup {
         say("Nothing changes.");
       }
       if (needsYes(plan)) {
-        say("Take care: " + reveals(plan).describe() + ".");
-      }
+        say("Take care: " + reveals(plan).describe() + "."); }
+ if (plan.hasNonNull("question")) { say("Take care: " + plan.path("question").asString() + "."); }
     }
 
     static boolean needsYes(JsonNode plan) {
@@ -129,12 +129,13 @@ public final class ConfigCommand extends CommandGroup {
       print(plan, this::saySteps);
       boolean revealing = needsYes(plan);
       if (revealing && !yes) {
-        requireYes(reveals(plan));
-      }
-      return revealing || yes ? change.with("reveal", true) : change;
+        requireYes(reveals(plan).describe() + ". If that is meant, confirm it with --yes"); }
+      boolean asks = plan.hasNonNull("question");
+      if (asks && !revealing && !yes) { requireYes(plan.path("question").asString()); }
+      return revealing || asks || yes ? change.with("reveal", true) : change;
     }
 
-    private void requireYes(Reveals.Count reveals) {
+    private void requireYes(String why) {
       out().flush();
       if (Optional.ofNullable(System.console())
           .filter(Console::isTerminal)
@@ -143,8 +144,7 @@ public final class ConfigCommand extends CommandGroup {
           .isEmpty()) {
         throw new CommandException(
             "nothing was applied, because "
-                + reveals.describe()
-                + ". If that is meant, confirm it with --yes");
+                + why);
       }
     }
 

@@ -1,5 +1,9 @@
 package io.freshet.control.group;
 
+import io.freshet.model.config.Configuration;
+import com.google.protobuf.ByteString;
+import io.freshet.model.Gap;
+import io.freshet.model.FirstReadGaps;
 import com.google.common.collect.Iterables;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.Observations;
@@ -237,7 +241,8 @@ final class Roster {
       if (layout.configuration().isEmpty()
           && contact.last != null
           && !contact.last.getFirstConfiguration().isEmpty()) {
-        news.setConfiguration(contact.last.getFirstConfiguration());
+        ByteString first = contact.last.getFirstConfiguration();
+        news.setConfiguration(first).setGaps(Gap.encode(FirstReadGaps.atFounding(Configuration.decode(first))));
       }
     });
     Set<String> deputies =

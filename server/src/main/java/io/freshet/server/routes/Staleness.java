@@ -68,7 +68,7 @@ public record Staleness(ClusterMap map, Watermarks marks, long now, ClusterMap l
             .toList();
   }
 
-  /** The gaps that are in force. */
+  /** The gaps that replies name. */
   public List<Gap> gaps() {
     return gapsIn(map);
   }
@@ -77,7 +77,7 @@ public record Staleness(ClusterMap map, Watermarks marks, long now, ClusterMap l
     Configuration configuration = map.configuration();
     return configuration == null || map.gaps().isEmpty()
         ? List.of()
-        : map.gaps().stream().filter(gap -> gap.isInForce(configuration)).toList();
+        : map.gaps().stream().filter(gap -> gap.isNamed(configuration)).toList();
   }
 
   /** How far a source is behind at most; null if that is not known. */
@@ -124,7 +124,7 @@ public record Staleness(ClusterMap map, Watermarks marks, long now, ClusterMap l
     boolean isPaused = false;
     for (Gap gap : map.gaps()) {
       GroupSpec group = configuration.group(gap.group());
-      if (group != null && gap.isInForce(configuration) && gap.source().equals(status.name())) {
+      if (group != null && gap.isNamed(configuration) && gap.source().equals(status.name())) {
         // A program may wait for a source to run before it fills the source's topic.
         isPaused |= !gap.kind().awaitsRows();
         Instant since = Instant.ofEpochMilli(gap.openedAtMillis());

@@ -20,11 +20,9 @@ import tools.jackson.databind.JsonNode;
 /** Asks Kafka Connect about the Debezium connectors that fill a source's topics. */
 final class ConnectCheck {
   private record Connector(
-      String name, Map<String, String> settings, boolean isRunning, List<String> writtenTopics) {
-    /** By the name that Debezium gives a table's topic, unless a transform routes it elsewhere. */
-    boolean wouldWrite(String topic) {
-      return topic.startsWith(
-          settings.get("topic.prefix") + settings.getOrDefault("topic.delimiter", "."));
+      String name, Map<String, String> settings, boolean isRunning, boolean isStopped, List<String> writtenTopics) {
+    CapturedTables tables() {
+      return new CapturedTables(settings);
     }
   }
 
@@ -68,39 +66,80 @@ final class ConnectCheck {
 
   boolean hasCommitted(Secrets secrets, Snapshot snapshot) throws IOException {
     Snapshot.Taken taken = snapshot.taken();
-    return hasCommitted(secrets, snapshot.topic(), _ -> taken, _ -> true) && taken.millis() != 0;
+    return hasOffsets(secrets, snapshot.topic(), (_, _, offset) -> isPast(offset, taken))
+        && taken.millis() != 0;
   }
 
   /**
    * Whether the topic has all that its connectors' snapshots hold for it. Connect commits an offset
    * only once the brokers have every event before it.
    *
-   * @param takenAt the database's time of the snapshot, by the name that its events give their
-   *     connector; unknown if any snapshot will do
-   * @param counts which offsets may show it
+   * @param taken the database's time of the snapshot, by the name that its events give their
+   *     connector
    */
-  boolean hasCommitted(
-      Secrets secrets,
-      String topic,
-      Function<String, Snapshot.Taken> takenAt,
-      Predicate<JsonNode> counts)
+  boolean hasCommitted(Secrets secrets, String topic, Map<String, Snapshot.Taken> taken)
       throws IOException {
+    return hasOffsets(
+        secrets,
+        topic,
+        (_, server, offset) -> isPast(offset, taken.getOrDefault(server, Snapshot.Taken.UNKNOWN)));
+  }
+
+  /**
+   * The same for any events, with no incremental snapshot under way. Debezium keeps such a
+   * snapshot's progress in its offsets, for as long as it runs.
+   *
+   * @param sinceMillis stands for the events of a connector that shows none, if its offset may be
+   *     from before a snapshot that is still to come
+   */
+  boolean isOnlyStreamingSince(
+      Secrets secrets, String topic, Map<String, Snapshot.Taken> events, long sinceMillis)
+      throws IOException {
+    return hasOffsets(secrets, topic, (writer, server, offset) -> {
+      Snapshot.Taken otherwise =
+          new Snapshot.Taken(writer.tables().startsOverAtEachStart() ? sinceMillis : 0, 0);
+      return !offset.hasNonNull("incremental_snapshot_collections")
+          && isPast(offset, events.getOrDefault(server, otherwise));
+    });
+  }
+
+  /** What the connectors that write the topic read. There is at least one. */
+  List<CapturedTables> writersOf(Secrets secrets, String topic) throws IOException {
+    return requireWriters(new HttpService(address, secrets), topic).stream()
+        .map(Connector::tables)
+        .toList();
+  }
+
+  private interface OffsetTest {
+    boolean passes(Connector writer, String server, JsonNode offset);
+  }
+
+  /** Connect keeps the offsets of every prefix that a connector of that name has ever had. */
+  private boolean hasOffsets(Secrets secrets, String topic, OffsetTest test) throws IOException {
     HttpService connect = new HttpService(address, secrets);
-    List<Connector> writers = writersOf(topic, connectors(connect));
-    boolean anyRuns = writers.stream().anyMatch(Connector::isRunning);
-    if (writers.isEmpty()) {
-      throw new IOException("it has no Debezium connector that writes " + topic);
-    }
-    for (Connector writer : writers) {
+    for (Connector writer : requireWriters(connect, topic)) {
       String path = "/connectors/" + HttpService.segment(writer.name()) + "/offsets";
-      Snapshot.Taken taken = takenAt.apply(writer.settings().getOrDefault("topic.prefix", ""));
-      if ((writer.isRunning() || !anyRuns)
-          && connect.getBelow(path).findValues("offset").stream()
-              .noneMatch(offset -> counts.test(offset) && isPast(offset, taken))) {
+      String prefix = writer.settings().getOrDefault("topic.prefix", "");
+      boolean passes = false;
+      for (JsonNode entry : connect.getBelow(path).path("offsets")) {
+        String server = entry.at("/partition/server").asString(prefix);
+        boolean isPresent =
+            prefix.contains("${") ? topic.startsWith(server + ".") : server.equals(prefix);
+        passes |= isPresent && entry.path("offset").isObject() && test.passes(writer, server, entry.path("offset"));
+      }
+      if (!passes) {
         return false;
       }
     }
     return true;
+  }
+
+  private static List<Connector> requireWriters(HttpService connect, String topic) throws IOException {
+    List<Connector> writers = writersAmong(connectors(connect), topic);
+    if (writers.isEmpty()) {
+      throw new IOException("it has no Debezium connector that writes " + topic);
+    }
+    return writers;
   }
 
   /**
@@ -123,44 +162,47 @@ final class ConnectCheck {
                 : second >= taken.millis() / 1000));
   }
 
-  /** Debezium keeps such a snapshot's progress in its offsets, for as long as it runs. */
-  static boolean hasNoIncrementalSnapshot(JsonNode offset) {
-    return !offset.hasNonNull("incremental_snapshot_collections");
-  }
-
-  private static List<Connector> writersOf(String topic, List<Connector> all) {
-    List<Connector> writers =
-        all.stream().filter(each -> each.writtenTopics().contains(topic)).toList();
-    if (writers.stream().noneMatch(Connector::isRunning)) {
-      writers =
-          all.stream()
-              .filter(each -> each.writtenTopics().contains(topic) || each.wouldWrite(topic))
-              .toList();
+  /** One that has given way to a running one is that of a database which has since moved. */
+  private static List<Connector> writersAmong(List<Connector> all, String topic) {
+    List<Connector> writing =
+        all.stream().filter(each -> each.isRunning() && each.writtenTopics().contains(topic)).toList();
+    if (!writing.isEmpty()) {
+      return writing;
     }
-    return writers;
+    int longestPrefix =
+        all.stream()
+            .map(each -> each.tables().prefix())
+            .filter(topic::startsWith)
+            .mapToInt(String::length)
+            .max()
+            .orElse(0);
+    List<Connector> writers =
+        all.stream()
+            .filter(each ->
+                each.writtenTopics().contains(topic)
+                    || (each.tables().captures(topic) && each.tables().prefix().length() == longestPrefix))
+            .toList();
+    boolean anyRuns = writers.stream().anyMatch(Connector::isRunning);
+    return writers.stream().filter(each -> !(anyRuns && each.isStopped())).toList();
   }
 
   private static List<Problem> problemsOf(String topic, List<Connector> all) {
-    List<Connector> writers = writersOf(topic, all);
+    List<Connector> writers = writersAmong(all, topic);
     if (writers.isEmpty()) {
       return List.of(
           new Problem(
               "Kafka Connect has no Debezium connector that writes the topic " + topic,
               "add the connector, or correct the topic or the url under connect"));
     }
-    // A stopped connector beside a running one is that of a database which has since moved.
-    boolean anyRuns = writers.stream().anyMatch(Connector::isRunning);
     List<Problem> problems = new ArrayList<>();
     for (Connector writer : writers) {
-      if (!anyRuns) {
+      if (!writer.isRunning()) {
         problems.add(
             new Problem(
                 "the connector " + Names.quote(writer.name()) + " is not running",
                 "read its status in Kafka Connect, and restart or resume it"));
       }
-      if (writer.isRunning() || !anyRuns) {
-        problems.addAll(DebeziumSettings.losses(writer.name(), writer.settings(), topic));
-      }
+      problems.addAll(DebeziumSettings.losses(writer.name(), writer.settings(), topic));
     }
     return problems;
   }
@@ -178,7 +220,7 @@ final class ConnectCheck {
         String name = entry.getKey();
         JsonNode status = entry.getValue().path("status");
         connectors.add(
-            new Connector(name, settings, isRunning(status), writtenTopics(connect, name)));
+            new Connector(name, settings, isRunning(status), status.at("/connector/state").asString("").equals("STOPPED"), writtenTopics(connect, name)));
       }
     }
     return connectors;

@@ -123,7 +123,7 @@ final class Gaps {
         List<Letter> notices = first.stream().filter(Gaps::isNotice).toList();
         if (!notices.isEmpty()
             && context.gaps().ofSource(activity.name()).stream()
-                .noneMatch(gap -> gap.kind().isEndedBy(Proof.RELOAD))) {
+                .noneMatch(gap -> gap.kind().isEndedBy(Proof.RELOAD) && gap.kind().namesItsSource())) {
           letters.remove(notices);
         } else {
           note(first, before);

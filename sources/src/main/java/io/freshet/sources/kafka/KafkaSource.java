@@ -1,5 +1,8 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.sources.resolve.LaterItems;
+import io.freshet.sources.support.FirstReads;
+import io.freshet.model.Gap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -298,7 +301,9 @@ public final class KafkaSource implements Source {
     Context context = Epochs.watch(viewOf(cluster, activity), this);
     Gaps gaps = new Gaps(context, activity, group.id());
     Sweeper sweeper = new Sweeper(this, context, activity, gaps);
-    activity.isBusyWhile(() -> sweeper.work() != null);
+    LaterItems laterItems = new LaterItems(cluster, filled, activity);
+    activity.isBusyWhile(() -> sweeper.work() != null || laterItems.areUnasked());
+    Task asking = Task.light("kafka-later-" + name, activity, laterItems::follow);
     Checkpoint checkpoint = new Checkpoint(context, activity);
     Task gapWatch = Task.light("kafka-gaps-" + name, activity, gaps::watch);
     Task sweeps =
@@ -325,9 +330,9 @@ public final class KafkaSource implements Source {
               }
             });
     Task firstRead =
-        Task.heavy("kafka-first-" + name, activity, () -> first.follow(sweeper.snapshots));
+        Task.heavy("kafka-first-" + name, activity, () -> first.follow(sweeper));
     return () -> {
-      firstRead.close();
+      firstRead.close(); asking.close();
       sweeps.interrupt();
       idWatch.interrupt();
       topicReader.close();
@@ -477,8 +482,9 @@ public final class KafkaSource implements Source {
    */
   @Override
   public void resume(Context context) throws InterruptedException {
-    UnprovenRead unproven = new UnprovenRead(this, filled, context);
-    boolean isUnproven = unproven.isOpen();
+    FirstReads reads = new FirstReads(context);
+ List<Gap> unproven = reads.gapsOf(name, filled);
+ boolean isUnproven = !unproven.isEmpty();
     boolean isAsking = Questions.approval(context, name).get() != null;
     UnendedSnapshot unended =
         new UnendedSnapshot(this, context, new SnapshotLog(this, context, () -> {}));
@@ -487,7 +493,7 @@ public final class KafkaSource implements Source {
       return;
     }
     if (isUnproven) {
-      unproven.vouch();
+      reads.say(FirstReads.Word.IS_WHOLE, unproven);
     }
     if (!isUnproven || isAsking) {
       Questions.approve(context, name);

@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
 import io.freshet.model.Proof;
@@ -147,7 +148,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       Sweep.Tally tally = approved ? null : sweep.run(Sweep.Scope.NOTHING);
       // A takedown that the gap has lost has no stored row that could be missed.
       boolean mayLackTakedowns =
-          FirstReads.canHide(context.configuration(), source.group)
+          FirstReadGaps.canHide(context.configuration(), source.group)
               && open.stream().anyMatch(gap -> gap.kind().isEndedBy(Proof.RELOAD));
       if (isEarly
           && extent.starts().size() > 1
@@ -208,11 +209,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
 
   private List<Gap> losses() throws InterruptedException {
     return openGaps("").stream()
-        .filter(gap -> gap.kind().isEndedBy(Proof.RELOAD))
-        .filter(gap ->
-            gap.kind() != Doubt.UNDECIDED
-                && gap.kind() != Doubt.UNKNOWN_IDS
-                && !gap.kind().awaitsRows())
+        .filter(gap -> gap.kind() == Doubt.LOSS || gap.kind() == Doubt.UNFILLED)
         .toList();
   }
 

@@ -114,6 +114,24 @@ final class SnapshotLog {
       return new Table(topic, rows, judged, swept, start, Rows.later(settled, snapshot.first()));
     }
 
+    /** The last of which both ends were read. */
+    @Nullable Snapshot lastSnapshot() {
+      Snapshot waiting = rows == null ? null : rows.snapshot(topic);
+      return waiting != null ? waiting : judged;
+    }
+
+    /** Whether it has rows of a snapshot that no signal asked for, and so could have filtered. */
+    boolean wasCopiedUnasked() {
+      return start != null
+          || (judged != null && !judged.isOnDemand())
+          || (rows != null
+              && Stream.of(rows.first(), rows.last()).noneMatch(row -> row != null && row.onDemand()));
+    }
+
+    boolean lacksItsFirstEnd() {
+      return judged == null && rows != null && rows.first() != null && rows.last() == null;
+    }
+
     /** Whether a whole snapshot waits for the {@link Sweeper}, whose work names the source. */
     boolean awaitsJudgement() {
       return rows != null && rows.snapshot(topic) != null;
@@ -210,19 +228,7 @@ final class SnapshotLog {
         row.log() == null ? 0 : row.log().position());
   }
 
-  /** Whether each topic has shown a snapshot, and the last row of each table's first. */
-  boolean hasEndedFirst() throws InterruptedException {
-    List<Table> tables = List.copyOf(tables());
-    return areAll(tables)
-        && tables.stream()
-            .allMatch(table ->
-                table.judged() != null || (table.rows() != null && table.rows().last() != null));
-  }
-
-  /** Whether a first row was read, which shows that this Debezium marks each table's last too. */
-  boolean hasMarkedStart() throws InterruptedException {
-    return tables().stream().anyMatch(each -> each.rows() != null && each.rows().first() != null);
-  }
+  
 
   /** The first row of the newest repeated snapshot that nothing has made up for; null if none. */
   Snapshot.@Nullable Marker unendedStart() throws InterruptedException {
@@ -248,14 +254,15 @@ final class SnapshotLog {
     return any;
   }
 
-  /** Whether each topic and listed table has shown a row of a snapshot that is not incremental. */
-  boolean hasShownEveryTable() throws InterruptedException {
-    return areAll(tables());
+  List<Table> tablesOf(String topic) throws InterruptedException {
+    return tables().stream().filter(table -> table.topic().equals(topic)).toList();
   }
 
-  private boolean areAll(List<Table> tables) {
-    return tables.stream().map(Table::topic).toList().containsAll(source.topics)
-        && tables.size() >= source.tables.size();
+  boolean hasCopiedEveryListedTable() throws InterruptedException {
+    return tables().stream()
+            .filter(table -> source.topics.contains(table.topic()) && table.wasCopiedUnasked())
+            .count()
+        >= source.tables.size();
   }
 
   Set<Snapshot.Marker> unjudgedEnds() throws InterruptedException {

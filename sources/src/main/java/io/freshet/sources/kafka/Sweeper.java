@@ -319,7 +319,7 @@ final class Sweeper {
   }
 
   /** An event is in one partition, and the rows before it may still be unread in the others. */
-  private void awaitOtherPartitions() throws InterruptedException {
+  void awaitOtherPartitions() throws InterruptedException {
     long since = System.nanoTime();
     while (readUpToNanos - since < 0) {
       Thread.sleep(100);

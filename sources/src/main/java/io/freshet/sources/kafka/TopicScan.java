@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.collect.Maps;
 import io.freshet.sources.support.Secrets;
 import java.time.Duration;
@@ -53,12 +54,20 @@ final class TopicScan implements AutoCloseable {
     return source.partitions(consumer);
   }
 
+  List<TopicPartition> partitionsOf(String topic) {
+    return partitions().stream().filter(partition -> partition.topic().equals(topic)).toList();
+  }
+
   /** Visits each event that is no tombstone, from these offsets up to the present ends. */
   void read(Map<TopicPartition, Long> from, Visitor visitor) throws InterruptedException {
+    readWhile(from, () -> true, visitor);
+  }
+
+  void readWhile(Map<TopicPartition, Long> from, BooleanSupplier goesOn, Visitor visitor) throws InterruptedException {
     consumer.assign(from.keySet());
     from.forEach(consumer::seek);
     Map<TopicPartition, Long> left = new HashMap<>(ends(from.keySet()));
-    while (true) {
+    while (goesOn.getAsBoolean()) {
       left.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
       if (left.isEmpty()) {
         return;

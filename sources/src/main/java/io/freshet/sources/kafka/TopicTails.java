@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import tools.jackson.databind.node.MissingNode;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.InvalidInputException;
@@ -25,6 +26,9 @@ final class TopicTails implements AutoCloseable {
   /** Enough to reach past a tombstone and a transaction's marker. */
   private static final int OFFSETS = 4;
 
+ /** How far back a partition is searched, as behind an aborted transaction. */
+ private static final int MOST_OFFSETS = OFFSETS << 16;
+
   /**
    * @param connector Debezium's name for the one that sent the event
    * @param mark its place in a snapshot, in Debezium's words
@@ -40,13 +44,8 @@ final class TopicTails implements AutoCloseable {
       return new Snapshot.Taken(Math.max(0, taken.millis() - (isInBinaryLog ? 1000 : 0)), 0);
     }
 
-    /** A snapshot's very first row may be its table's last. */
-    boolean promisesMoreOfItsTable() {
-      return mark.equals("true") || mark.equals("first_in_data_collection");
-    }
-
     boolean isWithinItsTable() {
-      return promisesMoreOfItsTable() || mark.equals("first");
+      return mark.equals("true") || mark.equals("first_in_data_collection") || mark.equals("first");
     }
 
     boolean isWithinSnapshot() {
@@ -67,54 +66,21 @@ final class TopicTails implements AutoCloseable {
     this.secrets = secrets;
   }
 
-  boolean isDebezium(String source) {
+  private boolean isDebezium(String source) {
     JsonNode settings = requireNonNull(configuration.sources().get(source));
     return settings.path("format").asString("").equals("debezium");
   }
 
-  /** Whether none of its topics has ever had an event. */
-  boolean isEmpty(String source) {
-    TopicScan scan = scanOf(source);
-    return TopicReload.sum(scan.ends(scan.partitions())) == 0;
-  }
-
-  /** Whether the source has events, and their connectors have ended a snapshot in any topic. */
-  boolean isPastSnapshot(String source) {
-    if (isEmpty(source)) {
-      return false;
-    }
-    Set<String> busy = new HashSet<>();
-    tailsOf(source).stream().filter(Tail::isWithinSnapshot).map(Tail::connector).forEach(busy::add);
-    for (String other : configuration.sources().keySet()) {
-      if (!busy.isEmpty() && isDebezium(other)) {
-        tailsOf(other).stream()
-            .filter(tail -> !tail.isWithinSnapshot())
-            .map(Tail::connector)
-            .forEach(busy::remove);
-      }
-    }
-    return busy.isEmpty();
-  }
-
-  /** Whether each partition of each of its topics shows the end of a snapshot, or a later event. */
-  boolean isEveryPartitionPastSnapshot(KafkaSource source) {
-    TopicScan scan = scanOf(source.name);
-    Map<TopicPartition, Long> ends = scan.ends(scan.partitions());
+  /** Whether each partition of the topic shows the end of a snapshot, or a later event. */
+  boolean isEveryPartitionPastSnapshot(KafkaSource source, String topic) {
     Map<TopicPartition, Tail> newest = new HashMap<>();
     tailsOf(source.name).forEach(tail -> newest.put(tail.partition(), tail));
-    return ends.keySet().stream().map(TopicPartition::topic).toList().containsAll(source.topics)
-        && !ends.containsValue(0L)
-        // Such a snapshot marks no last row.
-        && newest.values().stream().noneMatch(tail -> tail.mark().equals("incremental"))
-        && newest.values().stream()
-            .noneMatch(source.tables.size() > 1 ? Tail::isWithinSnapshot : Tail::isWithinItsTable);
-  }
-
-  /** Whether its newest events are all of a snapshot that has more rows of their table. */
-  boolean endsAmidRows(String source) {
-    List<Tail> tails = tailsOf(source);
-    return tails.stream().allMatch(Tail::isWithinItsTable)
-        && tails.stream().anyMatch(Tail::promisesMoreOfItsTable);
+    List<TopicPartition> partitions = scanOf(source.name).partitionsOf(topic);
+    return !partitions.isEmpty()
+        && partitions.stream()
+            .map(newest::get)
+            .allMatch(tail ->
+                tail != null && !(source.tables.size() > 1 ? tail.isWithinSnapshot() : tail.isWithinItsTable()));
   }
 
   /** When each connector took the newest snapshot whose rows end a partition of any source. */
@@ -138,23 +104,37 @@ final class TopicTails implements AutoCloseable {
 
   private List<Tail> tailsOf(String source) {
     TopicScan scan = scanOf(source);
-    List<TopicPartition> partitions = scan.partitions();
-    Map<TopicPartition, Long> from = new HashMap<>(scan.oldest(partitions));
-    scan.ends(partitions)
-        .forEach((partition, end) -> from.merge(partition, end - OFFSETS, Math::max));
+    Map<TopicPartition, Long> oldest = new HashMap<>(scan.oldest(scan.partitions()));
+    Map<TopicPartition, Long> ends = scan.ends(oldest.keySet());
     List<Tail> tails = new ArrayList<>();
-    try {
-      scan.read(from, event -> addTo(tails, event));
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
+    for (long back = OFFSETS; back <= MOST_OFFSETS && !oldest.isEmpty(); back <<= 4) {
+      Map<TopicPartition, Long> from = new HashMap<>(oldest);
+      for (TopicPartition partition : oldest.keySet()) {
+        from.merge(partition, requireNonNull(ends.get(partition)) - back, Math::max);
+      }
+      try {
+        scan.read(from, event -> addTo(tails, event));
+      } catch (InterruptedException e) {
+        throw new InterruptException(e);
+      }
+      oldest.entrySet().removeAll(from.entrySet());
+      tails.forEach(tail -> oldest.remove(tail.partition()));
     }
     return tails;
   }
 
-  private static void addTo(List<Tail> tails, KafkaEvent event) {
+  /** Missing if the event cannot be read. Its own source keeps it as a dead letter. */
+  static JsonNode payloadOf(KafkaEvent event) {
     try {
-      JsonNode origin =
-          Columns.payload(Json.readExactTree(requireNonNull(event.value()))).path("source");
+      return Columns.payload(Json.readExactTree(requireNonNull(event.value())));
+    } catch (InvalidInputException | JacksonException e) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  private static void addTo(List<Tail> tails, KafkaEvent event) {
+    JsonNode origin = payloadOf(event).path("source");
+    if (origin.isObject()) {
       LogPosition inLog = LogPosition.of(origin);
       tails.add(
           new Tail(
@@ -164,12 +144,10 @@ final class TopicTails implements AutoCloseable {
               new Snapshot.Taken(
                   LogPosition.count(origin, "ts_ms"), inLog.showsStream() ? 0 : inLog.position()),
               inLog.isInBinaryLog()));
-    } catch (InvalidInputException | JacksonException e) {
-      // It says nothing, and its own source keeps it as a dead letter.
     }
   }
 
-  private TopicScan scanOf(String source) {
+  TopicScan scanOf(String source) {
     return scans.computeIfAbsent(
         source,
         name -> {

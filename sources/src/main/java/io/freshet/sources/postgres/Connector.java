@@ -1,8 +1,11 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.sources.support.NewReads;
+import io.freshet.model.Doubt;
+import io.freshet.model.FirstReadGaps;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.sources.children.NewBlocks;
+
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -116,10 +119,10 @@ final class Connector implements Running {
     int owner = context.configuration().owner();
     boolean ownsItems = source.groups().stream().anyMatch(group -> group.id() == owner);
     for (GroupSpec group : source.groups()) {
-      if (FirstReads.needsGap(group)
-          && new FirstReads(context).readersOf(group.id()).isEmpty()
+      if (FirstReadGaps.kindOf(group) == Doubt.FIRST_READ_OF_BLOCKS
+          && new FirstReads(context).readersOf(group.id()).isEmpty() && new FirstReads(context).gapsOf(activity.name(), group).isEmpty()
           && !(ownsItems && (hasBegunWith(earlier, group) || isEmpty()))) {
-        context.gaps().add(FirstReads.gap(activity.name(), group));
+        context.gaps().add(FirstReadGaps.of(activity.name(), group, ""));
       }
     }
   }
@@ -130,7 +133,7 @@ final class Connector implements Running {
   }
 
   private boolean isEmpty() throws InterruptedException {
-    return !NewBlocks.hasItems(context.staging(), context.shards());
+    return !NewReads.hasItems(context.staging(), context.shards());
   }
 
   /** A new slot may rightly take hours, so only another connection can tell that it never will. */

@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.model.FirstReadGaps;
 import com.google.common.collect.Iterables;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
@@ -44,7 +45,7 @@ final class Snapshot {
             .filter(this::isOfReadableTable)
             .toList();
     if (session.holdsOnlyThisEpoch()) {
-      if (gaps.stream().anyMatch(FirstReads::isGap)) {
+      if (gaps.stream().anyMatch(gap -> gap.kind().isFirstRead())) {
         // A source that is brought back may find its slot, with all that it has missed.
         try (Connection connection = session.connect()) {
           session.watermark.catchUp(connection);
@@ -63,7 +64,8 @@ final class Snapshot {
           session.context.awaitSearchable(gap.group());
           session.context.gaps().end(Proof.RELOAD, gap.group(), gaps);
         }
-        gaps = List.of();
+        for (Table table : session.catalog.readable()) { noteRead(table); }
+ gaps = List.of();
       }
       switch (epoch.phase()) {
         case SNAPSHOT -> {
@@ -141,7 +143,7 @@ final class Snapshot {
   }
 
   private boolean canHide(Table table) {
-    return FirstReads.canHide(session.context.configuration(), table.group());
+    return FirstReadGaps.canHide(session.context.configuration(), table.group());
   }
 
   private void noteRead(Table table) throws InterruptedException {

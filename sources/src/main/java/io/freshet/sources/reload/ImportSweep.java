@@ -1,5 +1,6 @@
 package io.freshet.sources.reload;
 
+import io.freshet.sources.support.FirstReads;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -66,8 +67,9 @@ public record ImportSweep(
       if (!isComplete) {
         return new Page(swept, standing.get(), 0, 0);
       }
-      int ended = endGaps(context);
-      return new Page(swept, standing.get(), ended, context.gaps().ofGroup(group.id()).size());
+      List<Gap> open = context.gaps().ofGroup(group.id()).stream().filter(gap -> gap.isInForce(context.configuration())).toList();
+ int ended = endGaps(context, open);
+ return new Page(swept, standing.get(), ended, open.size() - ended);
     } catch (InterruptedException e) {
       throw new UnavailableException(
           "staging is slow to take the withdrawals; ask for this page again");
@@ -82,15 +84,16 @@ public record ImportSweep(
             : reload.judge(id, cell, shard);
   }
 
-  private int endGaps(Context context) throws InterruptedException {
-    List<Gap> mended =
-        context.gaps().ofGroup(group.id()).stream()
+  private int endGaps(Context context, List<Gap> open) throws InterruptedException {
+    List<Gap> mended = open.stream()
             .filter(
-                gap -> gap.kind().isEndedBy(Proof.RELOAD) && gap.openedAtMillis() <= beganAtMillis)
+                gap -> (gap.kind().isEndedBy(Proof.RELOAD) || gap.kind().isFirstRead()) && gap.openedAtMillis() <= beganAtMillis)
             .toList();
     if (!mended.isEmpty()) {
       context.awaitSearchable(group.id());
       context.gaps().end(Proof.RELOAD, group.id(), mended);
+ // A first read ends once its connector has also read what the topics have.
+ new FirstReads(context).say(FirstReads.Word.IS_WHOLE, mended);
     }
     return mended.size();
   }

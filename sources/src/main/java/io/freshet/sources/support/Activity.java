@@ -123,6 +123,11 @@ public final class Activity {
         && !hasWorkLeft.getAsBoolean();
   }
 
+  /** The same by a proof from after this {@link System#nanoTime}. */
+  synchronized boolean isCaughtUpSince(long nanos) {
+    return isCaughtUp() && currentAsOfNanos != null && currentAsOfNanos - nanos > 0;
+  }
+
   /** Work that a pause may hide from the state. The test must not block. */
   public synchronized void isBusyWhile(BooleanSupplier test) {
     hasWorkLeft = test;

@@ -1,49 +1,78 @@
 package io.freshet.sources.support;
 
-import io.freshet.model.Doubt;
+import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.Proof;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which sources have read their groups to the end once. No item is served before its owner's row,
- * so a new source of the owner brings no item until every group that can hide one has been read.
- * That cannot reach the items of other writers, for which a child table has a gap meanwhile.
+ * Which sources have read their groups to the end once. Until then, a group that can hide has a
+ * gap, and a new source of the owner brings no item.
  */
 public record FirstReads(Context context) {
+  /**
+   * @param scopes by source. Release 0.5.0 and backups have none
+   */
+  private record Readers(List<String> sources, @Nullable Map<String, ReadScope> scopes) {
+    static final Readers NONE = new Readers(List.of(), null);
 
-  private record Readers(List<String> sources) {}
+    @Nullable ReadScope scopeOf(String source) {
+      return scopes == null ? null : scopes.get(source);
+    }
 
-  /** Whether a group other than the owner may have a row that takes an item out of search. */
-  public static boolean canHide(Configuration configuration, GroupSpec group) {
-    return group.id() != configuration.owner() && configuration.valueCanHide(group);
+    Readers with(String source, @Nullable ReadScope scope) {
+      Map<String, ReadScope> next = new TreeMap<>(scopes == null ? Map.of() : scopes);
+      next.compute(source, (_, _) -> scope);
+      return new Readers(Stream.concat(sources.stream(), Stream.of(source)).distinct().toList(), next);
+    }
   }
 
-  /** Whether its first read closes a cluster whose items its source cannot hold back. */
-  public static boolean needsGap(GroupSpec group) {
-    return group.many() && group.hasHideWhen();
+  /** What may be said of a read whose gap is open. It holds for that gap, and for no later one. */
+  public enum Word {
+    /** The topics lack no row that staging does not have. */
+    IS_WHOLE("whole"),
+    /** New items need not wait for it. */
+    GO_ON("go-on");
+
+    private final String key;
+
+    Word(String key) {
+      this.key = key;
+    }
   }
 
-  public static Gap gap(String source, GroupSpec group) {
-    String reason =
-        "the children of %s can hide items, and are being read for the first time"
-            .formatted(group.name());
-    return Gap.of(Doubt.FIRST_READ_OF_BLOCKS, source, group.id(), "", reason);
-  }
-
-  public static boolean isGap(Gap gap) {
-    return gap.kind() == Doubt.FIRST_READ_OF_BLOCKS;
-  }
-
-  /** The sources that have read the group to its end. */
+  /** The sources that have read the group to its end, from whichever topics or tables. */
   public List<String> readersOf(int group) throws InterruptedException {
-    return sourcesIn(stored(group).get());
+    return readers(group).sources();
+  }
+
+  /** What the source's last whole read was of; null if that is not known. */
+  public @Nullable ReadScope lastScope(String source, GroupSpec group) throws InterruptedException {
+    return readers(group.id()).scopeOf(source);
+  }
+
+  /** Whether the source has once read all of the group that can hide under this configuration. */
+  public boolean wasProven(String source, GroupSpec group) throws InterruptedException {
+    return wasProven(source, group, ReadScope.ofTakedowns(context.configuration(), source, group));
+  }
+
+  public boolean wasProven(String source, GroupSpec group, ReadScope needed)
+      throws InterruptedException {
+    Readers readers = readers(group.id());
+    ReadScope read = readers.scopeOf(source);
+    // Release 0.5.0 noted an unproven read too, and left its gap open.
+    return read != null
+        ? read.covers(needed)
+        : readers.sources().contains(source) && gapsOf(source, group).isEmpty();
   }
 
   /** What new items wait for, as a status says it; null if nothing. */
@@ -51,9 +80,10 @@ public record FirstReads(Context context) {
     Configuration configuration = context.configuration();
     for (GroupSpec group : configuration.groups()) {
       for (String source : configuration.sourcesOf(group)) {
-        if (canHide(configuration, group)
+        if (FirstReadGaps.canHide(configuration, group)
             && !Gap.isAcceptedBeforehand(configuration, source)
-            && !readersOf(group.id()).contains(source)) {
+            && !wasProven(source, group)
+            && !wasSaid(Word.GO_ON, source, group)) {
           return "new items wait until source %s has read %s, which can hide them"
               .formatted(source, group.name());
         }
@@ -62,7 +92,7 @@ public record FirstReads(Context context) {
     return null;
   }
 
-  /** Returns once new items may be served, and says meanwhile what they wait for. */
+  /** Returns once new items may be staged, and says meanwhile what they wait for. */
   public void await(Consumer<String> status) throws InterruptedException {
     Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
     for (String awaited = awaited(); awaited != null; awaited = awaited()) {
@@ -72,40 +102,66 @@ public record FirstReads(Context context) {
   }
 
   public List<Gap> gapsOf(String source, GroupSpec group) throws InterruptedException {
-    return context.gaps().ofGroup(group.id()).stream()
-        .filter(gap -> gap.source().equals(source) && isGap(gap))
+    return context.gapsInForce(source).stream()
+        .filter(gap -> gap.group() == group.id() && gap.kind().isFirstRead())
         .toList();
   }
 
+  /** Says it of the first reads among these gaps. */
+  public void say(Word word, List<Gap> seen) throws InterruptedException {
+    for (Gap gap : seen) {
+      if (gap.kind().isFirstRead()) {
+        said(word, gap).update(_ -> gap.openedAtMillis());
+      }
+    }
+  }
+
+  public boolean wasSaid(Word word, String source, GroupSpec group) throws InterruptedException {
+    List<Gap> open = gapsOf(source, group);
+    return !open.isEmpty()
+        && Objects.equals(said(word, open.getLast()).get(), open.getLast().openedAtMillis());
+  }
+
   public boolean hasEnded(String source, GroupSpec group) throws InterruptedException {
-    return readersOf(group.id()).contains(source) && gapsOf(source, group).isEmpty();
+    return wasProven(source, group) && gapsOf(source, group).isEmpty();
   }
 
   /** Call it once staging has every row that the source has for the group. */
   public void end(String source, GroupSpec group) throws InterruptedException {
-    if (hasEnded(source, group)) {
-      return;
-    }
-    if (canHide(context.configuration(), group)) {
+    List<Gap> open = gapsOf(source, group);
+    if (FirstReadGaps.canHide(context.configuration(), group) && !hasEnded(source, group)) {
       context.awaitSearchable(group.id());
     }
-    context.gaps().end(Proof.WHOLE_READ, group.id(), gapsOf(source, group));
+    // In this order, a crash between the two does not lose an operator's word.
     note(source, group);
+    context.gaps().end(Proof.WHOLE_READ, group.id(), open);
   }
 
-  /** Notes a read that has ended, here or in the cluster that a backup was taken of. */
+  /** Notes that all of what the source reads now has been read. */
   public void note(String source, GroupSpec group) throws InterruptedException {
-    stored(group.id())
-        .update(now ->
-            new Readers(
-                Stream.concat(sourcesIn(now).stream(), Stream.of(source)).distinct().toList()));
+    store(source, group, ReadScope.of(context.configuration(), source, group));
   }
 
-  private static List<String> sourcesIn(@Nullable Readers readers) {
-    return readers == null ? List.of() : readers.sources();
+  /** Notes a read that had ended in the cluster that a backup was taken of. */
+  public void noteRestored(String source, GroupSpec group) throws InterruptedException {
+    store(source, group, null);
+  }
+
+  private void store(String source, GroupSpec group, @Nullable ReadScope scope)
+      throws InterruptedException {
+    stored(group.id()).update(now -> (now == null ? Readers.NONE : now).with(source, scope));
+  }
+
+  private Readers readers(int group) throws InterruptedException {
+    return Objects.requireNonNullElse(stored(group).get(), Readers.NONE);
   }
 
   private Stored<Readers> stored(int group) {
     return new Stored<>(context.metadata(), "sources/read/" + group, Readers.class);
+  }
+
+  private Stored<Long> said(Word word, Gap gap) {
+    String key = "sources/first-read/%s/%s/%d".formatted(word.key, gap.source(), gap.group());
+    return new Stored<>(context.metadata(), key, Long.class);
   }
 }

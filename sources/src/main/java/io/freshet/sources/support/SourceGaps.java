@@ -70,6 +70,13 @@ public final class SourceGaps {
     }
   }
 
+  /** Stores the gaps with which the cluster was founded, unless another node has done so. */
+  public void beginWith(List<Gap> first) throws InterruptedException {
+    long now = System.currentTimeMillis();
+    List<Gap> dated = first.stream().map(gap -> gap.datedAt(now)).toList();
+    var _ = Task.await(metadata.compareAndSet(Metadata.GAPS, 0, Gap.encode(dated)));
+  }
+
   private static void addTo(List<Gap> gaps, Gap gap) {
     List<Gap> alike =
         gaps.stream()

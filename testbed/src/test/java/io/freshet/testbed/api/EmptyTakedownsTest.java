@@ -55,11 +55,9 @@ class EmptyTakedownsTest {
           start(
               "old", YAML.replace("KAFKA", "type: kafka, brokers: \"" + broker.address() + "\""))) {
         Caller node = new Caller(old.url(0));
-        await()
-            .atMost(Duration.ofMinutes(2))
-            .untilAsserted(() ->
-                assertThat(node.send("POST", "/v1/search", "{}").body())
-                    .contains("\"id\":\"a\"", "\"stale_sources\":[\"blocks\",\"captured\"]"));
+        String written = "{\"id\":\"b\",\"group\":\"catalog\",\"version\":1,\"fields\":{}}";
+        assertThat(node.send("POST", "/v1/changes", written).status()).isEqualTo(200);
+        assertThat(node.send("POST", "/v1/search", "{}").status()).isEqualTo(503);
         for (String source : new String[] {"blocks", "captured"}) {
           await()
               .atMost(Duration.ofMinutes(1))

@@ -1,5 +1,13 @@
 package io.freshet.testbed.sources;
 
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.Admin;
+import io.freshet.sources.Sources;
+import java.util.stream.Stream;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -15,7 +23,7 @@ class KafkaFirstReadTest extends KafkaFixture {
   /** In which a connector that did not wait would have served the items. */
   private static final long WHILE_MILLIS = 2000;
 
-  private final String verdicts = topic + "-verdicts";
+  private final String verdicts = "db.public.verdicts_" + topic;
 
   private String both(String settings) {
     return yaml("group: catalog, format: debezium")
@@ -88,8 +96,8 @@ class KafkaFirstReadTest extends KafkaFixture {
       Thread.sleep(WHILE_MILLIS);
     }
     row(verdicts, 1, "a", "'state':'taken_down'", "true");
-
-    rig.expect("a", "catalog", "{'title':'A'}");
+ rig.sources.resume("verdicts").join();
+ rig.expect("a", "catalog", "{'title':'A'}");
     Rig.eventually(() -> assertThat(served).contains("b "));
     assertThat(served).containsExactly("b ");
   }
@@ -172,33 +180,35 @@ class KafkaFirstReadTest extends KafkaFixture {
     assertThat(served).containsExactly("b ");
   }
 
-  /** The topic is empty, or its second partition is, for longer than any timer would wait. */
-  private void expectNamedBeforeAnyItem(boolean isEmpty) throws InterruptedException {
+  /** The topic is empty, or its second partition is. */
+  private void expectNamedBeforeAnyItem(boolean isEmpty) {
     broker.createTopic(verdicts, 2);
     if (!isEmpty) {
       row(verdicts, "z", "'state':'fine'", "last_in_data_collection");
     }
     items("last");
-    rig = new Rig(both(""), folder);
-    CompletableFuture<Void> reached = new CompletableFuture<>();
-    CompletableFuture<Void> gate =
-        rig.holdBack(change -> change.group() == rig.group("catalog") && reached.complete(null));
-    rig.start();
-    Rig.eventually(() -> assertThat(reached).isDone());
-    expectNamed();
-    gate.complete(null);
-    rig.expect("a", "catalog", "{'title':'A'}");
+    startBoth("");
+    expectClosedFor("`connect`");
     rig.stop();
     rig.start();
-    awaitCaughtUp();
-    expectNamed();
+    rig.expectState("verdicts", "running", "");
+    expectClosedFor("`connect`");
   }
 
-  private void expectNamed() throws InterruptedException {
-    assertThat(rig.gaps())
-        .singleElement()
-        .matches(gap -> gap.source().equals("verdicts") && gap.accepted())
-        .matches(gap -> gap.reason().contains("`freshet sources resume verdicts`"));
+  /** The reason shows that the source has looked, and has found no proof. */
+  private void expectClosedFor(String reason) {
+    Rig.eventually(() ->
+        assertThat(rig.gaps())
+            .anyMatch(gap ->
+                gap.closes(rig.node.configuration())
+                    && gap.reason().contains(reason)
+                    && gap.reason().contains("`freshet sources resume verdicts`")));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("absent");
+  }
+
+  private void expectOpen() {
+    rig.expect("a", "catalog", "{'title':'A'}");
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
   }
 
   @ParameterizedTest
@@ -207,8 +217,7 @@ class KafkaFirstReadTest extends KafkaFixture {
       throws InterruptedException {
     expectNamedBeforeAnyItem(isEmpty);
     row(verdicts, 1, "a", "'state':'taken_down'", "true");
-    rig.expect("a", "verdict", "{'state':'taken_down'}");
-    expectNamed();
+    rig.expect("a", "verdict", "{'state':'taken_down'}"); expectClosedFor("`connect`");
 
     for (int partition = 0; partition < 2; partition++) {
       String change =
@@ -236,16 +245,7 @@ class KafkaFirstReadTest extends KafkaFixture {
     }
   }
 
-  @Test
-  void rowOfAnIncrementalSnapshotShowsNoEnd() throws InterruptedException {
-    broker.createTopic(verdicts, 1);
-    row(verdicts, "z", "'state':'fine'", "incremental");
-    items("last");
-    startBoth("");
-    rig.expect("a", "catalog", "{'title':'A'}");
-
-    expectNamed();
-  }
+  
 
   private void streamVerdicts() {
     for (int i = 1; i <= 5; i++) {
@@ -267,12 +267,7 @@ class KafkaFirstReadTest extends KafkaFixture {
       row(verdicts, "z", "'state':'fine'", "incremental");
     }
     streamVerdicts();
-    startBoth("");
-    rig.expect("a", "catalog", "{'title':'A'}");
-    expectNamed();
-
-    rig.sources.resume("verdicts").join();
-    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+    startBoth(""); expectClosedFor("no row of an initial snapshot"); rig.sources.resume("verdicts").join(); expectOpen();
   }
 
   @Test
@@ -289,8 +284,9 @@ class KafkaFirstReadTest extends KafkaFixture {
       connect.commit("{'ts_usec':5000,'incremental_snapshot_collections':'[{}]'}");
       connect.expectMoreQuestions();
       assertThat(served).isEmpty();
-      row(verdicts, "a", "'state':'taken_down'", "incremental");
-      connect.commit("{'ts_usec':5000}");
+      row(verdicts, "a", "'state':'taken_down'", "incremental"); connect.commit("{'ts_usec':5000}");
+ // A signal may have filtered it.
+ expectClosedFor("though its table had rows"); rig.sources.resume("verdicts").join();
 
       rig.expect("a", "catalog", "{'title':'A'}");
       Rig.eventually(() -> assertThat(served).containsExactly("b "));
@@ -315,22 +311,160 @@ class KafkaFirstReadTest extends KafkaFixture {
   }
 
   @Test
-  void tableWithoutATopicIsEmptyOnceTheSnapshotHasEnded() {
+  void tableWithoutATopicIsEmptyOnlyIfItsConnectorListsIt() {
     items("last");
-    Set<String> served = startBoth("");
-    Rig.eventually(() -> assertThat(served).hasSize(2));
+    try (StandInConnect connect = new StandInConnect(topic)) {
+      connect.commit("{'ts_usec':1000}");
+      startBoth(connect.setting());
+      expectClosedFor("there is no topic");
+      connect.settings = ",'table.include.list':'public.verdicts_%s'".formatted(topic);
+      expectOpen();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void topicThatHasLostItsFirstEventsNeedsASnapshotOrAYes(boolean takesSnapshot) throws Exception {
+    broker.createTopic(verdicts, 1);
+    row(verdicts, "a", "'state':'taken_down'", "first");
+    row(verdicts, "z", "'state':'fine'", "last");
+    streamVerdicts();
+    dropFirstVerdict();
+    items("last");
+    try (StandInConnect connect = new StandInConnect(verdicts)) {
+      connect.commit("{'ts_usec':9000}");
+      startBoth(connect.setting());
+      expectClosedFor("dropped the first events");
+      if (takesSnapshot) {
+        row(verdicts, "a", "'state':'taken_down'", "first");
+        Stream.of("n1", "n2", "n3", "n4", "n5").forEach(id -> row(verdicts, id, "'state':null", "true"));
+        row(verdicts, "z", "'state':'fine'", "last");
+      } else {
+        rig.sources.resume("verdicts").join();
+      }
+      expectOpen();
+    }
+  }
+
+  private void dropFirstVerdict() throws Exception {
+    try (Admin admin = broker.admin()) {
+      admin.deleteRecords(Map.of(new TopicPartition(verdicts, 0), RecordsToDelete.beforeOffset(1))).all().get();
+    }
   }
 
   @Test
-  void streamedChangeShowsThatTheSnapshotHasEnded() {
+  void onlyThePresentOffsetOfAConnectorThatCopiesTheTableShowsItEmpty() {
     broker.createTopic(verdicts, 1);
+    items("last");
+    try (StandInConnect connect = new StandInConnect(topic)) {
+      connect.commit("{'ts_usec':9000}");
+      connect.settings = ",'snapshot.mode':'no_data'";
+      startBoth(connect.setting());
+      expectClosedFor("do not copy the table");
+      connect.settings = ",'table.include.list':'public.videos'";
+      expectClosedFor("no Debezium connector that writes");
+
+      // The topic is that of the longer prefix, whose connector has failed before its first row.
+      connect.connectors =
+          """
+          {'db':{'info':{'config':{'topic.prefix':'db'}},'status':{'tasks':[{'state':'RUNNING'}]}},
+           'own':{'info':{'config':{'topic.prefix':'db.public'}},'status':{'tasks':[{'state':'FAILED'}]}}}
+          """;
+      connect.expectMoreQuestions();
+      expectClosedFor("Wait for Kafka Connect");
+      assertThat(Sources.check(rig.node.configuration()).toString()).contains("'own' is not running");
+
+      connect.commitUnder("trial", "{'ts_usec':9000}");
+      connect.connectors = "";
+      connect.settings = "";
+      connect.expectMoreQuestions();
+      expectClosedFor("Wait for Kafka Connect");
+      connect.commit("{'ts_usec':9000}");
+      expectOpen();
+    }
+  }
+
+  @Test
+  void changeOfARowThatTheTopicNeverHadShowsThatItsTableWasNotCopied() {
+    broker.createTopic(verdicts, 1);
+    String update = "{'op':'u','after':{'id':'z'},'source':{'name':'db','lsn':2,'ts_ms':2}}";
+    var _ = producer.send(new ProducerRecord<>(verdicts, 0, "z", update.replace('\'', '"')));
+    items("last");
+    try (StandInConnect connect = new StandInConnect(verdicts)) {
+      connect.commit("{'ts_usec':9000}");
+      startBoth(connect.setting());
+      expectClosedFor("though its table had rows");
+    }
+  }
+
+  @Test
+  void tailOfAbortedRecordsShowsNoEnd() {
+    broker.createTopic(verdicts, 1);
+    row(verdicts, "z", "'state':'fine'", "first_in_data_collection");
+    try (KafkaProducer<String, String> crashing = beginTransaction("{}")) {
+      crashing.abortTransaction();
+    }
     items("last_in_data_collection");
-    Set<String> served = startBoth("");
-    send(
-        1,
-        "{'id':'c'}",
-        "{'op':'c','after':{'id':'c'},'source':{'name':'db','lsn':2,'ts_ms':2,'snapshot':'false'}}");
-    Rig.eventually(() -> assertThat(served).hasSize(3));
+    startBoth("");
+    expectClosedFor("nothing shows yet");
+    row(verdicts, "a", "'state':'taken_down'", "last");
+    try (KafkaProducer<String, String> crashing = beginTransaction("{}")) {
+      crashing.abortTransaction();
+    }
+    expectOpen();
+  }
+
+  private KafkaProducer<String, String> beginTransaction(String event) {
+    KafkaProducer<String, String> sender =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", broker.address(), "transactional.id", verdicts),
+            new StringSerializer(),
+            new StringSerializer());
+    sender.initTransactions();
+    sender.beginTransaction();
+    for (int i = 0; i < 20; i++) {
+      var _ = sender.send(new ProducerRecord<>(verdicts, "a", event.replace('\'', '"')));
+    }
+    sender.flush();
+    return sender;
+  }
+
+  private String withPlainVerdicts() {
+    return both("").replace("verdict, format: debezium", "verdict");
+  }
+
+  @Test
+  void plainTopicCountsOnlyOnceItExistsAndHasNoOpenTransaction() throws InterruptedException {
+    items("last");
+    rig = new Rig(withPlainVerdicts(), folder);
+    Set<String> served = rig.watchServed();
+    rig.start();
+    expectClosedFor("there is no topic");
+
+    rig.stop();
+    broker.createTopic(verdicts, 1);
+    try (var open = beginTransaction("{'id':'a','version':1,'fields':{'state':'taken_down'}}")) {
+      rig.start();
+      Thread.sleep(2 * WHILE_MILLIS);
+      assertThat(served).isEmpty();
+      open.commitTransaction();
+    }
+    expectOpen();
+    Rig.eventually(() -> assertThat(served).containsExactly("b "));
+  }
+
+  @Test
+  void neitherAProofNorAYesPassesToTheSourcesNextTopic() throws Exception {
+    broker.createTopic(verdicts, 1);
+    streamVerdicts();
+    dropFirstVerdict();
+    rig = new Rig(withPlainVerdicts(), folder).start();
+    expectClosedFor("dropped the first events");
+    rig.sources.resume("verdicts").join();
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+
+    restart(withPlainVerdicts().replace(verdicts, verdicts + "s"));
+    expectClosedFor("there is no topic");
   }
 
   @Test
@@ -343,8 +477,7 @@ class KafkaFirstReadTest extends KafkaFixture {
   @Test
   void emptyTopicOfBlocksForOtherWritersItemsNeedsTheOperatorsWord() throws InterruptedException {
     start("group: verdict, format: debezium, many: true, paths: {id: after.video_id}");
-    Thread.sleep(WHILE_MILLIS);
-    rig.expectState("events", "retrying", "accept-gap events");
+    Rig.eventually(() -> assertThat(rig.gaps()).anyMatch(gap -> gap.reason().contains("resume")));
     assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration()));
 
     rig.sources.acceptGaps("events").join();

@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Cell;
@@ -515,13 +517,41 @@ class KafkaReloadTest extends KafkaFixture {
       rows.put("a", verdict(2, "taken_down"));
       rows.put("unjudged", verdict(1, "taken_down"));
       rows.keySet().removeAll(Set.of("gone", "banned"));
+      rows.put("c", Map.of("version", 2, "fields", Map.of("state", Map.of("is", "unfit"))));
+      rows.put("queued", verdict(1, "taken_down"));
       loseEvents();
-      expectNoGap();
+      Rig.eventually(() -> assertThat(rig.gaps()).noneMatch(gap -> gap.isNamed(rig.node.configuration())));
+      assertThat(rig.shown("c", "verdict")).isEqualTo("pending");
+      assertThat(rig.letters("events")).anyMatch(letter -> letter.position().equals("lookup:c"));
+      writeByHand("queued");
 
-      Stream.of("a", "unjudged", "banned")
+
+      Stream.of("a", "unjudged", "banned", "queued")
           .forEach(id -> rig.expect(id, "verdict", "{'state':'taken_down'}"));
       assertThat(rig.shown("gone", "verdict")).isEqualTo("{}");
       assertThat(rig.shown("b", "verdict")).isEqualTo("{'state':'ok'}");
+    }
+  }
+
+  @Test
+  void lookupEndsTheFirstReadOfAnAgedTopicOnlyAfterTheOwnersBacklog() throws Exception {
+    String videos = topic + "-videos";
+    broker.createTopic(videos, 1);
+    producer.send(new ProducerRecord<>(videos, "a", "{\"id\":\"a\",\"version\":1,\"fields\":{}}")).get();
+    dropEvents(0);
+    try (JsonServer service = new JsonServer(_ -> new JsonServer.Reply(200, verdict(1, "taken_down")))) {
+      String lookup = "lookup: {url: '%s/{id}', lag_ms: 1, audit_per_second: 0}, fields: {state".formatted(service.url());
+      rig = new Rig(
+          yaml("group: verdict, format: announcements").replace("fields: {state", lookup)
+              + "  videos: {type: kafka, brokers: '%s', topic: %s, group: catalog}\n".formatted(broker.address(), videos),
+          folder);
+      CompletableFuture<Void> backlog = rig.holdBack(change -> change.group() == rig.group("catalog"));
+      rig.start();
+      Rig.eventually(() -> assertThat(rig.gaps()).map(Gap::kind).containsExactly(Doubt.FIRST_READ, Doubt.CATCHING_UP));
+
+      backlog.complete(null);
+      Rig.eventually(() -> assertThat(rig.gaps()).map(Gap::kind).containsExactly(Doubt.LATER_ITEMS));
+      assertThat(rig.shown("a", "verdict")).isIn("pending", "{'state':'taken_down'}");
     }
   }
 

@@ -53,12 +53,12 @@ class SourceGapsTest {
   void eachKindEndsOnlyWithItsOwnProofsAboutItsOwnGroup(Doubt kind) throws InterruptedException {
     List<Proof> endings =
         switch (kind) {
-          case LOSS, UNFILLED, UNKNOWN_IDS -> List.of(Proof.RELOAD);
+          case LOSS, UNFILLED, UNKNOWN_IDS, LATER_ITEMS -> List.of(Proof.RELOAD);
           case UNDECIDED, LIFELESS_VALUES, STARTED_OVER ->
               List.of(Proof.RELOAD, Proof.OPERATORS_WORD);
           case PADDED_IDS, PADDED_TAKEDOWN -> List.of(Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
           case REUSED_IDS -> List.of(Proof.OPERATORS_WORD);
-          case FIRST_READ, FIRST_READ_OF_BLOCKS, NEW_MAPPING ->
+          case FIRST_READ, FIRST_READ_OF_BLOCKS, CATCHING_UP ->
               List.of(Proof.WHOLE_READ, Proof.NEVER_IN_FORCE);
         };
     for (Proof proof : Proof.values()) {

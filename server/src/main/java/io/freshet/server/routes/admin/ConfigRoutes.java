@@ -25,7 +25,7 @@ import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.Permission;
 import io.freshet.sources.Sources;
-import io.freshet.sources.children.NewBlocks;
+
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +45,7 @@ public final class ConfigRoutes {
    * @param index the one that serves the planned configuration; a new one if a step needs that
    * @param needsYes in a preview, whether the plan is refused unless it is confirmed
    * @param reveals in a preview, the hidden items that the plan would serve
+   * @param question in a preview, what must be decided about a first read
    */
   private record Outline(
       long version,
@@ -52,7 +53,7 @@ public final class ConfigRoutes {
       long index,
       List<Plan.Step> steps,
       @Nullable Boolean needsYes,
-      Reveals.@Nullable Count reveals) {}
+      Reveals.@Nullable Count reveals, @Nullable String question) {}
 
   /**
    * @param owed null if a shard did not answer
@@ -84,14 +85,14 @@ public final class ConfigRoutes {
                 "/v1/config",
                 call ->
                     confirmed(call, admitted(call))
-                        .thenCompose(this::prepared)
+                        .thenCompose(plan -> prepared(call, plan))
                         .thenCompose(this::install))
             .taking("reveal"),
         Route.post(
                 "/v1/config/rollback",
                 call ->
                     confirmed(call, backend.rebuilds().planRollback())
-                        .thenCompose(this::prepared)
+                        .thenCompose(plan -> prepared(call, plan))
                         .thenCompose(plan -> notToBeRepeated(install(plan), plan)))
             .taking("reveal"),
         Route.post(
@@ -152,22 +153,27 @@ public final class ConfigRoutes {
     return Sources.admit(backend.map().configuration(), given).thenApply(_ -> plan);
   }
 
-  private CompletableFuture<Plan> prepared(Plan plan) {
-    return forNewBlocks(plan, NewBlocks::openGaps);
+  private CompletableFuture<Plan> prepared(Call call, Plan plan) {
+    return !mayReadAnew(plan)
+        ? completedFuture(plan)
+        : Sources.inBackground(() -> {
+          backend.sources().newReadsOf(plan).openGaps("true".equals(call.parameter("reveal")));
+          return plan;
+        });
   }
 
   /** A restore waits for every source by itself. */
-  private CompletableFuture<Plan> forNewBlocks(
-      Plan plan, Function<NewBlocks, CompletableFuture<?>> step) {
-    return backend.isClosed()
-        ? completedFuture(plan)
-        : step.apply(backend.sources().newBlocksOf(plan.target())).thenApply(_ -> plan);
+  private boolean mayReadAnew(Plan plan) {
+    return !backend.isClosed() && !(plan.target().sources().isEmpty() && backend.map().gaps().isEmpty());
   }
 
   private CompletableFuture<Reply> preview(Plan plan) {
-    return forNewBlocks(plan, NewBlocks::check)
-        .thenCompose(this::reveals)
-        .thenApply(count -> outline(plan, false, count));
+    CompletableFuture<Optional<String>> question =
+        mayReadAnew(plan)
+            ? Sources.inBackground(() -> Optional.ofNullable(backend.sources().newReadsOf(plan).question()))
+            : completedFuture(Optional.empty());
+    return question.thenCompose(
+        asked -> reveals(plan).thenApply(count -> outline(plan, false, count, asked.orElse(null))));
   }
 
   private CompletableFuture<Reveals.Count> reveals(Plan plan) {
@@ -316,7 +322,7 @@ public final class ConfigRoutes {
         .thenCompose(statuses -> {
           if (statuses.stream()
               .allMatch(status -> status.isPresent() && status.get().configuration() >= version)) {
-            return completedFuture(outline(plan, plan.next().building() == null, null));
+            return completedFuture(outline(plan, plan.next().building() == null, null, null));
           }
           if (backend.environment().loop().nanoTime() - deadline > 0) {
             throw new Refusal(
@@ -329,15 +335,13 @@ public final class ConfigRoutes {
         });
   }
 
-  private Reply outline(Plan plan, boolean applied, Reveals.@Nullable Count reveals) {
-    return Reply.value(
+  private Reply outline(Plan plan, boolean applied, Reveals.@Nullable Count reveals, @Nullable String question) { return Reply.value(
         new Outline(
             plan.next().version(),
             applied,
             plan.target().index(),
             plan.steps(),
-            reveals == null ? null : needsYes(plan),
-            reveals));
+            reveals == null ? null : needsYes(plan), reveals, question));
   }
 
   /** Groups and fields only: the settings of sources and lookups may hold secrets. */
