@@ -50,7 +50,8 @@ public record Gap(
 
   /** The same for another cluster, whose configurations have other numbers. */
   public Gap inForceAtOnce() {
-    return new Gap(source, group, AHEAD.matcher(cause).replaceFirst(""), reason, openedAtMillis, accepted);
+    return new Gap(
+        source, group, AHEAD.matcher(cause).replaceFirst(""), reason, openedAtMillis, accepted);
   }
 
   /** Whether replies name its source. */

@@ -1,7 +1,5 @@
 package io.freshet.sources;
 
-import io.freshet.sources.support.Task;
-import io.freshet.sources.support.CatchingUp;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -24,10 +22,12 @@ import io.freshet.sources.resolve.Rederivation;
 import io.freshet.sources.resolve.Resolver;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.CatchingUp;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
+import io.freshet.sources.support.Task;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -188,8 +188,14 @@ final class Deployment implements Running {
     Source source = blocks.source(name);
     Activity activity = new Activity(name, source.kind(), meters);
     Running connector = source.start(context, activity, errands);
-    Task proofs = Task.light("proofs-" + name, activity, () -> new CatchingUp(context).answer(activity));
-    return new Connector(activity, () -> { proofs.close(); connector.close(); });
+    Task proofs =
+        Task.light("proofs-" + name, activity, () -> new CatchingUp(context).answer(activity));
+    return new Connector(
+        activity,
+        () -> {
+          proofs.close();
+          connector.close();
+        });
   }
 
   private Counter errandsRun(String source) {

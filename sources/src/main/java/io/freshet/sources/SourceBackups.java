@@ -102,7 +102,8 @@ public final class SourceBackups {
     List<JsonNode> values = new ArrayList<>();
     for (Gap gap : context.gaps().all()) {
       GroupSpec group = configuration.group(gap.group());
-      if (group != null && gap.isInForce(configuration)) { values.add(
+      if (group != null && gap.isInForce(configuration)) {
+        values.add(
             Json.MAPPER
                 .<ObjectNode>valueToTree(gap.inForceAtOnce().withAccepted(gap.consent() != 0))
                 .put("group", group.name())
@@ -115,10 +116,26 @@ public final class SourceBackups {
   public void restoreGap(JsonNode value) throws InterruptedException {
     GroupSpec group = configuration.group(value.path("group").asString(""));
     if (group != null) {
-      ObjectNode saved = ((ObjectNode) value).deepCopy().put("group", group.id());
-      Gap gap = Json.MAPPER.treeToValue(saved.without("consent"), Gap.class);
-      context.gaps().add(gap.withConsent(value.path("consent").asInt(gap.accepted() ? 1 : 0)));
+      context.gaps().add(gapOf(value, group));
     }
+  }
+
+  /** What a backup's gaps would close, though release 0.5.0 did not, each with its remedy. */
+  public static List<String> obstaclesAmong(List<JsonNode> gaps, Configuration saved) {
+    List<Gap> known = new ArrayList<>();
+    for (JsonNode value : gaps) {
+      GroupSpec group = saved.group(value.path("group").asString(""));
+      if (group != null) {
+        known.add(gapOf(value, group));
+      }
+    }
+    return NewDefaults.obstaclesAmong(known, saved);
+  }
+
+  private static Gap gapOf(JsonNode value, GroupSpec group) {
+    ObjectNode saved = ((ObjectNode) value).deepCopy().put("group", group.id());
+    Gap gap = Json.MAPPER.treeToValue(saved.without("consent"), Gap.class);
+    return gap.withConsent(value.path("consent").asInt(gap.accepted() ? 1 : 0));
   }
 
   /** What a source may have missed, though it is at the end of its log; null if nothing. */

@@ -1,9 +1,5 @@
 package io.freshet.sources;
 
-import io.freshet.model.config.Plan;
-import io.freshet.sources.support.FirstReads;
-import io.freshet.sources.support.NewReads;
-import io.freshet.model.FirstReadGaps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,18 +9,19 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
 import io.freshet.model.Change;
+import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Proof;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Plan;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.AuditStatus;
 import io.freshet.sources.audit.SourceAudits;
-
 import io.freshet.sources.kafka.Doubts;
 import io.freshet.sources.postgres.FilterSpelling;
 import io.freshet.sources.postgres.FoldedFields;
@@ -41,6 +38,8 @@ import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
+import io.freshet.sources.support.FirstReads;
+import io.freshet.sources.support.NewReads;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.SourceGaps;
 import io.freshet.sources.support.Task;
@@ -277,7 +276,7 @@ public final class Sources implements AutoCloseable {
                       .contains(source))
               .toList();
       gaps.accept(open);
- new FirstReads(current.context).say(FirstReads.Word.GO_ON, open);
+      new FirstReads(current.context).say(FirstReads.Word.GO_ON, open);
       // No reload comes from a source that has ceased to fill the group.
       for (Gap gap : orphans) {
         gaps.end(Proof.GIVEN_UP, gap.group(), List.of(gap));
@@ -403,18 +402,19 @@ public final class Sources implements AutoCloseable {
   }
 
   private Context contextOf(ClusterMap map, Configuration configuration) {
- return new Context(
-            configuration,
-            map.clusterId(),
-            () -> requireNonNull(view.map()).shards().size(),
-            staging,
-            metadata,
-            intake,
-            intake.wakeUps,
-            () -> environment.disk().folder("scratch"), environment.level()::current);
-}
+    return new Context(
+        configuration,
+        map.clusterId(),
+        () -> requireNonNull(view.map()).shards().size(),
+        staging,
+        metadata,
+        intake,
+        intake.wakeUps,
+        () -> environment.disk().folder("scratch"),
+        environment.level()::current);
+  }
 
- private List<NodeId> readyNodes() {
+  private List<NodeId> readyNodes() {
     ClusterMap map = requireNonNull(view.map());
     return Assignment.sourceNodes(map).stream().filter(map::isReady).toList();
   }

@@ -12,6 +12,7 @@ import io.freshet.model.json.Json;
 import io.freshet.server.backup.folder.BackupFolder;
 import io.freshet.server.backup.folder.Manifest;
 import io.freshet.server.backup.job.StoredJob;
+import io.freshet.server.backup.restore.BackedUpDoubts;
 import io.freshet.server.backup.restore.BackedUpKeys;
 import io.freshet.server.backup.restore.RestoreJob;
 import io.freshet.server.backup.restore.RestoreOrder;
@@ -152,6 +153,10 @@ public final class RestoreCommand extends RemoteCommand {
         throw new CommandException(damaged.get() + " is damaged or missing; nothing was restored");
       }
       saved = BackedUpKeys.read(parts, backup);
+      if (!isLoaded) {
+        BackedUpDoubts.read(parts, backup)
+            .forEach(doubt -> err().println("Once this is loaded, " + doubt + "."));
+      }
       Runnable sendKeys = () -> sendKeys(client, saved.others());
       if (isLoaded) {
         sendKeys.run();

@@ -6,6 +6,8 @@ import io.freshet.client.Request;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -15,6 +17,11 @@ final class Completion {
   private final String reload;
   private final Request sweep;
   private final boolean approved;
+  private final boolean isDated;
+
+  /** How many values the group had before the import; null if an earlier run has begun that. */
+  private final @Nullable Long valuesBefore;
+
   private String summary = "";
 
   /**
@@ -47,6 +54,8 @@ final class Completion {
             .with("group", job.group())
             .with("reload", reload)
             .with("version", version);
+    isDated = fence != null || version != null;
+    valuesBefore = approved || job.rows() > 0 ? null : valuesIn(pass("none"));
   }
 
   String reload() {
@@ -66,19 +75,40 @@ final class Completion {
     long imported = found.getOrDefault("missing_imported", 0L);
     long others = found.getOrDefault("missing_other", 0L);
     long kept = found.getOrDefault("kept", 0L);
-    if (imported + others > kept) {
+    if (lacksMost(imported + others, kept)
+        || found.getOrDefault("missing_of_items", 0L) > found.getOrDefault("kept_of_items", 0L)) {
       throw new CommandException(
           "the rows are imported, but nothing was withdrawn: the input lacks %,d of the group's %,d values. If that is right, run the command again with --yes"
-              .formatted(imported + others, imported + others + kept));
+              .formatted(imported + others, valuesBefore == null ? valuesIn(found) : valuesBefore));
     }
     Map<String, Long> done = pass(others == 0 ? "all" : "imported");
     client.awaitSearchable(client.call(Request.of("GET", "/v1/fence")).path("token").asString());
+    if (!isDated
+        && done.getOrDefault("missing_other", 0L) > 0
+        && (others > 0 || pass("none").getOrDefault("missing_other", 0L) > 0)) {
+      throw new CommandException(
+          "the rows are imported, but the input lacks %,d values that a request or a connector wrote. They were kept, since they may be newer than it. To withdraw them, run `freshet fence`, export again, and give --fence and --yes"
+              .formatted(done.get("missing_other")));
+    }
     if (others > 0) {
       throw new CommandException(
           "the rows are imported, and %,d values of earlier imports were withdrawn. The input also lacks %,d that a request or a connector wrote. To withdraw those too, run the command again with --yes"
               .formatted(imported, others));
     }
     summary = describe(done);
+  }
+
+  /**
+   * Rows that this import has added, perhaps under misspelt ids, make up for none that it lacks.
+   */
+  private boolean lacksMost(long missing, long kept) {
+    return 2 * missing > Objects.requireNonNullElse(valuesBefore, kept);
+  }
+
+  private static long valuesIn(Map<String, Long> counts) {
+    return Stream.of("kept", "missing_imported", "missing_other")
+        .mapToLong(key -> counts.getOrDefault(key, 0L))
+        .sum();
   }
 
   /** Adds up the counts of all pages. */

@@ -48,8 +48,11 @@ public final class ConfigCommand extends CommandGroup {
         say("Nothing changes.");
       }
       if (needsYes(plan)) {
-        say("Take care: " + reveals(plan).describe() + "."); }
- if (plan.hasNonNull("question")) { say("Take care: " + plan.path("question").asString() + "."); }
+        say("Take care: " + reveals(plan).describe() + ".");
+      }
+      if (plan.hasNonNull("question")) {
+        say("Take care: " + plan.path("question").asString() + ".");
+      }
     }
 
     static boolean needsYes(JsonNode plan) {
@@ -129,9 +132,12 @@ public final class ConfigCommand extends CommandGroup {
       print(plan, this::saySteps);
       boolean revealing = needsYes(plan);
       if (revealing && !yes) {
-        requireYes(reveals(plan).describe() + ". If that is meant, confirm it with --yes"); }
+        requireYes(reveals(plan).describe() + ". If that is meant, confirm it with --yes");
+      }
       boolean asks = plan.hasNonNull("question");
-      if (asks && !revealing && !yes) { requireYes(plan.path("question").asString()); }
+      if (asks && !revealing && !yes) {
+        requireYes(plan.path("question").asString());
+      }
       return revealing || asks || yes ? change.with("reveal", true) : change;
     }
 
@@ -142,9 +148,7 @@ public final class ConfigCommand extends CommandGroup {
           .map(console -> console.readLine("Type yes to go ahead: "))
           .filter("yes"::equals)
           .isEmpty()) {
-        throw new CommandException(
-            "nothing was applied, because "
-                + why);
+        throw new CommandException("nothing was applied, because " + why);
       }
     }
 

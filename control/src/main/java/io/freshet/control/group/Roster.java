@@ -1,10 +1,7 @@
 package io.freshet.control.group;
 
-import io.freshet.model.config.Configuration;
-import com.google.protobuf.ByteString;
-import io.freshet.model.Gap;
-import io.freshet.model.FirstReadGaps;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.Observations;
 import io.freshet.control.layout.Speeds;
@@ -13,6 +10,9 @@ import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
+import io.freshet.model.FirstReadGaps;
+import io.freshet.model.Gap;
+import io.freshet.model.config.Configuration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -242,7 +242,8 @@ final class Roster {
           && contact.last != null
           && !contact.last.getFirstConfiguration().isEmpty()) {
         ByteString first = contact.last.getFirstConfiguration();
-        news.setConfiguration(first).setGaps(Gap.encode(FirstReadGaps.atFounding(Configuration.decode(first))));
+        news.setConfiguration(first)
+            .setGaps(Gap.encode(FirstReadGaps.atFounding(Configuration.decode(first))));
       }
     });
     Set<String> deputies =

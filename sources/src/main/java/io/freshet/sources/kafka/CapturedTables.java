@@ -11,7 +11,8 @@ import java.util.regex.PatternSyntaxException;
 /** Which tables a Debezium connector reads, by its settings and the names that it gives topics. */
 record CapturedTables(Map<String, String> settings) {
   private static final Splitter LIST = Splitter.on(',').trimResults().omitEmptyStrings();
-  private static final Set<String> COPYING = Set.of("initial", "initial_only", "always", "when_needed");
+  private static final Set<String> COPYING =
+      Set.of("initial", "initial_only", "always", "when_needed");
 
   /** What the names of its tables' topics begin with. */
   String prefix() {
@@ -58,7 +59,8 @@ record CapturedTables(Map<String, String> settings) {
 
   private boolean mayRoute() {
     return list("transforms").stream()
-        .anyMatch(name -> settings.getOrDefault("transforms." + name + ".type", "").contains("Router"));
+        .anyMatch(
+            name -> settings.getOrDefault("transforms." + name + ".type", "").contains("Router"));
   }
 
   /** With its schema or its database. SQL Server's topics name both, and its lists the schema. */
@@ -86,7 +88,8 @@ record CapturedTables(Map<String, String> settings) {
   private static boolean anyMatches(List<String> patterns, String name) {
     try {
       return patterns.stream()
-          .anyMatch(each -> Pattern.compile(each, Pattern.CASE_INSENSITIVE).matcher(name).matches());
+          .anyMatch(
+              each -> Pattern.compile(each, Pattern.CASE_INSENSITIVE).matcher(name).matches());
     } catch (PatternSyntaxException e) {
       return false;
     }

@@ -10,9 +10,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets up to which this cluster has staged a source's events. A recent copy is kept in the
@@ -22,8 +24,13 @@ public final class Checkpoint {
 
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
-  /** Every event before {@code next} is in staging, or a dead letter. */
-  record Offset(String topic, int partition, long next, String metadata) {
+  /**
+   * Every event before {@code next} is in staging, or a dead letter.
+   *
+   * @param leaderEpoch that of the last of them, by which a broker tells that its log was cut since
+   */
+  record Offset(
+      String topic, int partition, long next, String metadata, @Nullable Integer leaderEpoch) {
     /** It goes back to the first event that the group, as it is now, lacks. */
     private Offset validFor(GroupSpec group) {
       Bookmark bookmark = Bookmark.parse(metadata);
@@ -34,7 +41,8 @@ public final class Checkpoint {
               topic,
               partition,
               first,
-              bookmark.with(Filling.of(group), Bookmark.Trail.NONE).metadata());
+              bookmark.with(Filling.of(group), Bookmark.Trail.NONE).metadata(),
+              null);
     }
   }
 
@@ -54,6 +62,7 @@ public final class Checkpoint {
             new TopicPartition(offset.topic(), offset.partition()),
             new OffsetAndMetadata(
                 offset.next(),
+                Optional.ofNullable(offset.leaderEpoch()),
                 cluster.equals(reading)
                     ? offset.metadata()
                     : bookmark.with(Filling.UNKNOWN, bookmark.trail()).metadata()));
@@ -124,7 +133,8 @@ public final class Checkpoint {
                     each.getKey().topic(),
                     each.getKey().partition(),
                     each.getValue().offset(),
-                    each.getValue().metadata()))
+                    each.getValue().metadata(),
+                    each.getValue().leaderEpoch().orElse(null)))
             .sorted(Comparator.comparing(Offset::topic).thenComparingInt(Offset::partition))
             .toList();
     CompletableFuture<Boolean> saved =

@@ -13,14 +13,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** Asks Kafka Connect about the Debezium connectors that fill a source's topics. */
 final class ConnectCheck {
   private record Connector(
-      String name, Map<String, String> settings, boolean isRunning, boolean isStopped, List<String> writtenTopics) {
+      String name,
+      Map<String, String> settings,
+      boolean isRunning,
+      boolean isStopped,
+      List<String> writtenTopics) {
     CapturedTables tables() {
       return new CapturedTables(settings);
     }
@@ -95,12 +97,15 @@ final class ConnectCheck {
   boolean isOnlyStreamingSince(
       Secrets secrets, String topic, Map<String, Snapshot.Taken> events, long sinceMillis)
       throws IOException {
-    return hasOffsets(secrets, topic, (writer, server, offset) -> {
-      Snapshot.Taken otherwise =
-          new Snapshot.Taken(writer.tables().startsOverAtEachStart() ? sinceMillis : 0, 0);
-      return !offset.hasNonNull("incremental_snapshot_collections")
-          && isPast(offset, events.getOrDefault(server, otherwise));
-    });
+    return hasOffsets(
+        secrets,
+        topic,
+        (writer, server, offset) -> {
+          Snapshot.Taken otherwise =
+              new Snapshot.Taken(writer.tables().startsOverAtEachStart() ? sinceMillis : 0, 0);
+          return !offset.hasNonNull("incremental_snapshot_collections")
+              && isPast(offset, events.getOrDefault(server, otherwise));
+        });
   }
 
   /** What the connectors that write the topic read. There is at least one. */
@@ -125,7 +130,10 @@ final class ConnectCheck {
         String server = entry.at("/partition/server").asString(prefix);
         boolean isPresent =
             prefix.contains("${") ? topic.startsWith(server + ".") : server.equals(prefix);
-        passes |= isPresent && entry.path("offset").isObject() && test.passes(writer, server, entry.path("offset"));
+        passes |=
+            isPresent
+                && entry.path("offset").isObject()
+                && test.passes(writer, server, entry.path("offset"));
       }
       if (!passes) {
         return false;
@@ -134,7 +142,8 @@ final class ConnectCheck {
     return true;
   }
 
-  private static List<Connector> requireWriters(HttpService connect, String topic) throws IOException {
+  private static List<Connector> requireWriters(HttpService connect, String topic)
+      throws IOException {
     List<Connector> writers = writersAmong(connectors(connect), topic);
     if (writers.isEmpty()) {
       throw new IOException("it has no Debezium connector that writes " + topic);
@@ -165,7 +174,9 @@ final class ConnectCheck {
   /** One that has given way to a running one is that of a database which has since moved. */
   private static List<Connector> writersAmong(List<Connector> all, String topic) {
     List<Connector> writing =
-        all.stream().filter(each -> each.isRunning() && each.writtenTopics().contains(topic)).toList();
+        all.stream()
+            .filter(each -> each.isRunning() && each.writtenTopics().contains(topic))
+            .toList();
     if (!writing.isEmpty()) {
       return writing;
     }
@@ -180,7 +191,8 @@ final class ConnectCheck {
         all.stream()
             .filter(each ->
                 each.writtenTopics().contains(topic)
-                    || (each.tables().captures(topic) && each.tables().prefix().length() == longestPrefix))
+                    || (each.tables().captures(topic)
+                        && each.tables().prefix().length() == longestPrefix))
             .toList();
     boolean anyRuns = writers.stream().anyMatch(Connector::isRunning);
     return writers.stream().filter(each -> !(anyRuns && each.isStopped())).toList();
@@ -220,7 +232,12 @@ final class ConnectCheck {
         String name = entry.getKey();
         JsonNode status = entry.getValue().path("status");
         connectors.add(
-            new Connector(name, settings, isRunning(status), status.at("/connector/state").asString("").equals("STOPPED"), writtenTopics(connect, name)));
+            new Connector(
+                name,
+                settings,
+                isRunning(status),
+                status.at("/connector/state").asString("").equals("STOPPED"),
+                writtenTopics(connect, name)));
       }
     }
     return connectors;

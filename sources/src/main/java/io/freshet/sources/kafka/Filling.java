@@ -3,6 +3,7 @@ package io.freshet.sources.kafka;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import java.math.BigInteger;
+import java.util.Collection;
 
 /**
  * What a partition's events were read into. A set of fields has a bit for each one's id.
@@ -32,6 +33,11 @@ record Filling(int group, BigInteger fields, BigInteger lost, long lostAt) {
       return 0;
     }
     return lost.and(of(now).fields).signum() == 0 ? next : Math.min(next, lostAt);
+  }
+
+  /** Whether one of these fields is back in the group, after events were read without it. */
+  boolean hasLostAny(GroupSpec now, Collection<Integer> ids) {
+    return group == now.id() && ids.stream().anyMatch(lost::testBit);
   }
 
   /** The filling once the events from this offset on go to the group as it is now. */

@@ -1,10 +1,9 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.runtime.UnavailableException;
-import org.apache.kafka.common.KafkaException;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.LookupReload;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Backoff;
@@ -12,6 +11,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.FirstReads.Word;
 import java.time.Duration;
+import org.apache.kafka.common.KafkaException;
 
 /**
  * A Kafka source's part in the {@link FirstReads}, as topics have no order among each other.
@@ -87,7 +87,9 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
 
   /** A proof that is at hand spares the question if the group comes to hide items. */
   private void lookNowAndThen(Sweeper sweeper) throws InterruptedException {
-    for (Backoff backoff = new Backoff(Duration.ofSeconds(5), Duration.ofHours(1)); ; backoff.sleep()) {
+    for (Backoff backoff = new Backoff(Duration.ofSeconds(5), Duration.ofHours(1));
+        ;
+        backoff.sleep()) {
       sweeper.awaitOtherPartitions();
       try (ReadProof proof = new ReadProof(this, sweeper)) {
         if (proof.look() == null) {

@@ -26,13 +26,12 @@ import tools.jackson.databind.JsonNode;
 final class Gaps {
   static final String DROPPED = "the broker no longer has the events from here on";
 
-  /** Their letters' positions start with this. No topic's name has a colon. */
-  static final String PREFIX = "missed:";
+  static final String PREFIX = Letter.MISSED;
 
   static final int PAGE = 500;
 
-  /** Ends the reason of a letter that only tells where an open gap is, and goes with that. */
-  private static final String NOTICE = ". The gap ends with a complete reload of the group";
+  /** Begins the cause of a loss that may lie between events that the brokers still have. */
+  static final String AMID = "amid:";
 
   private static final Duration WATCH_GAP = Duration.ofMillis(500);
 
@@ -58,6 +57,16 @@ final class Gaps {
 
   /** Opens a gap, and returns once that and its letter are durable. */
   void report(TopicPartition partition, long offset, String cause) throws InterruptedException {
+    open("", partition, offset, cause);
+  }
+
+  /** The same for a loss that the partition's oldest offset does not show. */
+  void reportAmid(TopicPartition partition, long offset, String cause) throws InterruptedException {
+    open(AMID, partition, offset, cause);
+  }
+
+  private void open(String where, TopicPartition partition, long offset, String cause)
+      throws InterruptedException {
     String position = KafkaEvent.position(partition.topic(), partition.partition(), offset);
     String reason = cause + ", so changes may have been missed";
     // A topic that is created again can lose other events at the same position.
@@ -67,9 +76,9 @@ final class Gaps {
             Doubt.LOSS,
             activity.name(),
             group,
-            position + " " + UUID.randomUUID(),
+            where + position + " " + UUID.randomUUID(),
             "at " + position + " " + reason);
-    report(position, reason + NOTICE);
+    report(position, reason + Letter.NOTICE);
   }
 
   /** Those events were in force once, so only what the new configuration adds is missing. */
@@ -78,11 +87,11 @@ final class Gaps {
     String reason =
         "the configuration has changed, and the events to read again are gone, so changes may have been missed";
     context.gaps().open(Doubt.UNFILLED, activity.name(), group, position, reason);
-    report(position, reason + NOTICE);
+    report(position, reason + Letter.NOTICE);
   }
 
   static boolean isNotice(Letter letter) {
-    return letter.reason().contains(NOTICE);
+    return letter.reason().contains(Letter.NOTICE);
   }
 
   void report(String name, String reason) throws InterruptedException {
@@ -123,7 +132,8 @@ final class Gaps {
         List<Letter> notices = first.stream().filter(Gaps::isNotice).toList();
         if (!notices.isEmpty()
             && context.gaps().ofSource(activity.name()).stream()
-                .noneMatch(gap -> gap.kind().isEndedBy(Proof.RELOAD) && gap.kind().namesItsSource())) {
+                .noneMatch(
+                    gap -> gap.kind().isEndedBy(Proof.RELOAD) && gap.kind().namesItsSource())) {
           letters.remove(notices);
         } else {
           note(first, before);

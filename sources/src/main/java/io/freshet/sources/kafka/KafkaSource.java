@@ -1,11 +1,9 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.resolve.LaterItems;
-import io.freshet.sources.support.FirstReads;
-import io.freshet.model.Gap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -14,12 +12,14 @@ import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.children.ChildCopier;
 import io.freshet.sources.reload.Sweep;
+import io.freshet.sources.resolve.LaterItems;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
+import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
 import io.freshet.sources.support.Running;
@@ -329,10 +329,10 @@ public final class KafkaSource implements Source {
                 new TopicReader(this, context, activity, checkpoint, sweeper, gaps, errands).run();
               }
             });
-    Task firstRead =
-        Task.heavy("kafka-first-" + name, activity, () -> first.follow(sweeper));
+    Task firstRead = Task.heavy("kafka-first-" + name, activity, () -> first.follow(sweeper));
     return () -> {
-      firstRead.close(); asking.close();
+      firstRead.close();
+      asking.close();
       sweeps.interrupt();
       idWatch.interrupt();
       topicReader.close();
@@ -483,13 +483,16 @@ public final class KafkaSource implements Source {
   @Override
   public void resume(Context context) throws InterruptedException {
     FirstReads reads = new FirstReads(context);
- List<Gap> unproven = reads.gapsOf(name, filled);
- boolean isUnproven = !unproven.isEmpty();
+    List<Gap> unproven = reads.gapsOf(name, filled);
+    boolean isUnproven = !unproven.isEmpty();
     boolean isAsking = Questions.approval(context, name).get() != null;
     UnendedSnapshot unended =
         new UnendedSnapshot(this, context, new SnapshotLog(this, context, () -> {}));
     if (!isUnproven && !isAsking && unended.isOpen()) {
       unended.giveUp();
+      return;
+    }
+    if (!isUnproven && !isAsking && ReuseOfIds.keepLifelessValues(context, this)) {
       return;
     }
     if (isUnproven) {

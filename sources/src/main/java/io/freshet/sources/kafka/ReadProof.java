@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadProof implements AutoCloseable {
   private static final String IMPORT = "run `freshet import --complete --fence`";
-  private static final String START_OVER = "Have Debezium take a new initial snapshot, or " + IMPORT;
+  private static final String START_OVER =
+      "Have Debezium take a new initial snapshot, or " + IMPORT;
 
   /**
    * Why a read is not known to be whole.
@@ -83,7 +84,8 @@ final class ReadProof implements AutoCloseable {
       return null;
     } catch (IOException e) {
       return Lack.forNow(
-          "Freshet " + Ascii.truncate(activity.secrets().redact(ConnectCheck.unanswered(e)), 250, "..."),
+          "Freshet "
+              + Ascii.truncate(activity.secrets().redact(ConnectCheck.unanswered(e)), 250, "..."),
           "Run `freshet sources check`");
     }
   }
@@ -102,7 +104,9 @@ final class ReadProof implements AutoCloseable {
     long since = newFieldSince(topic);
     if ((since != 0 || hasDroppedEvents(topic)) && !haveWholeSnapshots(tables, since)) {
       return Lack.forGood(
-          since != 0 ? "the rows of " + topic + " were read without a field that now hides" : dropped(topic),
+          since != 0
+              ? "the rows of " + topic + " were read without a field that now hides"
+              : dropped(topic),
           START_OVER);
     }
     long copied = tables.stream().filter(SnapshotLog.Table::wasCopiedUnasked).count();
@@ -125,7 +129,9 @@ final class ReadProof implements AutoCloseable {
             && tables.stream().anyMatch(SnapshotLog.Table::lacksItsFirstEnd)
             && headOf(topic).snapshotRows() > 1
             && !keepsEveryKey();
-    return wasCutShort ? Lack.forGood("the snapshot in " + topic + " has no last row", START_OVER) : null;
+    return wasCutShort
+        ? Lack.forGood("the snapshot in " + topic + " has no last row", START_OVER)
+        : null;
   }
 
   /** A topic without a snapshot's row is whole only if its table was empty at that snapshot. */
@@ -146,7 +152,8 @@ final class ReadProof implements AutoCloseable {
         return missing(topic);
       }
       if (!writer.copies(topic)) {
-        return Lack.forGood("its connector's settings do not copy the table of " + topic, START_OVER);
+        return Lack.forGood(
+            "its connector's settings do not copy the table of " + topic, START_OVER);
       }
     }
     if (eventsAtFirst.isEmpty()) {
@@ -154,7 +161,8 @@ final class ReadProof implements AutoCloseable {
     }
     // An offset from before those events may be from before an incremental snapshot's signal.
     return hasCommitted(topic, tails.snapshotTimes())
-            && connect.isOnlyStreamingSince(activity.secrets(), topic, eventsAtFirst, gapsOpenedAt())
+            && connect.isOnlyStreamingSince(
+                activity.secrets(), topic, eventsAtFirst, gapsOpenedAt())
         ? null
         : Lack.forNow(
             noSnapshot(topic),
@@ -171,7 +179,9 @@ final class ReadProof implements AutoCloseable {
     for (SnapshotLog.Table table : tables) {
       Snapshot last = table.lastSnapshot();
       if (last != null
-          && !arrivals.computeIfAbsent(last, _ -> new SnapshotArrival(source, activity, last)).isComplete()) {
+          && !arrivals
+              .computeIfAbsent(last, _ -> new SnapshotArrival(source, activity, last))
+              .isComplete()) {
         return false;
       }
     }

@@ -1,7 +1,7 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Doubt;
+import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.Proof;
 import io.freshet.sources.reload.Evidence;
@@ -9,7 +9,6 @@ import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LookupReload;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
-import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.Stored;
 import java.util.List;
 import java.util.Objects;

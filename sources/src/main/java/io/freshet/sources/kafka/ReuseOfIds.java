@@ -1,6 +1,10 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import io.freshet.model.Doubt;
+import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Proof;
 import io.freshet.model.config.Configuration;
@@ -66,17 +70,56 @@ final class ReuseOfIds {
     context.gaps().awaitNamed(source, Doubt.REUSED_IDS);
   }
 
-  /** Either remedy ends the gap. */
+  /**
+   * To say that no id is used again ends the gap. Lives tell only later rows apart, so each group
+   * that may hold a deleted item's value keeps a gap until it has been reloaded.
+   */
   static void endGapIfRemedied(Context context, KafkaSource source) throws InterruptedException {
-    if (isUnguarded(context, source)
-        || !OtherWritersValues.groupsExposedBy(source, context.configuration()).isEmpty()) {
+    Configuration configuration = context.configuration();
+    if (source.group.id() != configuration.owner()
+        || isUnguarded(context, source)
+        || !OtherWritersValues.groupsExposedBy(source, configuration).isEmpty()) {
       return;
     }
-    context
-        .gaps()
-        .end(
-            Proof.OPERATORS_WORD,
-            context.configuration().owner(),
-            context.gaps().of(source.name, Doubt.REUSED_IDS));
+    List<Gap> open = context.gaps().of(source.name, Doubt.REUSED_IDS);
+    if (!requireNonNull(configuration.sources().get(source.name))
+        .path("reuses_ids")
+        .asBoolean(true)) {
+      context.gaps().end(Proof.OPERATORS_WORD, configuration.owner(), open);
+    } else if (!open.isEmpty()) {
+      List<Gap> heirs =
+          configuration.groups().stream()
+              .filter(group ->
+                  group.id() == configuration.owner()
+                      || (group.inputs().isEmpty() && OldItemsRows.Tables.endsWithItsItem(group)))
+              .map(group ->
+                  lifeless(configuration, group, source.name)
+                      .withAccepted(open.getFirst().accepted()))
+              .toList();
+      context.gaps().supersede(open, heirs);
+    }
+  }
+
+  private static Gap lifeless(Configuration configuration, GroupSpec group, String ownersSource) {
+    String source = Iterables.getFirst(configuration.sourcesOf(group), ownersSource);
+    String reason =
+        ("values of %s were stored without lives, so some may be of a deleted item. Reload the"
+                + " group, or run `freshet sources resume %s` to keep them")
+            .formatted(group.name(), ownersSource);
+    return Gap.of(Doubt.LIFELESS_VALUES, source, group.id(), "", reason);
+  }
+
+  /** Takes an operator's word for the values without lives, and says whether there were any. */
+  static boolean keepLifelessValues(Context context, KafkaSource source)
+      throws InterruptedException {
+    List<Gap> open =
+        context.gaps().all().stream()
+            .filter(gap -> gap.kind() == Doubt.LIFELESS_VALUES)
+            .filter(_ -> source.group.id() == context.configuration().owner())
+            .toList();
+    for (Gap gap : open) {
+      context.gaps().end(Proof.OPERATORS_WORD, gap.group(), open);
+    }
+    return !open.isEmpty();
   }
 }

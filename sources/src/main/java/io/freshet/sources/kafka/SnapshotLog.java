@@ -125,7 +125,8 @@ final class SnapshotLog {
       return start != null
           || (judged != null && !judged.isOnDemand())
           || (rows != null
-              && Stream.of(rows.first(), rows.last()).noneMatch(row -> row != null && row.onDemand()));
+              && Stream.of(rows.first(), rows.last())
+                  .noneMatch(row -> row != null && row.onDemand()));
     }
 
     boolean lacksItsFirstEnd() {
@@ -227,8 +228,6 @@ final class SnapshotLog {
         row.is(Trait.ON_DEMAND),
         row.log() == null ? 0 : row.log().position());
   }
-
-  
 
   /** The first row of the newest repeated snapshot that nothing has made up for; null if none. */
   Snapshot.@Nullable Marker unendedStart() throws InterruptedException {

@@ -3,6 +3,7 @@ package io.freshet.sources.kafka;
 import io.freshet.model.config.Restoring;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -23,6 +24,7 @@ final class StartingPoints {
   private final Checkpoint checkpoint;
   private final Gaps gaps;
   private final long reader;
+  private final Collection<Integer> hidingFields;
   private final boolean isGroupOfItsOwn;
   private final boolean isRestored;
   private final boolean isRestoring;
@@ -41,6 +43,7 @@ final class StartingPoints {
     this.topics = topics;
     this.checkpoint = checkpoint;
     this.gaps = gaps;
+    hidingFields = context.configuration().hidingFields(source.group);
     reader = Bookmark.readerOf(context.clusterId(), source.name);
     isGroupOfItsOwn = consumerGroup.equals(source.groupId(context));
     Checkpoint.Saved copy = checkpoint.load();
@@ -87,6 +90,8 @@ final class StartingPoints {
     long lacking = bookmark.filling().firstLacking(source.group, last.offset());
     if (last.offset() < oldest) {
       gaps.report(partition, last.offset(), Gaps.DROPPED);
+    } else if (lacking < oldest && bookmark.filling().hasLostAny(source.group, hidingFields)) {
+      gaps.report(partition, lacking, "a field that can hide items is back, and " + Gaps.DROPPED);
     } else if (lacking < oldest) {
       gaps.reportUnfilled(partition, lacking);
     }

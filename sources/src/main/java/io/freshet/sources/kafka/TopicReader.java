@@ -234,8 +234,13 @@ final class TopicReader {
       if (!topics.haveChangedNow()) {
         Map<TopicPartition, Long> oldest = consumer.beginningOffsets(e.partitions());
         for (Map.Entry<TopicPartition, Long> lost : e.offsetOutOfRangePartitions().entrySet()) {
-          gaps.report(lost.getKey(), lost.getValue(), Gaps.DROPPED);
-          skipTo(lost.getKey(), requireNonNull(oldest.get(lost.getKey())));
+          long first = requireNonNull(oldest.get(lost.getKey()));
+          if (lost.getValue() < first) {
+            gaps.report(lost.getKey(), lost.getValue(), Gaps.DROPPED);
+          } else {
+            gaps.reportAmid(lost.getKey(), lost.getValue(), Gaps.DROPPED);
+          }
+          skipTo(lost.getKey(), first);
         }
       }
     } catch (KafkaException e) {
@@ -262,7 +267,7 @@ final class TopicReader {
     consumer.seek(partition, position);
     if (damage.isLasting(spot)) {
       if (position.offset() <= spot.offset()) {
-        gaps.report(partition, spot.offset(), "the events here fail their checksum");
+        gaps.reportAmid(partition, spot.offset(), "the events here fail their checksum");
       }
       skipTo(partition, position.offset() + 1);
     }

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.collect.Maps;
 import io.freshet.sources.support.Secrets;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -63,7 +63,8 @@ final class TopicScan implements AutoCloseable {
     readWhile(from, () -> true, visitor);
   }
 
-  void readWhile(Map<TopicPartition, Long> from, BooleanSupplier goesOn, Visitor visitor) throws InterruptedException {
+  void readWhile(Map<TopicPartition, Long> from, BooleanSupplier goesOn, Visitor visitor)
+      throws InterruptedException {
     consumer.assign(from.keySet());
     from.forEach(consumer::seek);
     Map<TopicPartition, Long> left = new HashMap<>(ends(from.keySet()));

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import tools.jackson.databind.node.MissingNode;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.InvalidInputException;
@@ -10,24 +9,23 @@ import io.freshet.model.json.Json;
 import io.freshet.sources.support.Secrets;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** What the newest events of a configuration's Kafka sources say of Debezium's first snapshot. */
 final class TopicTails implements AutoCloseable {
   /** Enough to reach past a tombstone and a transaction's marker. */
   private static final int OFFSETS = 4;
 
- /** How far back a partition is searched, as behind an aborted transaction. */
- private static final int MOST_OFFSETS = OFFSETS << 16;
+  /** How far back a partition is searched, as behind an aborted transaction. */
+  private static final int MOST_OFFSETS = OFFSETS << 16;
 
   /**
    * @param connector Debezium's name for the one that sent the event
@@ -80,7 +78,10 @@ final class TopicTails implements AutoCloseable {
         && partitions.stream()
             .map(newest::get)
             .allMatch(tail ->
-                tail != null && !(source.tables.size() > 1 ? tail.isWithinSnapshot() : tail.isWithinItsTable()));
+                tail != null
+                    && !(source.tables.size() > 1
+                        ? tail.isWithinSnapshot()
+                        : tail.isWithinItsTable()));
   }
 
   /** When each connector took the newest snapshot whose rows end a partition of any source. */

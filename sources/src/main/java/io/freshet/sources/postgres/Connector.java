@@ -1,17 +1,16 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.sources.support.NewReads;
 import io.freshet.model.Doubt;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.GroupSpec;
-
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.Hurry;
+import io.freshet.sources.support.NewReads;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Task;
 import java.io.IOException;
@@ -120,7 +119,8 @@ final class Connector implements Running {
     boolean ownsItems = source.groups().stream().anyMatch(group -> group.id() == owner);
     for (GroupSpec group : source.groups()) {
       if (FirstReadGaps.kindOf(group) == Doubt.FIRST_READ_OF_BLOCKS
-          && new FirstReads(context).readersOf(group.id()).isEmpty() && new FirstReads(context).gapsOf(activity.name(), group).isEmpty()
+          && new FirstReads(context).readersOf(group.id()).isEmpty()
+          && new FirstReads(context).gapsOf(activity.name(), group).isEmpty()
           && !(ownsItems && (hasBegunWith(earlier, group) || isEmpty()))) {
         context.gaps().add(FirstReadGaps.of(activity.name(), group, ""));
       }

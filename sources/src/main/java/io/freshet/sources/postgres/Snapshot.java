@@ -1,7 +1,7 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.model.FirstReadGaps;
 import com.google.common.collect.Iterables;
+import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Proof;
@@ -64,8 +64,10 @@ final class Snapshot {
           session.context.awaitSearchable(gap.group());
           session.context.gaps().end(Proof.RELOAD, gap.group(), gaps);
         }
-        for (Table table : session.catalog.readable()) { noteRead(table); }
- gaps = List.of();
+        for (Table table : session.catalog.readable()) {
+          noteRead(table);
+        }
+        gaps = List.of();
       }
       switch (epoch.phase()) {
         case SNAPSHOT -> {

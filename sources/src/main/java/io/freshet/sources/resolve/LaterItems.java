@@ -1,10 +1,10 @@
 package io.freshet.sources.resolve;
 
-import io.freshet.model.Row;
 import io.freshet.model.Doubt;
 import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
 import io.freshet.model.Notice;
+import io.freshet.model.Row;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -52,7 +52,11 @@ public final class LaterItems {
     reached.update(_ -> new Reached(now.sequences()));
     context
         .gaps()
-        .open(Doubt.LATER_ITEMS, activity.name(), group.id(), "",
+        .open(
+            Doubt.LATER_ITEMS,
+            activity.name(),
+            group.id(),
+            "",
             "the lookup is asked about each new item, until `freshet import --complete --fence` has brought every row");
   }
 
@@ -67,7 +71,8 @@ public final class LaterItems {
     if (group.lookup() == null) {
       // Nothing can be asked any more, so the source is named until a reload.
       for (; isDue; isDue = hasGap()) {
-        activity.problem("its group has lost the lookup that made up for a gap; run `freshet import --complete --fence`");
+        activity.problem(
+            "its group has lost the lookup that made up for a gap; run `freshet import --complete --fence`");
         Thread.sleep(IDLE);
       }
       return;
@@ -81,7 +86,8 @@ public final class LaterItems {
   }
 
   private boolean hasGap() throws InterruptedException {
-    return context.gaps().ofGroup(group.id()).stream().anyMatch(gap -> gap.kind() == Doubt.LATER_ITEMS);
+    return context.gaps().ofGroup(group.id()).stream()
+        .anyMatch(gap -> gap.kind() == Doubt.LATER_ITEMS);
   }
 
   private void askWhileDue() throws InterruptedException {
@@ -105,14 +111,16 @@ public final class LaterItems {
     }
   }
 
-  private void ask(LookupReload lookup, int shard, long from, long head) throws InterruptedException {
+  private void ask(LookupReload lookup, int shard, long from, long head)
+      throws InterruptedException {
     for (long after = from; after < head; ) {
       Optional<List<Notice>> notices = Task.await(context.staging().notices(shard, after, PAGE));
       if (notices.isEmpty()) {
         scan(lookup, shard, after);
         return;
       }
-      List<ItemId> ids = notices.get().stream().filter(this::mayBringAnItem).map(Notice::id).distinct().toList();
+      List<ItemId> ids =
+          notices.get().stream().filter(this::mayBringAnItem).map(Notice::id).distinct().toList();
       lookup.fillIn(
           Task.await(context.staging().rows(ids, Row::withoutLargeValues)).entrySet().stream()
               .map(item -> new Staging.Item(item.getKey(), item.getValue()))

@@ -1,42 +1,39 @@
 package io.freshet.sources.resolve;
 
-import io.freshet.sources.support.CatchingUp;
-import io.freshet.sources.support.FirstReads;
-import io.freshet.sources.stream.Rejection;
-import io.freshet.sources.stream.Sink;
-import io.freshet.sources.stream.Event;
-import org.jspecify.annotations.Nullable;
-import io.freshet.model.json.Json;
-import tools.jackson.databind.JsonNode;
-import io.freshet.model.FirstReadGaps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.FirstReadGaps;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
+import io.freshet.model.json.Json;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.reload.Reload;
+import io.freshet.sources.stream.Event;
+import io.freshet.sources.stream.Rejection;
+import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Backoff;
+import io.freshet.sources.support.CatchingUp;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import io.freshet.staging.rules.Parents;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Asks a group's lookup about every id that staging knows, after events were lost. It announces
@@ -95,7 +92,9 @@ public final class LookupReload implements AutoCloseable {
       Thread.sleep(asking.settings.longestLag);
       if (canHide) {
         new CatchingUp(context)
-            .awaitOwners("the lookup of %s is asked about its items once it has caught up".formatted(group.name()));
+            .awaitOwners(
+                "the lookup of %s is asked about its items once it has caught up"
+                    .formatted(group.name()));
         new LaterItems(context, group, activity).beginNow();
       }
       context.scan(items -> reload.markSeen(asking.repair(asking.rowsOf(items), TRIES), activity));
@@ -107,8 +106,7 @@ public final class LookupReload implements AutoCloseable {
   void fillIn(List<Staging.Item> items, int tries) throws InterruptedException {
     var _ =
         repair(
-            Maps.filterValues(rowsOf(items), row -> row.cell(group.id()).latest() == null),
-            tries);
+            Maps.filterValues(rowsOf(items), row -> row.cell(group.id()).latest() == null), tries);
   }
 
   /** Stages what the replies show, and gives the ids whose rows are not known to be gone. */
@@ -153,8 +151,12 @@ public final class LookupReload implements AutoCloseable {
     }
     try (Sink sink = new Sink(context, Origin.live(activity.name() + " reload"), activity)) {
       for (Map.Entry<ItemId, String> failure : failures.entrySet()) {
-        String reason = "a change may have been missed, and the lookup fails for this id: " + failure.getValue();
-        sink.reject(new NoReply(failure.getKey()), new Rejection(failure.getKey(), group.id(), null, reason));
+        String reason =
+            "a change may have been missed, and the lookup fails for this id: "
+                + failure.getValue();
+        sink.reject(
+            new NoReply(failure.getKey()),
+            new Rejection(failure.getKey(), group.id(), null, reason));
       }
       sink.flush();
     }
@@ -166,13 +168,14 @@ public final class LookupReload implements AutoCloseable {
   }
 
   /** An item may link to a parent of which staging has not heard yet. */
-  private Map<ItemId, Row> rowsOf( List<Staging.Item> items) {
+  private Map<ItemId, Row> rowsOf(List<Staging.Item> items) {
     Map<ItemId, Row> rows = new LinkedHashMap<>();
     for (Staging.Item item : items) {
       Cell cell = item.row().cell(group.id());
       ItemId name = item.parentName();
       if (group.link() == null) {
-        if (name == null && (!item.row().isDeleted() || context.configuration().valueCanHide(group))) {
+        if (name == null
+            && (!item.row().isDeleted() || context.configuration().valueCanHide(group))) {
           rows.put(item.id(), item.row());
         }
       } else if (name != null && cell.latest() != null) {
@@ -188,5 +191,7 @@ public final class LookupReload implements AutoCloseable {
   }
 
   @Override
- public void close() { lookup.close(); }
+  public void close() {
+    lookup.close();
+  }
 }

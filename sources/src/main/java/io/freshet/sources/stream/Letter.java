@@ -46,6 +46,12 @@ public record Letter(
   /** Those of its deletes start with this, while their items are being looked for. */
   public static final String NAMELESS_DELETE = "nameless:";
 
+  /** Those of the letters that tell of a doubt or ask a question. No topic's name has a colon. */
+  public static final String MISSED = "missed:";
+
+  /** Ends the reason of one that only tells where an open gap is, and goes with that. */
+  public static final String NOTICE = ". The gap ends with a complete reload of the group";
+
   /** Escaping may double it, and a letter must fit in one entry of a shard's log. */
   private static final int MAX_EVENT_BYTES = 3 << 20;
 
@@ -188,6 +194,11 @@ public record Letter(
   /** Whether it is work that its connector has yet to do, and no failure. */
   boolean isChore() {
     return position.startsWith(TRUNCATION) || position.startsWith(NAMELESS_DELETE);
+  }
+
+  /** Whether to discard it is to answer a doubt. */
+  public boolean asksSomething() {
+    return position.startsWith(MISSED) && !reason.contains(NOTICE);
   }
 
   /** Whether no cell withholds a value for its sake. */

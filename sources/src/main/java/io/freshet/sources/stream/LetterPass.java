@@ -84,9 +84,12 @@ public final class LetterPass {
     return new Tally(removed, seen - removed, reached);
   }
 
-  /** A delete that its connector is still working on is discarded only by its position. */
+  /**
+   * A question, or a delete that its connector is still working on, is discarded only by its
+   * position.
+   */
   private boolean isSpared(Letter letter) {
-    return replay == null && hasConnector && letter.isChore();
+    return replay == null && hasConnector && (letter.isChore() || letter.asksSomething());
   }
 
   private int settle(List<Letter> chosen) throws InterruptedException {

@@ -32,7 +32,8 @@ public record FirstReads(Context context) {
     Readers with(String source, @Nullable ReadScope scope) {
       Map<String, ReadScope> next = new TreeMap<>(scopes == null ? Map.of() : scopes);
       next.compute(source, (_, _) -> scope);
-      return new Readers(Stream.concat(sources.stream(), Stream.of(source)).distinct().toList(), next);
+      return new Readers(
+          Stream.concat(sources.stream(), Stream.of(source)).distinct().toList(), next);
     }
   }
 

@@ -83,7 +83,8 @@ public record NewReads(Context context, ClusterMap map, Plan plan) {
     for (GroupSpec group : changesNothing() ? List.<GroupSpec>of() : next.groups()) {
       for (String source : next.sourcesOf(group)) {
         if (FirstReadGaps.canHide(next, group) && isFirstRead(source, group)) {
-          if ((mayBeAhead || (before(group) == null && FirstReadGaps.kindOf(group).closedBefore06()))
+          if ((mayBeAhead
+                  || (before(group) == null && FirstReadGaps.kindOf(group).closedBefore06()))
               && (!FirstReadGaps.bringsTheItems(next, source) || hasItems())) {
             due.add(FirstReadGaps.of(source, group, from));
           }
@@ -118,7 +119,8 @@ public record NewReads(Context context, ClusterMap map, Plan plan) {
     JsonNode now = requireNonNull(plan.target().sources().get(source));
     return before == null
         || !ReadScope.of(present, source, before).covers(ReadScope.of(plan.target(), source, group))
-        || Stream.of("url", "brokers", "tables").anyMatch(key -> !old.path(key).equals(now.path(key)));
+        || Stream.of("url", "brokers", "tables")
+            .anyMatch(key -> !old.path(key).equals(now.path(key)));
   }
 
   private @Nullable GroupSpec before(GroupSpec group) {

@@ -24,7 +24,11 @@ public record ReadScope(List<String> feeds, List<Integer> fields) {
             .flatMap(entry -> Stream.of("topic", "tables", "table").map(entry::path))
             .flatMap(names -> names.isArray() ? names.valueStream() : Stream.of(names));
     return new ReadScope(
-        feeds.filter(JsonNode::isValueNode).map(name -> name.asString("")).filter(name -> !name.isEmpty()).toList(),
+        feeds
+            .filter(JsonNode::isValueNode)
+            .map(name -> name.asString(""))
+            .filter(name -> !name.isEmpty())
+            .toList(),
         group.fields().stream().map(FieldSpec::id).toList());
   }
 

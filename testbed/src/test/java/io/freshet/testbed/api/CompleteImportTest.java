@@ -33,7 +33,9 @@ class CompleteImportTest {
     cluster =
         LocalCluster.builder(dir)
             .nodes(1)
-            .yaml(Caller.YAML + "  rank: {fields: {rank: long}}\n")
+            .yaml(
+                Caller.YAML
+                    + "  rank: {fields: {rank: long}}\n  nightly: {fields: {stars: long}}\n")
             .nodeFlags("--shards=2")
             .jvmOptions("-Xmx512m")
             .start();
@@ -72,6 +74,29 @@ class CompleteImportTest {
         "--complete",
         fence("--fence"));
     assertThat(served("gone", "newer")).hasSize(2);
+
+    node.write(put("after-export", "catalog", 1, "{}"));
+    assertThat(load("catalog", rows, "--version-column=v", "--complete", "--yes").err())
+        .contains("may be newer", "--fence");
+    assertThat(served("after-export")).hasSize(1);
+
+    String misspelt = rows.replace(",1,", ".0,1,") + "d.0,1,x\ne.0,1,x\nf.0,1,x\n";
+    for (int run = 0; run < 2; run++) {
+      assertThat(load("catalog", misspelt, "--version-column=v", "--complete").err())
+          .contains("nothing was withdrawn");
+    }
+    assertThat(served("a", "b", "c")).hasSize(3);
+    expectMisspeltIdsOfAnotherGroupToAskEachNight();
+  }
+
+  private void expectMisspeltIdsOfAnotherGroupToAskEachNight() throws IOException {
+    load("nightly", "id,stars\na,1\nb,1\n", "--version=1");
+    for (int night = 2; night <= 3; night++) {
+      assertThat(
+              load("nightly", "id,stars\na.0,1\nb.0,1\n", "--version=" + night, "--complete").err())
+          .contains("nothing was withdrawn");
+    }
+    assertThat(fields("a", "nightly")).isNotEmpty();
   }
 
   @Test

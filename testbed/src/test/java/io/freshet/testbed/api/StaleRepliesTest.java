@@ -20,8 +20,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Replies say what they may lack, and a gap that may hold a takedown closes them. */
@@ -149,9 +147,8 @@ class StaleRepliesTest {
         .toList();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void completeImportBringsTheLostTakedownsAndOpensTheCluster(boolean withFence) throws Exception {
+  @Test
+  void completeImportBringsTheLostTakedownsAndOpensTheCluster() throws Exception {
     try (KafkaBroker broker = new KafkaBroker()) {
       broker.createTopic("moderation", 1);
       try (LocalCluster cluster = start("only", yaml(broker, "", "moderation"))) {
@@ -179,10 +176,12 @@ class StaleRepliesTest {
         assertThat(importAll(node, export("bad,1,ok"), "--fence=" + undated)).contains("no date");
         assertThat(importAll(node, earlyFile)).contains("gap stays open");
         assertThat(importAll(node, earlyFile, freshFence(node))).contains("gap stays open");
+        // A copy of it has a new time.
+        assertThat(importAll(node, export("bad,1,ok"))).contains("gap stays open");
         assertClosed(node);
 
-        String[] flags = withFence ? new String[] {freshFence(node)} : new String[0];
-        assertThat(importAll(node, export("bad,2,taken_down"), flags)).contains("gap has ended");
+        String fence = freshFence(node);
+        assertThat(importAll(node, export("bad,2,taken_down"), fence)).contains("gap has ended");
         assertThat(node.get("/v1/items/bad").status()).isEqualTo(404);
         eventually(() -> assertNames(node));
       }

@@ -61,8 +61,9 @@ class DebeziumChildrenTest {
       connect.capture(name, database, KafkaConnect.LOSSLESS);
       try (Rig rig = new Rig(yaml(topic), folder).start()) {
         expect(rig, homes);
+        // Nothing shows yet that the empty partition has no row to come.
         Rig.eventually(
-            () -> assertThat(rig.gaps()).noneMatch(gap -> gap.closes(rig.node.configuration())));
+            () -> assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration())));
 
         Random random = new Random(name.hashCode());
         for (int step = 1; step <= 600; step++) {

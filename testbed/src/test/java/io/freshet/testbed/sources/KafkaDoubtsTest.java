@@ -119,7 +119,7 @@ class KafkaDoubtsTest extends KafkaFixture {
   private void sweep(String group, Fence fence) {
     ImportSweep sweep =
         new ImportSweep(
-            rig.node.configuration().group(group), fence, System.currentTimeMillis(), null);
+            rig.node.configuration().group(group), fence, System.currentTimeMillis(), null, true);
     for (Sweep.Cursor next = Sweep.Cursor.START; next != null; ) {
       next = rig.sources.sweep(sweep, next, Sweep.Scope.GONE_AND_UNSURE).join().swept().next();
     }

@@ -1,19 +1,18 @@
 package io.freshet.testbed.sources;
 
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.admin.Admin;
-import io.freshet.sources.Sources;
-import java.util.stream.Stream;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.freshet.sources.Sources;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,8 +95,8 @@ class KafkaFirstReadTest extends KafkaFixture {
       Thread.sleep(WHILE_MILLIS);
     }
     row(verdicts, 1, "a", "'state':'taken_down'", "true");
- rig.sources.resume("verdicts").join();
- rig.expect("a", "catalog", "{'title':'A'}");
+    rig.sources.resume("verdicts").join();
+    rig.expect("a", "catalog", "{'title':'A'}");
     Rig.eventually(() -> assertThat(served).contains("b "));
     assertThat(served).containsExactly("b ");
   }
@@ -217,7 +216,8 @@ class KafkaFirstReadTest extends KafkaFixture {
       throws InterruptedException {
     expectNamedBeforeAnyItem(isEmpty);
     row(verdicts, 1, "a", "'state':'taken_down'", "true");
-    rig.expect("a", "verdict", "{'state':'taken_down'}"); expectClosedFor("`connect`");
+    rig.expect("a", "verdict", "{'state':'taken_down'}");
+    expectClosedFor("`connect`");
 
     for (int partition = 0; partition < 2; partition++) {
       String change =
@@ -245,8 +245,6 @@ class KafkaFirstReadTest extends KafkaFixture {
     }
   }
 
-  
-
   private void streamVerdicts() {
     for (int i = 1; i <= 5; i++) {
       String change =
@@ -267,7 +265,10 @@ class KafkaFirstReadTest extends KafkaFixture {
       row(verdicts, "z", "'state':'fine'", "incremental");
     }
     streamVerdicts();
-    startBoth(""); expectClosedFor("no row of an initial snapshot"); rig.sources.resume("verdicts").join(); expectOpen();
+    startBoth("");
+    expectClosedFor("no row of an initial snapshot");
+    rig.sources.resume("verdicts").join();
+    expectOpen();
   }
 
   @Test
@@ -284,9 +285,11 @@ class KafkaFirstReadTest extends KafkaFixture {
       connect.commit("{'ts_usec':5000,'incremental_snapshot_collections':'[{}]'}");
       connect.expectMoreQuestions();
       assertThat(served).isEmpty();
-      row(verdicts, "a", "'state':'taken_down'", "incremental"); connect.commit("{'ts_usec':5000}");
- // A signal may have filtered it.
- expectClosedFor("though its table had rows"); rig.sources.resume("verdicts").join();
+      row(verdicts, "a", "'state':'taken_down'", "incremental");
+      connect.commit("{'ts_usec':5000}");
+      // A signal may have filtered it.
+      expectClosedFor("though its table had rows");
+      rig.sources.resume("verdicts").join();
 
       rig.expect("a", "catalog", "{'title':'A'}");
       Rig.eventually(() -> assertThat(served).containsExactly("b "));
@@ -337,7 +340,8 @@ class KafkaFirstReadTest extends KafkaFixture {
       expectClosedFor("dropped the first events");
       if (takesSnapshot) {
         row(verdicts, "a", "'state':'taken_down'", "first");
-        Stream.of("n1", "n2", "n3", "n4", "n5").forEach(id -> row(verdicts, id, "'state':null", "true"));
+        Stream.of("n1", "n2", "n3", "n4", "n5")
+            .forEach(id -> row(verdicts, id, "'state':null", "true"));
         row(verdicts, "z", "'state':'fine'", "last");
       } else {
         rig.sources.resume("verdicts").join();
@@ -348,7 +352,10 @@ class KafkaFirstReadTest extends KafkaFixture {
 
   private void dropFirstVerdict() throws Exception {
     try (Admin admin = broker.admin()) {
-      admin.deleteRecords(Map.of(new TopicPartition(verdicts, 0), RecordsToDelete.beforeOffset(1))).all().get();
+      admin
+          .deleteRecords(Map.of(new TopicPartition(verdicts, 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
     }
   }
 
@@ -372,7 +379,8 @@ class KafkaFirstReadTest extends KafkaFixture {
           """;
       connect.expectMoreQuestions();
       expectClosedFor("Wait for Kafka Connect");
-      assertThat(Sources.check(rig.node.configuration()).toString()).contains("'own' is not running");
+      assertThat(Sources.check(rig.node.configuration()).toString())
+          .contains("'own' is not running");
 
       connect.commitUnder("trial", "{'ts_usec':9000}");
       connect.connectors = "";

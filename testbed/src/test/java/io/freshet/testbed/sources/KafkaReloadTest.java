@@ -1,7 +1,5 @@
 package io.freshet.testbed.sources;
 
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Cell;
@@ -15,11 +13,13 @@ import io.freshet.staging.Origin;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -520,11 +520,11 @@ class KafkaReloadTest extends KafkaFixture {
       rows.put("c", Map.of("version", 2, "fields", Map.of("state", Map.of("is", "unfit"))));
       rows.put("queued", verdict(1, "taken_down"));
       loseEvents();
-      Rig.eventually(() -> assertThat(rig.gaps()).noneMatch(gap -> gap.isNamed(rig.node.configuration())));
+      Rig.eventually(
+          () -> assertThat(rig.gaps()).noneMatch(gap -> gap.isNamed(rig.node.configuration())));
       assertThat(rig.shown("c", "verdict")).isEqualTo("pending");
       assertThat(rig.letters("events")).anyMatch(letter -> letter.position().equals("lookup:c"));
       writeByHand("queued");
-
 
       Stream.of("a", "unjudged", "banned", "queued")
           .forEach(id -> rig.expect(id, "verdict", "{'state':'taken_down'}"));
@@ -537,20 +537,32 @@ class KafkaReloadTest extends KafkaFixture {
   void lookupEndsTheFirstReadOfAnAgedTopicOnlyAfterTheOwnersBacklog() throws Exception {
     String videos = topic + "-videos";
     broker.createTopic(videos, 1);
-    producer.send(new ProducerRecord<>(videos, "a", "{\"id\":\"a\",\"version\":1,\"fields\":{}}")).get();
+    producer
+        .send(new ProducerRecord<>(videos, "a", "{\"id\":\"a\",\"version\":1,\"fields\":{}}"))
+        .get();
     dropEvents(0);
-    try (JsonServer service = new JsonServer(_ -> new JsonServer.Reply(200, verdict(1, "taken_down")))) {
-      String lookup = "lookup: {url: '%s/{id}', lag_ms: 1, audit_per_second: 0}, fields: {state".formatted(service.url());
-      rig = new Rig(
-          yaml("group: verdict, format: announcements").replace("fields: {state", lookup)
-              + "  videos: {type: kafka, brokers: '%s', topic: %s, group: catalog}\n".formatted(broker.address(), videos),
-          folder);
-      CompletableFuture<Void> backlog = rig.holdBack(change -> change.group() == rig.group("catalog"));
+    try (JsonServer service =
+        new JsonServer(_ -> new JsonServer.Reply(200, verdict(1, "taken_down")))) {
+      String lookup =
+          "lookup: {url: '%s/{id}', lag_ms: 1, audit_per_second: 0}, fields: {state"
+              .formatted(service.url());
+      rig =
+          new Rig(
+              yaml("group: verdict, format: announcements").replace("fields: {state", lookup)
+                  + "  videos: {type: kafka, brokers: '%s', topic: %s, group: catalog}\n"
+                      .formatted(broker.address(), videos),
+              folder);
+      CompletableFuture<Void> backlog =
+          rig.holdBack(change -> change.group() == rig.group("catalog"));
       rig.start();
-      Rig.eventually(() -> assertThat(rig.gaps()).map(Gap::kind).containsExactly(Doubt.FIRST_READ, Doubt.CATCHING_UP));
+      Rig.eventually(() ->
+          assertThat(rig.gaps())
+              .map(Gap::kind)
+              .containsExactly(Doubt.FIRST_READ, Doubt.CATCHING_UP));
 
       backlog.complete(null);
-      Rig.eventually(() -> assertThat(rig.gaps()).map(Gap::kind).containsExactly(Doubt.LATER_ITEMS));
+      Rig.eventually(
+          () -> assertThat(rig.gaps()).map(Gap::kind).containsExactly(Doubt.LATER_ITEMS));
       assertThat(rig.shown("a", "verdict")).isIn("pending", "{'state':'taken_down'}");
     }
   }
@@ -601,7 +613,8 @@ class KafkaReloadTest extends KafkaFixture {
     dropEvents(0);
     dropEvents(1);
     rig.start();
-    Rig.eventually(() -> assertThat(rig.gaps()).hasSize(2));
+    Rig.eventually(
+        () -> assertThat(rig.gaps()).filteredOn(gap -> gap.kind() == Doubt.LOSS).hasSize(2));
   }
 
   private void dropEvents(int partition) throws Exception {

@@ -2,6 +2,7 @@ package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.Doubt;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,14 @@ class OldItemsRowsTest extends KafkaFixture {
     awaitCaughtUp();
     expectNamed();
     restart(namesLives ? both(life, life) : both(", reuses_ids: false", ""));
+    if (namesLives) {
+      Rig.eventually(() ->
+          assertThat(rig.gaps())
+              .hasSize(2)
+              .allMatch(gap ->
+                  gap.kind() == Doubt.LIFELESS_VALUES && gap.closes(rig.node.configuration())));
+      rig.sources.resume("events").join();
+    }
     Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
   }
 

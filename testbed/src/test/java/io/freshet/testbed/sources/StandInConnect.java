@@ -11,17 +11,18 @@ final class StandInConnect implements AutoCloseable {
   private final JsonServer server;
   private volatile String offsets = "";
 
- /** More settings of the connector, each after a comma. */
- volatile String settings = "";
+  /** More settings of the connector, each after a comma. */
+  volatile String settings = "";
 
- /** If not empty, the whole list of connectors. */
- volatile String connectors = "";
+  /** If not empty, the whole list of connectors. */
+  volatile String connectors = "";
 
   StandInConnect(String topic) {
     server =
         new JsonServer(request -> {
           String reply =
-              "{'db':{'info':{'config':{'topic.prefix':'db'%s}},'topics':['%s']}}".formatted(settings, topic);
+              "{'db':{'info':{'config':{'topic.prefix':'db'%s}},'topics':['%s']}}"
+                  .formatted(settings, topic);
           reply = connectors.isEmpty() ? reply : connectors;
           if (request.uri().endsWith("/offsets")) {
             reply = "{'offsets':[" + offsets + "]}";
@@ -37,9 +38,11 @@ final class StandInConnect implements AutoCloseable {
   }
 
   void commit(String offset) {
-    commitUnder("db", offset); }
+    commitUnder("db", offset);
+  }
 
- void commitUnder(String prefix, String offset) { offsets = "{'partition':{'server':'%s'},'offset':%s}".formatted(prefix, offset);
+  void commitUnder(String prefix, String offset) {
+    offsets = "{'partition':{'server':'%s'},'offset':%s}".formatted(prefix, offset);
   }
 
   /** Returns once the source has seen the present offset, and has gone on asking. */

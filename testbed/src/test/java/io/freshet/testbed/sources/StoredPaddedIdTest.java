@@ -64,7 +64,8 @@ class StoredPaddedIdTest extends KafkaFixture {
             rig.node.configuration().group("catalog"),
             rig.staging.fence().join(),
             System.currentTimeMillis(),
-            null);
+            null,
+            true);
     rig.write(new Change.Put(ItemId.of("a  "), rig.group("catalog"), Version.of(2), Fields.EMPTY));
     Gap gap = rig.gaps().getFirst();
     for (Sweep.Cursor next = Sweep.Cursor.START; next != null; ) {

@@ -53,6 +53,10 @@ public final class BackupState {
       return KEY.equals(kind);
     }
 
+    public boolean holdsGap() {
+      return GAP.equals(kind);
+    }
+
     static boolean isWhole(@Nullable Entry given) {
       return given != null
           && given.kind != null

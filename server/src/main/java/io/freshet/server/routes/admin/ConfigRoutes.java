@@ -25,14 +25,12 @@ import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.Permission;
 import io.freshet.sources.Sources;
-
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -53,7 +51,8 @@ public final class ConfigRoutes {
       long index,
       List<Plan.Step> steps,
       @Nullable Boolean needsYes,
-      Reveals.@Nullable Count reveals, @Nullable String question) {}
+      Reveals.@Nullable Count reveals,
+      @Nullable String question) {}
 
   /**
    * @param owed null if a shard did not answer
@@ -164,13 +163,15 @@ public final class ConfigRoutes {
 
   /** A restore waits for every source by itself. */
   private boolean mayReadAnew(Plan plan) {
-    return !backend.isClosed() && !(plan.target().sources().isEmpty() && backend.map().gaps().isEmpty());
+    return !backend.isClosed()
+        && !(plan.target().sources().isEmpty() && backend.map().gaps().isEmpty());
   }
 
   private CompletableFuture<Reply> preview(Plan plan) {
     CompletableFuture<Optional<String>> question =
         mayReadAnew(plan)
-            ? Sources.inBackground(() -> Optional.ofNullable(backend.sources().newReadsOf(plan).question()))
+            ? Sources.inBackground(
+                () -> Optional.ofNullable(backend.sources().newReadsOf(plan).question()))
             : completedFuture(Optional.empty());
     return question.thenCompose(
         asked -> reveals(plan).thenApply(count -> outline(plan, false, count, asked.orElse(null))));
@@ -335,13 +336,17 @@ public final class ConfigRoutes {
         });
   }
 
-  private Reply outline(Plan plan, boolean applied, Reveals.@Nullable Count reveals, @Nullable String question) { return Reply.value(
+  private Reply outline(
+      Plan plan, boolean applied, Reveals.@Nullable Count reveals, @Nullable String question) {
+    return Reply.value(
         new Outline(
             plan.next().version(),
             applied,
             plan.target().index(),
             plan.steps(),
-            reveals == null ? null : needsYes(plan), reveals, question));
+            reveals == null ? null : needsYes(plan),
+            reveals,
+            question));
   }
 
   /** Groups and fields only: the settings of sources and lookups may hold secrets. */

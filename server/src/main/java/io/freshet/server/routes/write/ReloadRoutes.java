@@ -42,6 +42,8 @@ public final class ReloadRoutes {
       long kept,
       long missingImported,
       long missingOther,
+      long keptOfItems,
+      long missingOfItems,
       int takedowns,
       int endedGaps,
       int openGaps,
@@ -101,7 +103,8 @@ public final class ReloadRoutes {
             group(call),
             reload.fence(),
             reload.beganAtMillis(),
-            version(call.parameter("version")));
+            version(call.parameter("version")),
+            reload.precedesExport());
     Sweep.Cursor cursor = cursor(call.parameter("cursor"));
     Sweep.Scope scope = scope(call.parameter("withdraw"));
     return backend
@@ -175,6 +178,8 @@ public final class ReloadRoutes {
             tally.kept(),
             tally.gone(),
             tally.unsure(),
+            page.ofItems().kept(),
+            page.ofItems().missing(),
             page.takedowns(),
             page.endedGaps(),
             page.openGaps(),
