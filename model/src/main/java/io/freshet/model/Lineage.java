@@ -21,8 +21,23 @@ public record Lineage(
     List<LastWrite> ended,
     List<ItemId> formerItems,
     Sent sent) {
-  /** What an earlier life last wrote to a group that can hide. */
-  public record LastWrite(Life life, Version version, boolean hides) {}
+  /**
+   * What an earlier life last wrote to a group that can hide.
+   *
+   * @param child a hash of the key of the child that it wrote; 0 if it wrote the whole group
+   */
+  public record LastWrite(Life life, Version version, boolean hides, long child) {
+    public LastWrite(Life life, Version version, boolean hides) {
+      this(life, version, hides, 0);
+    }
+
+    /** Whether it makes the other void. A later life lifts a takedown only at a higher version. */
+    public boolean passes(LastWrite other) {
+      return (child == 0 || child == other.child)
+          && !other.life.isAfter(life)
+          && (version.equals(other.version) ? hides || !other.hides : version.isAfter(other.version));
+    }
+  }
 
   /**
    * Each part is 0 if it is not known.
@@ -152,7 +167,7 @@ public record Lineage(
       for (LastWrite write : ended) {
         write.life().start().writeTo(out);
         write.version().writeTo(out);
-        out.varint(write.hides() ? 1 : 0);
+        out.varint(write.child() << 1 | (write.hides() ? 1 : 0));
       }
     }
     if (!formerItems.isEmpty()) {
@@ -181,6 +196,9 @@ public record Lineage(
   }
 
   private static LastWrite readLastWrite(ByteReader in) {
-    return new LastWrite(new Life(Version.readFrom(in)), Version.readFrom(in), in.varint() != 0);
+    Life life = new Life(Version.readFrom(in));
+    Version version = Version.readFrom(in);
+    long childAndHides = in.varint();
+    return new LastWrite(life, version, (childAndHides & 1) != 0, childAndHides >>> 1);
   }
 }

@@ -157,9 +157,9 @@ final class ChangeLine {
   }
 
   private Change children(ItemId item, GroupSpec target) {
-    if (!unused.remove(Key.CHILDREN) || unused.contains(Key.LIFE)) {
+    if (!unused.remove(Key.CHILDREN) ) {
       throw new InvalidInputException(
-          "group %s holds children: send \"version\" and \"children\", with the fields of each under its key, and no \"life\""
+          "group %s holds children: send \"version\" and \"children\", with the fields of each under its key"
               .formatted(target.name()));
     }
     Version at = checked(take(Key.VERSION, version));

@@ -71,7 +71,7 @@ public final class ChildRules {
 
   Decision decide(Change change) {
     Version deletedAt = step.row().deletedAt();
-    if (deletedAt != null && !new Tombstones(step).takesWrites(group)) {
+    if (deletedAt != null && !new Tombstones(step).takesWrites(group) && !new Lives(step).isOfNextItem(cell)) {
       return Decision.unchanged(Outcome.DELETED, deletedAt);
     }
     Decision decision =

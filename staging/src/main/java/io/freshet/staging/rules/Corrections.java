@@ -27,6 +27,15 @@ record Corrections(Step step, Cell cell) {
         : cell.marks().replaced();
   }
 
+  /** Whether the change is a correction of whatever the cell holds, and so of its life too. */
+  boolean replacesAnything(Change change) {
+    return change instanceof Change.Correct correct
+        && correct.replaces() == null
+        && correct.fence() >= cell.attestedAt()
+        && correct.fence() < step.sequence()
+        && (cell.bulk() || !step.bulk());
+  }
+
   /** The answer to what may be a copy of the replaced write; null for any other change. */
   @Nullable Decision refusal(Change change) {
     Marks.Replaced replaced = cell.marks().replaced();

@@ -44,7 +44,7 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
     }
     Life life = isSince06 ? cell.namedLife() : cell.life();
     Version version = requireNonNull(cell.sourceVersion());
-    List<LastWrite> left =
+    List<LastWrite> left = isSince06 && step.groupOf(cell).many() ? new EndedChildren(step, cell, life).unpassed(cell.marks().lineage().ended()) :
         cell.marks().lineage().ended().stream()
             .filter(write ->
                 !version.isAfter(write.version()) || (life != null && write.life().isAfter(life)))
@@ -60,7 +60,7 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
     Version version = stated();
     return written == null || !next.isAfter(written) || version == null || !remembers()
         ? cell.marks()
-        : with(new LastWrite(written, version, step.groupOf(cell).hides(step.valueOf(cell))));
+        : step.groupOf(cell).many() ? withEnded(cell.marks(), new EndedChildren(step, cell, written).withStored()) : with(new LastWrite(written, version, step.groupOf(cell).hides(step.valueOf(cell))));
   }
 
   /**
@@ -81,7 +81,10 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
                       .isAfter(new LifeVersion(last.life(), last.version())));
       return isOlder || isKnown ? lost : null;
     }
-    if (!remembers() || !isWholeValue(change)) {
+    if (remembers() && (isOlder || isOver) && change instanceof Change.Children line) {
+      return keeping(new EndedChildren(step, cell, written).with(line, life), line.version(), lost);
+    }
+    if (!remembers() || !isWholeValue(change, isOlder)) {
       return null;
     }
     Change.Valued value = (Change.Valued) change.unplaced();
@@ -92,7 +95,7 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
     if (paysDebt && !(isSince06 && isOlder)) {
       return null;
     }
-    if (ended().stream().anyMatch(other -> passes(other, write))) {
+    if (ended().stream().anyMatch(other -> other.passes(write))) {
       return isOlder || isOver || write.hides() ? lost : null;
     }
     if (!isOlder && !isOver) {
@@ -106,11 +109,35 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
     boolean counts =
         !step.row().isDeleted()
             && (write.hides()
-                || ended().stream().anyMatch(was -> was.hides() && passes(write, was)));
+                || ended().stream().anyMatch(was -> was.hides() && write.passes(was)));
     return step.set(
         counts ? Outcome.APPLIED : lost.outcome(),
         counts ? write.version() : requireNonNullElse(lost.version(), write.version()),
         new SourceRules(step, cell).touched().withMarks(marks));
+  }
+
+  /** The cell without the remembered write that a correction replaces; null if it has none. */
+  @Nullable Cell without(Change.Correct correct, Life life) {
+    List<LastWrite> others = ended().stream()
+        .filter(last -> !last.life().equals(life) || (correct.replaces() != null && !last.version().equals(correct.replaces())))
+        .toList();
+    boolean isCurrent = !step.bulk() && correct.fence() >= cell.changedAt() && correct.fence() < step.sequence();
+    return isCurrent && !others.equals(ended()) ? new SourceRules(step, cell).touched().withMarks(withEnded(cell.marks(), others)) : null;
+  }
+
+  private Decision keeping(List<LastWrite> writes, Version version, Decision lost) {
+    if (writes.equals(ended())) {
+      return lost;
+    }
+    boolean counts = !step.row().isDeleted() && !takedownsIn(writes).equals(takedownsIn(ended()));
+    return step.set(
+        counts ? Outcome.APPLIED : lost.outcome(),
+        counts ? version : requireNonNullElse(lost.version(), version),
+        new SourceRules(step, cell).touched().withMarks(withEnded(cell.marks(), writes)));
+  }
+
+  private static List<LastWrite> takedownsIn(List<LastWrite> writes) {
+    return writes.stream().filter(LastWrite::hides).toList();
   }
 
   /** A floor may carry the stamp of a hold, which is no part of what the source said. */
@@ -127,16 +154,14 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
   }
 
   /** A database's log orders one row's changes itself, whatever their lives. */
-  private static boolean isWholeValue(Change change) {
+  private boolean isWholeValue(Change change, boolean isOlder) {
+    boolean isSince06 = step.edition().isSince06();
     return !(change instanceof Change.Placed placed && placed.log() != null)
-        && change.unplaced() instanceof Change.Valued value
-        && !(value instanceof Change.Amend || value instanceof Change.Correct);
-  }
-
-  private static boolean passes(LastWrite write, LastWrite other) {
-    boolean isTie = write.version().equals(other.version());
-    return !other.life().isAfter(write.life())
-        && (isTie ? write.hides() || !other.hides() : write.version().isAfter(other.version()));
+        && switch (change.unplaced()) {
+          case Change.Correct _ -> isSince06;
+          case Change.Amend amend -> isSince06 && isOlder && step.groupOf(cell).hides(amend.fields());
+          case Change other -> other instanceof Change.Valued;
+        };
   }
 
   private List<LastWrite> ended() {
@@ -145,8 +170,8 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
 
   private Marks with(LastWrite write) {
     List<LastWrite> writes = new ArrayList<>(ended());
-    if (writes.stream().noneMatch(other -> passes(other, write))) {
-      writes.removeIf(other -> passes(write, other));
+    if (writes.stream().noneMatch(other -> other.passes(write))) {
+      writes.removeIf(other -> write.passes(other));
       writes.add(write);
     }
     writes.sort(Comparator.comparing(each -> each.life().start()));

@@ -59,13 +59,13 @@ record Lives(Step step) {
 
   private Decision ofOwner(Change change, @Nullable Life named) {
     if (named == null && !step.row().isDeleted()) {
-      return withinOneLife(change);
+      return ofPresentItem(change);
     }
     Life life = life();
     if (named != null && life != null) {
       if (life.isAfter(named)) {
-        return ofEarlierItem(change);
-      }
+        boolean isMistyped = step.edition().isSince06() && !step.row().isDeleted() && new Corrections(step, owner()).replacesAnything(change);
+        return isMistyped ? inCorrectedLife(change, named) : ofEarlierItem(change); }
       if (named.isAfter(life) && (Life.isNamed(life) || step.row().isDeleted())) {
         return begin(change, named);
       }
@@ -83,6 +83,39 @@ record Lives(Step step) {
     return named != null && !named.equals(life) && isPresent(change, decision)
         ? inLife(named, decision)
         : decision;
+  }
+
+  /**
+   * Only its version orders a line that names no life, and a later life may start its versions again.
+   * So the last such line is remembered, and a copy of it is refused.
+   */
+  private Decision ofPresentItem(Change change) {
+    if (!step.edition().isSince06()
+        || life() == null
+        || !(change instanceof Change.Put || change instanceof Change.Create || change instanceof Change.Delete)) {
+      return withinOneLife(change);
+    }
+    Version line = ((Change.Versioned) change).version();
+    Version last = owner().marks().lineage().refused();
+    boolean mayBeACopy = change.deletes() ? line.equals(last) : !line.isAfter(last);
+    if (mayBeACopy && line.isAfter(new SourceRules(step, owner()).bar()) && owner().marks().replaced() == null) {
+      return Decision.invalid(
+          "version %s was written without a life before this id was used again. If this write is for the new item, give it the item's \"life\"".formatted(last));
+    }
+    Decision decision = withinOneLife(change);
+    Row row = decision.row();
+    if (row == null || decision.outcome() != Outcome.APPLIED) {
+      return decision;
+    }
+    Cell owner = row.cell(change.group());
+    return with(decision, row.with(owner.withMarks(owner.marks().withLineage(owner.marks().lineage().withRefused(line)))));
+  }
+
+  private Decision inCorrectedLife(Change correction, Life named) {
+    Decision decision = withinOneLife(correction);
+    return decision.outcome().isFailure()
+        ? decision
+        : inLife(named, step.changed(Outcome.APPLIED, requireNonNull(decision.version()), rowAfter(decision)));
   }
 
   /** It loses. But the log's delete still ends the rows that other tables had for that item. */
@@ -213,10 +246,20 @@ record Lives(Step step) {
           : row.with(cell.at(step.sequence()).withOwed(Holds.stamped(version, Cell.NEXT_LIFE)));
     }
 
-    if (life != null && life.isAfter(quoted) && !quoted.isOutlived() && !mayBeATakedown(cell)) {
-      return new Inheritance(step).without(cell, row);
+    if (life != null && life.isAfter(quoted) && !quoted.isOutlived()) {
+      if (holdsChildren(cell)) {
+        return new Inheritance(step).without(cell.withMarks(new EndedLives(step, cell, quoted).setAside(life)), row);
+      }
+      if (!mayBeATakedown(cell)) {
+        return new Inheritance(step).without(cell, row);
+      }
     }
     return cell.waitsForNextLife() ? row.with(cell.at(step.sequence()).withOwed(null)) : row;
+  }
+
+  boolean holdsChildren(Cell cell) {
+    GroupSpec group = step.configuration().group(cell.group());
+    return group != null && group.many();
   }
 
   boolean mayBeATakedown(Cell cell) {
@@ -226,7 +269,7 @@ record Lives(Step step) {
             || !group.hasHideWhen()
             || (cell.owed() != null && !cell.waitsForNextLife())
             || group.hides(step.valueOf(cell))
-            || step.hidAtLastChange(cell));
+            || step.hidAtLastChange(step.edition().isSince06() && cell.waitsForNextLife() ? cell.withOwed(null) : cell));
   }
 
   Decision withinOneLife(Change change) {

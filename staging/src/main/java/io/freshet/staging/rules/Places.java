@@ -178,6 +178,8 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
               step.conflict(cell, "the row was deleted, so it has no unchanged fields");
           case Change.Remove remove when findsOnlyAFloor(remove, cell) ->
               Decision.unchanged(Outcome.DUPLICATE, cell.marks().given());
+          case Change.Remove remove when namesLastValue(remove, cell) ->
+              decide(change.around(remove.at(Tombstones.justAbove(remove.version()))));
           case Change.Valued value when confirms(value, cell) -> confirmed(value, cell);
           case Change.Valued value when startsAgain(change, value, cell) ->
               startAgain(change, value, cell);
@@ -255,6 +257,17 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
         && !isOwner(cell)
         && cell.latest() == null
         && !remove.version().isAfter(cell.marks().given());
+  }
+
+  /** A row's delete raises no revision, so it may name the version of the value that it follows. */
+  private boolean namesLastValue(Change.Remove remove, Cell cell) {
+    Change.Place value = cell.marks().valueAt();
+    return step.edition().isSince06()
+        && order == null
+        && cell.hasRow()
+        && cell.owed() == null
+        && remove.version().equals(cell.sourceVersion())
+        && (value == null ? cell.bulk() : value.liesBefore(place));
   }
 
   private boolean isOvertaken(Change change, Cell cell) {

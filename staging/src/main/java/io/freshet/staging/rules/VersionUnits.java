@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 record VersionUnits(Step step, GroupSpec group) {
   Decision decide(Change change, BiFunction<Step, Change, Decision> rules) {
     return group.isConverted()
-        ? new VersionUnits(step.on(converted(step.row())), group).unmixed(converted(change), rules)
+        ? new VersionUnits(step.on(new Recount(step, group, group::counted).row()), group).unmixed(converted(change), rules)
         : unmixed(change, rules);
   }
 
@@ -39,30 +39,33 @@ record VersionUnits(Step step, GroupSpec group) {
                   .formatted(life.start(), named.start()));
     }
     Decision decision = rules.apply(step, change);
-    if (!(change.stated() instanceof Change.Versioned sent) || sent instanceof Change.Withhold) {
+    if (!(change.stated() instanceof Change.Versioned sent) || sent instanceof Change.Withhold || group.derive() != null) {
       return decision;
     }
     Cell cell = step.row().cell(group.id());
-    Version held =
-        Version.max(
-            cell.statedVersion(),
-            isOwner() && step.row().isDeleted() ? step.row().deletedAt() : cell.owed());
-    String mixed = VersionUnit.whyMixed(sent.version(), held);
-    return mixed == null || isByPosition(change, cell) || corrects(sent, held, decision)
+    Version held = highestIn(step, group);
+String mixed = VersionUnit.whyMixed(sent.version(), held);
+    return mixed == null || isByPosition(change) || isAtAPosition(cell) || corrects(sent, held, decision)
         ? decision
         : Decision.invalid(mixed);
   }
 
+  /** The highest of its source's versions that a group holds, owes or was deleted at. */
+  static @Nullable Version highestIn(Step step, GroupSpec group) {
+    Cell cell = step.row().cell(group.id());
+    boolean isDeleted = group.id() == step.configuration().owner() && step.row().isDeleted();
+    return Version.max(cell.statedVersion(), isDeleted ? step.row().deletedAt() : cell.owed());
+  }
+
   /** A position in a database's log may have any size. */
-  private boolean isByPosition(Change change, Cell cell) {
+  static boolean isByPosition(Change change) {
+    return change.lifeless() instanceof Change.Placed placed && placed.log() != null && placed.log().numbering() != LogEvent.Numbering.COLUMN;
+  }
+
+  private static boolean isAtAPosition(Cell cell) {
     Lineage.Logged logged = cell.marks().lineage().logged();
     Version held = cell.statedVersion();
-    return (change.lifeless() instanceof Change.Placed placed
-            && placed.log() != null
-            && placed.log().numbering() != LogEvent.Numbering.COLUMN)
-        || (held != null
-            && (held.part(0) == logged.position() || held.part(0) == logged.snapshot()))
-        || group.derive() != null;
+    return held != null && (held.part(0) == logged.position() || held.part(0) == logged.snapshot());
   }
 
   /** A version in the wrong unit is one of the mistakes that corrections are for. */
@@ -96,53 +99,9 @@ record VersionUnits(Step step, GroupSpec group) {
     };
   }
 
-  /** The row with each of the source's versions converted. What is served stays as it is. */
-  private Row converted(Row row) {
-    Cell cell = row.cell(group.id());
-    Version deletedAt = isOwner() ? row.deletedAt() : null;
-    Row dated =
-        deletedAt == null ? row : row.withDeletedAt(group.counted(deletedAt), row.sequence());
-    return cell.changedAt() == 0
-        ? dated
-        : dated.with(cell.withOwed(counted(cell.owed())).withMarks(convertedMarks(cell)));
-  }
-
-  private Marks convertedMarks(Cell cell) {
-    Marks marks = cell.marks();
-    Version stated = counted(cell.statedVersion());
-    Version owed = cell.owed();
-    boolean debtFalls = owed != null && owed.isAfter(group.counted(owed));
-    Marks.Replaced replaced = marks.replaced();
-    Lineage lineage = marks.lineage();
-    List<LastWrite> ended =
-        lineage.ended().stream()
-            .map(last -> new LastWrite(last.life(), group.counted(last.version()), last.hides()))
-            .toList();
-    return marks
-        .withVersions(
-            Objects.equals(stated, cell.version()) ? marks.given() : stated,
-            debtFalls ? cell.highestShown() : marks.shown())
-        .withStreamed(counted(marks.streamed()), marks.streamedDelete())
-        .withdrawn(marks.withdrawnAt(), counted(marks.absentAt()))
-        .withReplaced(
-            replaced == null
-                ? null
-                : new Marks.Replaced(
-                    group.counted(replaced.version()), replaced.digest(), replaced.place()))
-        .withInherited(
-            marks.inherited().stream()
-                .map(held ->
-                    new Marks.Inherited(
-                        held.group(), held.version(), group.counted(held.aliveAt())))
-                .toList())
-        .withLineage(lineage.withRefused(counted(lineage.refused())).withEnded(ended));
-  }
-
   private @Nullable Version counted(@Nullable Version version) {
     return version == null ? null : group.counted(version);
   }
 
-  private boolean isOwner() {
-    return group.id() == step.configuration().owner();
-  }
+  
 }

@@ -94,11 +94,11 @@ public final class WriteRules {
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
     GroupSpec group = step.configuration().group(change.group());
-    return group != null && step.edition().isSince06()
-        ? new VersionUnits(step, group)
-            .decide(
-                change, (counting, counted) -> new WriteRules(counting).decideInOneUnit(counted))
-        : decideInOneUnit(change);
+    if (group == null || !step.edition().isSince06()) {
+      return decideInOneUnit(change);
+    }
+    return new FormerTables(step, group).decide(change, comparable ->
+        new VersionUnits(comparable, group).decide(change, (counting, counted) -> new WriteRules(counting).decideInOneUnit(counted)));
   }
 
   private Decision decideInOneUnit(Change change) {
@@ -107,7 +107,9 @@ public final class WriteRules {
       if (change.id().isApart()) {
         return ChildRows.decide(step, group, change);
       }
-      if (!(change instanceof Change.RestoreCell)) {
+      // A connector's children belong to whichever item has their id.
+      boolean hasLives = step.edition().isSince06() && step.configuration().connectorOf(group) == null;
+      if (!hasLives && !(change instanceof Change.RestoreCell)) {
         return decide(change, new ChildRules(step, group)::decide);
       }
     }
@@ -135,6 +137,10 @@ public final class WriteRules {
   }
 
   Decision decideInPlace(Change change) {
+    GroupSpec group = step.configuration().group(change.group());
+    if (group != null && group.many() && step.edition().isSince06() && !(change instanceof Change.RestoreCell)) {
+      return new ChildRules(step, group).decide(change);
+    }
     if (change instanceof Change.Placed placed) {
       return Places.decide(step.at(placed.place()), placed.change(), placed.log());
     }

@@ -1,5 +1,9 @@
 package io.freshet.staging.rules;
 
+import org.junit.jupiter.api.Assertions;
+import io.freshet.model.saved.BlockWriter;
+import io.freshet.model.saved.BlockReader;
+import io.freshet.model.ItemId;
 import static io.freshet.staging.Fixtures.CONFIGURATION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,6 +61,18 @@ final class Item {
       assertThat(decision.touched()).isEqualTo(row.cellsChangedAfter(sequence - 1));
     }
     return decision;
+  }
+
+  /** The same row, as a backup brings it to a new cluster. */
+  Item restored() {
+    Item restored = new Item();
+    restored.configuration = configuration;
+    for (Cell cell : row.cells()) {
+      Change.RestoreCell saved = new Change.RestoreCell(ItemId.of("a"), cell, row.deletedAt());
+      byte[] block = new BlockWriter(configuration).add(saved).finish();
+      restored.bulk(BlockReader.read(configuration, block, Assertions::fail).getFirst());
+    }
+    return restored;
   }
 
   Outcome live(Change change) {

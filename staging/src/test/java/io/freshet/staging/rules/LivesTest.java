@@ -77,16 +77,6 @@ class LivesTest {
     return "down".equals(served(VERDICT)) || item.cell(VERDICT).marks().lineage().hasTakedown();
   }
 
-  private void restoreFromABackup() {
-    Item restored = newItem();
-    for (Cell cell : item.row.cells()) {
-      Change.RestoreCell saved = new Change.RestoreCell(A, cell, item.row.deletedAt());
-      byte[] block = new BlockWriter(CONFIGURATION).add(saved).finish();
-      restored.bulk(BlockReader.read(CONFIGURATION, block, Assertions::fail).getFirst());
-    }
-    item = restored;
-  }
-
   @Test
   void writesThatNameTheirLivesLeaveTheLastItemInAnyOrderAndNeverMixTwo() {
     for (int seed = 0; seed < 2000; seed++) {
@@ -119,7 +109,7 @@ class LivesTest {
           assertThat((String) served(OWNER)).as("%s", writes).startsWith(note.substring(0, 1));
         }
         if (random.nextInt(10) == 0) {
-          restoreFromABackup();
+          item = item.restored();
         }
       }
       assertThat(served(OWNER)).as("%s", writes).isEqualTo(isDeleted ? null : "3.2");
@@ -170,7 +160,7 @@ class LivesTest {
       for (Change write : writes) {
         assertThat(item.live(write)).as("%s", writes).isNotIn(CONFLICT, INVALID);
         if (random.nextInt(20) == 0) {
-          restoreFromABackup();
+          item = item.restored();
         }
       }
       assertThat(isTakenDown()).as("%s", writes).isEqualTo(boundUpTo > 0);
@@ -238,7 +228,7 @@ class LivesTest {
     item.live(delete(2));
     assertThat(item.live(put(NOTE, 2, "old"))).isEqualTo(DELETED);
     assertThat(item.live(put(NOTE, 2, "old"))).isEqualTo(DELETED);
-    restoreFromABackup();
+    item = item.restored();
     item.live(put(OWNER, 3, "new").asCreation(null));
 
     assertThat(item.live(put(NOTE, 2, "old"))).isEqualTo(INVALID);
@@ -312,7 +302,7 @@ class LivesTest {
     item.live(put(OWNER, 1, "old").in(life(1)));
     item.live(Item.event(put(VERDICT, 5, "ok"), new Change.Place(1, 1, 1000, 10)));
     item.live(put(OWNER, 1, "new").in(life(2)));
-    restoreFromABackup();
+    item = item.restored();
     item.live(put(OWNER, 1, "newer").in(life(3)));
     assertThat(served(VERDICT)).isEqualTo("ok");
     assertThat(item.live(put(VERDICT, 1, "down").in(life(3)))).isEqualTo(APPLIED);
@@ -375,11 +365,68 @@ class LivesTest {
       assertThat(item.cell(NOTE).version()).isNull();
       item.live(Item.event(put(NOTE, 2, "new"), new Change.Place(1, 1)));
       item.live(Item.event(put(VERDICT, 1, "ok"), new Change.Place(2, 0)));
-      restoreFromABackup();
+      item = item.restored();
       item.live(put(OWNER, 3, "new").asCreation(null).in(namesLives ? life(2) : null));
       assertThat(served(NOTE)).isEqualTo("new");
       assertThat(served(VERDICT)).isEqualTo("ok");
     }
+  }
+
+  @Test
+  void copyOfALineThatNamedNoLifeLeavesTheNextItemAlone() {
+    item.live(put(OWNER, 6, "old").in(life(1)));
+    List<Change> request = List.of(put(OWNER, 7, "edited"), delete(8), put(OWNER, 1, "new").in(life(2)));
+    request.forEach(item::live);
+    request.forEach(item::live);
+    assertThat(served(OWNER)).isEqualTo("new");
+    assertThat(item.live(delete(2))).isEqualTo(APPLIED);
+  }
+
+  private Change correction(int group, long version, long fence) {
+    return new Change.Correct(A, group, Version.of(version), Fields.of("right"), fence, null);
+  }
+
+  @Test
+  void correctionThatNamesTheRightLifeMendsAMistypedOne() {
+    item.live(put(OWNER, 1, "item").in(life(1)));
+    long before = item.sequence;
+    item.live(put(NOTE, 1, "mistyped").in(life(9)));
+    item.live(like(9));
+    assertThat(item.live(correction(NOTE, 1, before).in(life(1)))).isEqualTo(SUPERSEDED);
+    item.live(correction(NOTE, 1, item.sequence).in(life(1)));
+    item.live(new Change.Expect(A, LIKES, Version.of(1), Fields.of(5L), null).in(life(1)));
+    assertThat(served(NOTE)).isEqualTo("right");
+    assertThat(served(LIKES)).isEqualTo(5L);
+  }
+
+  @Test
+  void correctionMendsTheOwnersMistypedLife() {
+    item.live(put(OWNER, 1, "item").in(life(1)));
+    long before = item.sequence;
+    item.live(put(OWNER, 2, "right").in(life(9)));
+    assertThat(item.live(correction(OWNER, 2, before).in(life(1)))).isEqualTo(SUPERSEDED);
+    assertThat(item.live(correction(OWNER, 2, item.sequence).in(life(1)))).isEqualTo(APPLIED);
+    assertThat(item.live(delete(3).in(life(1)))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void correctionOfAnEarlierLifeLiftsItsTakedownAndLeavesTheLaterValue() {
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    item.live(put(VERDICT, 1, "ok").in(life(2)));
+    item.live(put(VERDICT, 9999, "down").in(life(1)));
+    assertThat(item.live(correction(VERDICT, 9, item.sequence).in(life(1)))).isEqualTo(APPLIED);
+    assertThat(isTakenDown()).isFalse();
+    assertThat(served(VERDICT)).isEqualTo("ok");
+  }
+
+  @Test
+  void removalMayNameTheVersionOfTheValueBeforeIt() {
+    item.live(put(OWNER, 1, "item"));
+    List<Change> events = List.of(
+        Item.event(put(VERDICT, 5, "ok"), new Change.Place(1, 0)),
+        Item.event(new Change.Remove(A, VERDICT, Version.of(5)), new Change.Place(1, 1)));
+    assertThat(events.stream().map(item::live)).containsExactly(APPLIED, APPLIED);
+    assertThat(events.stream().map(item::live)).containsExactly(SUPERSEDED, DUPLICATE);
   }
 
   @Test

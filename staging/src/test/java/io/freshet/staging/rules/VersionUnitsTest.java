@@ -55,6 +55,23 @@ class VersionUnitsTest {
   }
 
   @Test
+  void topicTakesOverAGroupFromPostgres() {
+    String yaml = "{owner: catalog, groups: {catalog: {fields: {title: text}}}, sources: {s: %s}}";
+    Item item = new Item();
+    item.configuration = Configuration.parse(yaml.formatted("{type: postgres, tables: [{group: catalog}]}"));
+    Version ofTable = Version.of(60_000_001, 22_228_064, 0);
+    Change event = Item.event(put(Version.of(8)), new Change.Place(1, 1));
+    item.live(put(ofTable));
+    assertThat(item.live(event)).isEqualTo(Outcome.SUPERSEDED);
+
+    item.configuration = Configuration.parse(yaml.formatted("{type: kafka, group: catalog}"));
+    assertThat(item.bulk(put(Version.of(7)))).isEqualTo(Outcome.INVALID);
+    assertThat(item.live(event)).isEqualTo(Outcome.APPLIED);
+    assertThat(item.cell(0).version()).isGreaterThan(ofTable);
+    assertThat(item.live(put(Version.of(7)))).isEqualTo(Outcome.SUPERSEDED);
+  }
+
+  @Test
   void lifeInAnotherUnitEndsNoItem() {
     Item item = new Item();
     item.live(put(Version.of(1)).in(new Life(MILLIS)));

@@ -1,0 +1,69 @@
+package io.freshet.staging.rules;
+
+import io.freshet.model.config.Configuration;
+import io.freshet.model.Marks;
+import io.freshet.model.LogEvent;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The PostgreSQL connector numbers its changes above all that a group held before. Once it fills the
+ * group no more, the next writer could never pass those versions, so they count as the lowest.
+ */
+record FormerTables(Step step, GroupSpec group) {
+  /** PostgreSQL's log begins with its second segment, and no segment is smaller than this. */
+  private static final long FIRST_POSITION = 1 << 20;
+
+private static final String POSTGRES = "postgres";
+
+  Decision decide(Change change, Function<Step, Decision> rules) {
+    if (!(change.stated() instanceof Change.Versioned sent) || sent instanceof Change.Withhold) {
+      return rules.apply(step);
+    }
+    Version held = VersionUnits.highestIn(step, group);
+    if (!isOfTheConnector(held)
+        || sent.version().isAfter(held)
+        || mayBeNumberedAlike(sent.version())
+        || !hasLeftPostgres(change)) {
+      return rules.apply(step);
+    }
+    return step.bulk() && !(change.lifeless() instanceof Change.Placed)
+        ? Decision.invalid(
+            "the stored version %s is from a PostgreSQL source, so nothing shows that this row is newer; write it live, or at a higher version"
+                .formatted(held))
+        : rules.apply(step.on(new Recount(step, group, FormerTables::lowered).row()));
+  }
+
+  /** Debezium's log orders its own events, and a topic's value has a place. */
+  private boolean hasLeftPostgres(Change change) {
+    Marks marks = step.row().cell(group.id()).marks();
+    if (group.many()
+        || marks.valueAt() != null
+        || (step.row().isDeleted() && marks.lineage().isLogged())
+        || VersionUnits.isByPosition(change)) {
+      return false;
+    }
+    String connector = step.configuration().connectorOf(group);
+    Configuration previous = step.configuration().transition().previous();
+    return connector != null ? !connector.equals(POSTGRES) : previous != null && POSTGRES.equals(previous.connectorOf(group));
+  }
+
+  /** Its versions are an epoch, a position in the log, and an ordinal. */
+  private static boolean isOfTheConnector(@Nullable Version version) {
+    return version != null && version.size() >= 3 && version.part(1) >= FIRST_POSITION;
+  }
+
+  /** A writer whose own versions have such parts may have written the stored one. */
+  private static boolean mayBeNumberedAlike(Version sent) {
+    return sent.part(1) >= FIRST_POSITION || sent.part(2) != 0 || sent.size() == 3 || sent.size() == 4;
+  }
+
+  private static Version lowered(Version version) {
+    return isOfTheConnector(version) ? Version.of(0) : version;
+  }
+}

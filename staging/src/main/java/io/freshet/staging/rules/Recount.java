@@ -1,0 +1,72 @@
+package io.freshet.staging.rules;
+
+import java.util.function.UnaryOperator;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Life;
+import io.freshet.model.Lineage;
+import io.freshet.model.Lineage.LastWrite;
+import io.freshet.model.LogEvent;
+import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.VersionUnit;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each of a cell's source's versions another count, in the same order. What is served stays as
+ * it is, so no read goes back.
+ */
+record Recount(Step step, GroupSpec group, UnaryOperator<Version> counting) {
+  Row row() {
+Row row = step.row();
+    Cell cell = row.cell(group.id());
+    Version deletedAt = group.id() == step.configuration().owner() ? row.deletedAt() : null;
+    Row dated =
+        deletedAt == null ? row : row.withDeletedAt(counting.apply(deletedAt), row.sequence());
+    return cell.changedAt() == 0
+        ? dated
+        : dated.with(cell.withOwed(counted(cell.owed())).withMarks(convertedMarks(cell)));
+  }
+
+  private Marks convertedMarks(Cell cell) {
+    Marks marks = cell.marks();
+    Version stated = counted(cell.statedVersion());
+    Version owed = cell.owed();
+    boolean debtFalls = owed != null && owed.isAfter(counting.apply(owed));
+    Marks.Replaced replaced = marks.replaced();
+    Lineage lineage = marks.lineage();
+    List<LastWrite> ended =
+        lineage.ended().stream()
+            .map(last -> new LastWrite(last.life(), counting.apply(last.version()), last.hides(), last.child()))
+            .toList();
+    return marks
+        .withVersions(
+            Objects.equals(stated, cell.version()) ? marks.given() : stated,
+            debtFalls ? cell.highestShown() : marks.shown())
+        .withStreamed(counted(marks.streamed()), marks.streamedDelete())
+        .withdrawn(marks.withdrawnAt(), counted(marks.absentAt()))
+        .withReplaced(
+            replaced == null
+                ? null
+                : new Marks.Replaced(
+                    counting.apply(replaced.version()), replaced.digest(), replaced.place()))
+        .withInherited(
+            marks.inherited().stream()
+                .map(held ->
+                    new Marks.Inherited(
+                        held.group(), held.version(), counting.apply(held.aliveAt())))
+                .toList())
+        .withLineage(lineage.withRefused(counted(lineage.refused())).withEnded(ended));
+  }
+
+  private @Nullable Version counted(@Nullable Version version) {
+    return version == null ? null : counting.apply(version);
+  }
+}
