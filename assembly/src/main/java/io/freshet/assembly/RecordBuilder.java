@@ -8,6 +8,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
+import io.freshet.model.Marks;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
@@ -15,6 +16,7 @@ import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
 import io.freshet.staging.rules.FieldEdits;
+import io.freshet.staging.rules.Holds;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordBuilder {
   private final Configuration configuration;
   private final List<GroupSpec> deciding;
+  private final List<GroupSpec> decidingOrLeading;
   private final List<GroupSpec> retyped;
 
   /** First hops come before second ones. */
@@ -47,6 +50,8 @@ public final class RecordBuilder {
           group.id(),
           configuration.groups().stream().filter(other -> group.dependsOn(other.id())).toList());
     }
+    this.decidingOrLeading =
+        configuration.groups().stream().filter(configuration::decidesWhatIsServed).toList();
     this.deciding =
         configuration.groups().stream()
             .filter(group -> isNeeded(group) || group.hasHideWhen())
@@ -61,7 +66,7 @@ public final class RecordBuilder {
       return new ItemRecord(id, Visibility.DELETED, row.bare());
     }
     Row converted = converted(row);
-    Row stored = withoutKeptBans(converted);
+    Row stored = withoutKeptBans(withNextItemsValuesHeld(converted));
     Row served = withoutKeptInputs(stored);
     for (GroupSpec group : dependents) {
       for (GroupSpec source : requireNonNull(sources.get(group.id()))) {
@@ -78,6 +83,21 @@ public final class RecordBuilder {
         id,
         whyConvertedIsHidden(converted) == null ? Visibility.VISIBLE : Visibility.HIDDEN,
         served);
+  }
+
+  /** A debt takes the place of such a value's hold, and {@code serve_stale} would then show it. */
+  private Row withNextItemsValuesHeld(Row row) {
+    Row held = row;
+    for (Cell cell : row.owedCells()) {
+      if (!cell.waitsForNextLife() && cell.isOfItemAfter(row.cell(configuration.owner()))) {
+        Marks marks = cell.marks().withVersions(cell.marks().given(), cell.highestShown());
+        held =
+            held.with(
+                cell.withMarks(marks)
+                    .withOwed(Holds.stamped(requireNonNull(cell.owed()), Cell.NEXT_LIFE)));
+      }
+    }
+    return held;
   }
 
   /** A value older than the one announced never leaves the assembler. */
@@ -169,7 +189,7 @@ public final class RecordBuilder {
         (input.owed() != null && (!source.serveStale() || input.waitsForNextLife()))
             || (firstHop != null && isOwedItsFirst(firstHop));
     if (cell.latest() == null && (isOutdated || isOwedItsFirst(input))) {
-      return result.with(pendingBehind(served, source, cell));
+      return result.with(pendingBehind(served, cell));
     }
     return (isOutdated && cell.owed() == null) ? result.with(asPending(cell)) : result;
   }
@@ -182,16 +202,14 @@ public final class RecordBuilder {
   }
 
   /** If it were left absent, a filter that asks for the lack of some value would let it pass. */
-  private Cell pendingBehind(Row served, GroupSpec source, Cell absent) {
+  private Cell pendingBehind(Row served, Cell absent) {
     List<GroupSpec> inputs = requireNonNull(sources.get(absent.group()));
-    Version lowest = Version.of(0);
-    Version awaited = asPending(served.cell(source.id())).owed();
     long changedAt =
         inputs.stream()
             .mapToLong(input -> served.cell(input.id()).changedAt())
             .reduce(absent.changedAt(), Math::max);
-    Version owed = awaited != null && inputs.size() == 1 ? awaited.append(lowest) : lowest;
-    return withoutValue(absent.at(changedAt).withOwed(owed));
+    // Staging never hears of this version, so it must be below any that staging may give.
+    return withoutValue(absent.at(changedAt).withOwed(Version.of(0)));
   }
 
   private boolean isKeptToHide(GroupSpec group, Cell cell) {
@@ -233,6 +251,12 @@ public final class RecordBuilder {
   }
 
   private @Nullable String whyConvertedIsHidden(Row row) {
+    Cell owner = row.cell(configuration.owner());
+    for (GroupSpec group : owner.life() == null ? List.<GroupSpec>of() : decidingOrLeading) {
+      if (row.cell(group.id()).isOfItemAfter(owner)) {
+        return group.name() + ", which could hide it, holds a value of the next item with its id";
+      }
+    }
     for (GroupSpec group : deciding) {
       Cell cell = row.cell(group.id());
       if (cell.isWithdrawn() && group.id() == configuration.owner()) {

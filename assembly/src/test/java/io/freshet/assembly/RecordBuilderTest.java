@@ -146,8 +146,8 @@ class RecordBuilderTest {
   void soItIsBeforeItsFirstValue() {
     Row row = Row.EMPTY.with(owedItsFirst(0, 9)).with(owedItsFirst(1, 8));
     Row built = WITH_DEPENDENTS.build(ID, row).row();
-    assertThat(built.cell(2)).isEqualTo(owedItsFirst(2, 8, 0));
-    assertThat(built.cell(3)).isEqualTo(owedItsFirst(3, 9, 0));
+    assertThat(built.cell(2)).isEqualTo(owedItsFirst(2, 0));
+    assertThat(built.cell(3)).isEqualTo(owedItsFirst(3, 0));
   }
 
   @Test
@@ -163,7 +163,7 @@ class RecordBuilderTest {
                   network: {link: creator.network, fields: {region: keyword}}
                 """));
     Row item = Row.EMPTY.with(cell(0, "c", null)).with(owedItsFirst(1, 7, 0));
-    assertThat(twoHops.build(ID, item).row().cell(2)).isEqualTo(owedItsFirst(2, 7, 0, 0));
+    assertThat(twoHops.build(ID, item).row().cell(2)).isEqualTo(owedItsFirst(2, 0));
   }
 
   private static Cell owedItsFirst(int group, long... version) {

@@ -13,7 +13,8 @@ public record LifeVersion(@Nullable Life life, Version version) {
     if (other == null) {
       return true;
     }
-    return (life == null || isOfOneLifeWith(other)) ? version.isAfter(other.version)
+    return (life == null || isOfOneLifeWith(other))
+        ? version.isAfter(other.version)
         : life.isAfter(other.life);
   }
 

@@ -35,7 +35,9 @@ public record Lineage(
     public boolean passes(LastWrite other) {
       return (child == 0 || child == other.child)
           && !other.life.isAfter(life)
-          && (version.equals(other.version) ? hides || !other.hides : version.isAfter(other.version));
+          && (version.equals(other.version)
+              ? hides || !other.hides
+              : version.isAfter(other.version));
     }
   }
 

@@ -157,7 +157,7 @@ final class ChangeLine {
   }
 
   private Change children(ItemId item, GroupSpec target) {
-    if (!unused.remove(Key.CHILDREN) ) {
+    if (!unused.remove(Key.CHILDREN)) {
       throw new InvalidInputException(
           "group %s holds children: send \"version\" and \"children\", with the fields of each under its key"
               .formatted(target.name()));

@@ -71,7 +71,9 @@ public final class ChildRules {
 
   Decision decide(Change change) {
     Version deletedAt = step.row().deletedAt();
-    if (deletedAt != null && !new Tombstones(step).takesWrites(group) && !new Lives(step).isOfNextItem(cell)) {
+    if (deletedAt != null
+        && !new Tombstones(step).takesWrites(group)
+        && !new Lives(step).isOfNextItem(cell)) {
       return Decision.unchanged(Outcome.DELETED, deletedAt);
     }
     Decision decision =

@@ -200,7 +200,10 @@ public record EarlyRows(Step step, Sent deleteSent) {
 
   private boolean outlasts(Cell cell, Change.@Nullable Place delete) {
     // Even a removal, or a late copy of the value before it would pass for that life's first.
-    if (step.edition().isSince06() && cell.version() != null && cell.namedLife() != null && new Lives(step).isOfNextItem(cell)) {
+    if (step.edition().isSince06()
+        && cell.version() != null
+        && cell.namedLife() != null
+        && new Lives(step).isOfNextItem(cell)) {
       return isStated(cell);
     }
     // It may have been served, and may be the next item's. To end it would let a read go back.

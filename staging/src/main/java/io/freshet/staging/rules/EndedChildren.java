@@ -58,7 +58,10 @@ record EndedChildren(Step step, Cell cell, @Nullable Life written) {
 
   private List<LastWrite> stored() {
     Fields value = step.valueOf(cell);
-    return writesOf(requireNonNullElse(written, PRESENT), ChildList.read(value), new ChildList.Cursor(value).header().floor());
+    return writesOf(
+        requireNonNullElse(written, PRESENT),
+        ChildList.read(value),
+        new ChildList.Cursor(value).header().floor());
   }
 
   private List<LastWrite> writesOf(Life life, List<Child> children, @Nullable Version whole) {
@@ -68,14 +71,17 @@ record EndedChildren(Step step, Cell cell, @Nullable Life written) {
     }
     for (Child child : children) {
       long key = Hashing.farmHashFingerprint64().hashString(child.key(), UTF_8).asLong() >>> 2 | 1;
-      writes.add(new LastWrite(life, child.version(), step.groupOf(cell).hides(child.fields()), key));
+      writes.add(
+          new LastWrite(life, child.version(), step.groupOf(cell).hides(child.fields()), key));
     }
     return writes;
   }
 
   private List<LastWrite> remembering(List<LastWrite> more) {
-    List<LastWrite> all = Stream.concat(cell.marks().lineage().ended().stream(), more.stream()).distinct().toList();
-    List<LastWrite> left = all.stream().filter(passedBy(all).negate()).sorted(NEWEST_FIRST).toList();
+    List<LastWrite> all =
+        Stream.concat(cell.marks().lineage().ended().stream(), more.stream()).distinct().toList();
+    List<LastWrite> left =
+        all.stream().filter(passedBy(all).negate()).sorted(NEWEST_FIRST).toList();
     return Stream.concat(
             left.stream().filter(LastWrite::hides),
             left.stream().filter(write -> !write.hides()).limit(MOST_HARMLESS))
@@ -83,7 +89,8 @@ record EndedChildren(Step step, Cell cell, @Nullable Life written) {
   }
 
   private static Predicate<LastWrite> passedBy(List<LastWrite> writes) {
-    Map<Long, List<LastWrite>> byChild = writes.stream().collect(Collectors.groupingBy(LastWrite::child));
+    Map<Long, List<LastWrite>> byChild =
+        writes.stream().collect(Collectors.groupingBy(LastWrite::child));
     return write ->
         Stream.of(0L, write.child())
             .flatMap(child -> byChild.getOrDefault(child, List.of()).stream())

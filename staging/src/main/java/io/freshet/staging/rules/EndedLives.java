@@ -44,11 +44,14 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
     }
     Life life = isSince06 ? cell.namedLife() : cell.life();
     Version version = requireNonNull(cell.sourceVersion());
-    List<LastWrite> left = isSince06 && step.groupOf(cell).many() ? new EndedChildren(step, cell, life).unpassed(cell.marks().lineage().ended()) :
-        cell.marks().lineage().ended().stream()
-            .filter(write ->
-                !version.isAfter(write.version()) || (life != null && write.life().isAfter(life)))
-            .toList();
+    List<LastWrite> left =
+        isSince06 && step.groupOf(cell).many()
+            ? new EndedChildren(step, cell, life).unpassed(cell.marks().lineage().ended())
+            : cell.marks().lineage().ended().stream()
+                .filter(write ->
+                    !version.isAfter(write.version())
+                        || (life != null && write.life().isAfter(life)))
+                .toList();
     return step.changed(
         decision.outcome(),
         requireNonNull(decision.version()),
@@ -60,7 +63,9 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
     Version version = stated();
     return written == null || !next.isAfter(written) || version == null || !remembers()
         ? cell.marks()
-        : step.groupOf(cell).many() ? withEnded(cell.marks(), new EndedChildren(step, cell, written).withStored()) : with(new LastWrite(written, version, step.groupOf(cell).hides(step.valueOf(cell))));
+        : step.groupOf(cell).many()
+            ? withEnded(cell.marks(), new EndedChildren(step, cell, written).withStored())
+            : with(new LastWrite(written, version, step.groupOf(cell).hides(step.valueOf(cell))));
   }
 
   /**
@@ -118,11 +123,17 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
 
   /** The cell without the remembered write that a correction replaces; null if it has none. */
   @Nullable Cell without(Change.Correct correct, Life life) {
-    List<LastWrite> others = ended().stream()
-        .filter(last -> !last.life().equals(life) || (correct.replaces() != null && !last.version().equals(correct.replaces())))
-        .toList();
-    boolean isCurrent = !step.bulk() && correct.fence() >= cell.changedAt() && correct.fence() < step.sequence();
-    return isCurrent && !others.equals(ended()) ? new SourceRules(step, cell).touched().withMarks(withEnded(cell.marks(), others)) : null;
+    List<LastWrite> others =
+        ended().stream()
+            .filter(last ->
+                !last.life().equals(life)
+                    || (correct.replaces() != null && !last.version().equals(correct.replaces())))
+            .toList();
+    boolean isCurrent =
+        !step.bulk() && correct.fence() >= cell.changedAt() && correct.fence() < step.sequence();
+    return isCurrent && !others.equals(ended())
+        ? new SourceRules(step, cell).touched().withMarks(withEnded(cell.marks(), others))
+        : null;
   }
 
   private Decision keeping(List<LastWrite> writes, Version version, Decision lost) {
@@ -159,7 +170,8 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
     return !(change instanceof Change.Placed placed && placed.log() != null)
         && switch (change.unplaced()) {
           case Change.Correct _ -> isSince06;
-          case Change.Amend amend -> isSince06 && isOlder && step.groupOf(cell).hides(amend.fields());
+          case Change.Amend amend ->
+              isSince06 && isOlder && step.groupOf(cell).hides(amend.fields());
           case Change other -> other instanceof Change.Valued;
         };
   }

@@ -1,25 +1,23 @@
 package io.freshet.staging.rules;
 
-import io.freshet.model.config.Configuration;
-import io.freshet.model.Marks;
-import io.freshet.model.LogEvent;
-import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Marks;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The PostgreSQL connector numbers its changes above all that a group held before. Once it fills the
- * group no more, the next writer could never pass those versions, so they count as the lowest.
+ * The PostgreSQL connector numbers its changes above all that a group held before. Once it fills
+ * the group no more, the next writer could never pass those versions, so they count as the lowest.
  */
 record FormerTables(Step step, GroupSpec group) {
   /** PostgreSQL's log begins with its second segment, and no segment is smaller than this. */
   private static final long FIRST_POSITION = 1 << 20;
 
-private static final String POSTGRES = "postgres";
+  private static final String POSTGRES = "postgres";
 
   Decision decide(Change change, Function<Step, Decision> rules) {
     if (!(change.stated() instanceof Change.Versioned sent) || sent instanceof Change.Withhold) {
@@ -50,7 +48,9 @@ private static final String POSTGRES = "postgres";
     }
     String connector = step.configuration().connectorOf(group);
     Configuration previous = step.configuration().transition().previous();
-    return connector != null ? !connector.equals(POSTGRES) : previous != null && POSTGRES.equals(previous.connectorOf(group));
+    return connector != null
+        ? !connector.equals(POSTGRES)
+        : previous != null && POSTGRES.equals(previous.connectorOf(group));
   }
 
   /** Its versions are an epoch, a position in the log, and an ordinal. */
@@ -60,7 +60,10 @@ private static final String POSTGRES = "postgres";
 
   /** A writer whose own versions have such parts may have written the stored one. */
   private static boolean mayBeNumberedAlike(Version sent) {
-    return sent.part(1) >= FIRST_POSITION || sent.part(2) != 0 || sent.size() == 3 || sent.size() == 4;
+    return sent.part(1) >= FIRST_POSITION
+        || sent.part(2) != 0
+        || sent.size() == 3
+        || sent.size() == 4;
   }
 
   private static Version lowered(Version version) {

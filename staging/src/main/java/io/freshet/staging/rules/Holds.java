@@ -123,7 +123,7 @@ public final class Holds {
         : touched.withOwed(owed).withMarks(marks.withVersions(marks.given(), cell.highestShown()));
   }
 
-  static Version stamped(Version base, long stamp) {
+  public static Version stamped(Version base, long stamp) {
     return Version.of(
         IntStream.rangeClosed(0, STAMP)
             .mapToLong(part -> part == STAMP ? stamp : base.part(part))

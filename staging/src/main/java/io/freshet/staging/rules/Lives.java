@@ -64,8 +64,12 @@ record Lives(Step step) {
     Life life = life();
     if (named != null && life != null) {
       if (life.isAfter(named)) {
-        boolean isMistyped = step.edition().isSince06() && !step.row().isDeleted() && new Corrections(step, owner()).replacesAnything(change);
-        return isMistyped ? inCorrectedLife(change, named) : ofEarlierItem(change); }
+        boolean isMistyped =
+            step.edition().isSince06()
+                && !step.row().isDeleted()
+                && new Corrections(step, owner()).replacesAnything(change);
+        return isMistyped ? inCorrectedLife(change, named) : ofEarlierItem(change);
+      }
       if (named.isAfter(life) && (Life.isNamed(life) || step.row().isDeleted())) {
         return begin(change, named);
       }
@@ -86,21 +90,26 @@ record Lives(Step step) {
   }
 
   /**
-   * Only its version orders a line that names no life, and a later life may start its versions again.
-   * So the last such line is remembered, and a copy of it is refused.
+   * Only its version orders a line that names no life, and a later life may start its versions
+   * again. So the last such line is remembered, and a copy of it is refused.
    */
   private Decision ofPresentItem(Change change) {
     if (!step.edition().isSince06()
         || life() == null
-        || !(change instanceof Change.Put || change instanceof Change.Create || change instanceof Change.Delete)) {
+        || !(change instanceof Change.Put
+            || change instanceof Change.Create
+            || change instanceof Change.Delete)) {
       return withinOneLife(change);
     }
     Version line = ((Change.Versioned) change).version();
     Version last = owner().marks().lineage().refused();
     boolean mayBeACopy = change.deletes() ? line.equals(last) : !line.isAfter(last);
-    if (mayBeACopy && line.isAfter(new SourceRules(step, owner()).bar()) && owner().marks().replaced() == null) {
+    if (mayBeACopy
+        && line.isAfter(new SourceRules(step, owner()).bar())
+        && owner().marks().replaced() == null) {
       return Decision.invalid(
-          "version %s was written without a life before this id was used again. If this write is for the new item, give it the item's \"life\"".formatted(last));
+          "version %s was written without a life before this id was used again. If this write is for the new item, give it the item's \"life\""
+              .formatted(last));
     }
     Decision decision = withinOneLife(change);
     Row row = decision.row();
@@ -108,14 +117,19 @@ record Lives(Step step) {
       return decision;
     }
     Cell owner = row.cell(change.group());
-    return with(decision, row.with(owner.withMarks(owner.marks().withLineage(owner.marks().lineage().withRefused(line)))));
+    return with(
+        decision,
+        row.with(
+            owner.withMarks(owner.marks().withLineage(owner.marks().lineage().withRefused(line)))));
   }
 
   private Decision inCorrectedLife(Change correction, Life named) {
     Decision decision = withinOneLife(correction);
     return decision.outcome().isFailure()
         ? decision
-        : inLife(named, step.changed(Outcome.APPLIED, requireNonNull(decision.version()), rowAfter(decision)));
+        : inLife(
+            named,
+            step.changed(Outcome.APPLIED, requireNonNull(decision.version()), rowAfter(decision)));
   }
 
   /** It loses. But the log's delete still ends the rows that other tables had for that item. */
@@ -248,7 +262,8 @@ record Lives(Step step) {
 
     if (life != null && life.isAfter(quoted) && !quoted.isOutlived()) {
       if (holdsChildren(cell)) {
-        return new Inheritance(step).without(cell.withMarks(new EndedLives(step, cell, quoted).setAside(life)), row);
+        return new Inheritance(step)
+            .without(cell.withMarks(new EndedLives(step, cell, quoted).setAside(life)), row);
       }
       if (!mayBeATakedown(cell)) {
         return new Inheritance(step).without(cell, row);
@@ -269,7 +284,10 @@ record Lives(Step step) {
             || !group.hasHideWhen()
             || (cell.owed() != null && !cell.waitsForNextLife())
             || group.hides(step.valueOf(cell))
-            || step.hidAtLastChange(step.edition().isSince06() && cell.waitsForNextLife() ? cell.withOwed(null) : cell));
+            || step.hidAtLastChange(
+                step.edition().isSince06() && cell.waitsForNextLife()
+                    ? cell.withOwed(null)
+                    : cell));
   }
 
   Decision withinOneLife(Change change) {

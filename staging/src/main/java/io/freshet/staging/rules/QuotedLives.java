@@ -48,7 +48,10 @@ record QuotedLives(Step step) {
       return keepingLife(change.around(ofWhatIsStored(hold, cell)));
     }
     if (isSince06() && isOlder && quoted.equals(life) && !isOver && mendsItsLife(change, cell)) {
-      return quoting(quoted, change instanceof Change.Correct ? withoutBar(cell, change, cell.marks()) : cell, change);
+      return quoting(
+          quoted,
+          change instanceof Change.Correct ? withoutBar(cell, change, cell.marks()) : cell,
+          change);
     }
     boolean isReplaced = cell.latest() != null && isOlder;
     // A takedown outlasts its life, so its own source's later word on it must count too.
@@ -56,15 +59,24 @@ record QuotedLives(Step step) {
     boolean mayHide = Overtaking.isUrgent(step.configuration(), change.stated());
     boolean loses = (isOver || isReplaced) && !mayHide && (isReplaced || !mayLift);
     EndedLives ended = new EndedLives(step, cell, written);
-    if (isSince06() && change instanceof Change.Correct correct && ended.without(correct, quoted) instanceof Cell mended) {
+    if (isSince06()
+        && change instanceof Change.Correct correct
+        && ended.without(correct, quoted) instanceof Cell mended) {
       return decideOn(step.row().with(mended), change, quoted);
     }
-    if (isSince06() && (isOlder || (isOver && Holds.stampOf(cell) == 0)) && change.unplaced() instanceof Change.Replay replay) {
-      Change event = change instanceof Change.Placed placed ? new Change.Placed(replay.change(), placed.place(), placed.log()) : replay.change();
-      Row released = keepingLife(new Change.Release(change.id(), cell.group(), replay.stamp())).row();
+    if (isSince06()
+        && (isOlder || (isOver && Holds.stampOf(cell) == 0))
+        && change.unplaced() instanceof Change.Replay replay) {
+      Change event =
+          change instanceof Change.Placed placed
+              ? new Change.Placed(replay.change(), placed.place(), placed.log())
+              : replay.change();
+      Row released =
+          keepingLife(new Change.Release(change.id(), cell.group(), replay.stamp())).row();
       return released == null ? decide(event, quoted) : decideOn(released, event, quoted);
     }
-    Decision aside = ended.decide(change, quoted, loses || (isOver && lives().holdsChildren(cell)), lost(cell));
+    Decision aside =
+        ended.decide(change, quoted, loses || (isOver && lives().holdsChildren(cell)), lost(cell));
     if (aside != null || loses) {
       return requireNonNullElse(aside, lost(cell));
     }
@@ -101,7 +113,9 @@ record QuotedLives(Step step) {
             requireNonNullElse(rest.row(), begun));
   }
 
-  /** Whether its sender has seen the value, and so may replace one that waits for a mistyped life. */
+  /**
+   * Whether its sender has seen the value, and so may replace one that waits for a mistyped life.
+   */
   private boolean mendsItsLife(Change change, Cell cell) {
     return change instanceof Change.Expect expect
         ? Objects.equals(expect.expected(), cell.version())
@@ -168,7 +182,8 @@ record QuotedLives(Step step) {
         || (hides && !(change.stated() instanceof Change.Versioned))) {
       return cell;
     }
-    Marks marks = setAside.lasting().withVersions(null, isSince06() ? cell.noticed() : cell.highestShown());
+    Marks marks =
+        setAside.lasting().withVersions(null, isSince06() ? cell.noticed() : cell.highestShown());
     return new Cell(cell.group(), cell.changedAt(), null, null, false, 0, null, marks);
   }
 
@@ -284,7 +299,8 @@ record QuotedLives(Step step) {
   private Decision lost(Cell cell) {
     return step.row().isDeleted()
         ? Decision.unchanged(Outcome.DELETED, step.row().deletedAt())
-        : Decision.unchanged(Outcome.SUPERSEDED, cell.waitsForNextLife() ? cell.sourceVersion() : cell.latest());
+        : Decision.unchanged(
+            Outcome.SUPERSEDED, cell.waitsForNextLife() ? cell.sourceVersion() : cell.latest());
   }
 
   private boolean isSince06() {

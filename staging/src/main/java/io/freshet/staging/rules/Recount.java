@@ -1,31 +1,24 @@
 package io.freshet.staging.rules;
 
-import java.util.function.UnaryOperator;
 import io.freshet.model.Cell;
-import io.freshet.model.Change;
-import io.freshet.model.Life;
 import io.freshet.model.Lineage;
 import io.freshet.model.Lineage.LastWrite;
-import io.freshet.model.LogEvent;
 import io.freshet.model.Marks;
-import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
-import io.freshet.model.VersionUnit;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each of a cell's source's versions another count, in the same order. What is served stays as
- * it is, so no read goes back.
+ * Gives each of a cell's source's versions another count, in the same order. What is served stays
+ * as it is, so no read goes back.
  */
 record Recount(Step step, GroupSpec group, UnaryOperator<Version> counting) {
   Row row() {
-Row row = step.row();
+    Row row = step.row();
     Cell cell = row.cell(group.id());
     Version deletedAt = group.id() == step.configuration().owner() ? row.deletedAt() : null;
     Row dated =
@@ -44,7 +37,9 @@ Row row = step.row();
     Lineage lineage = marks.lineage();
     List<LastWrite> ended =
         lineage.ended().stream()
-            .map(last -> new LastWrite(last.life(), counting.apply(last.version()), last.hides(), last.child()))
+            .map(last ->
+                new LastWrite(
+                    last.life(), counting.apply(last.version()), last.hides(), last.child()))
             .toList();
     return marks
         .withVersions(

@@ -4,16 +4,12 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Life;
 import io.freshet.model.Lineage;
-import io.freshet.model.Lineage.LastWrite;
 import io.freshet.model.LogEvent;
-import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
-import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.VersionUnit;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 record VersionUnits(Step step, GroupSpec group) {
   Decision decide(Change change, BiFunction<Step, Change, Decision> rules) {
     return group.isConverted()
-        ? new VersionUnits(step.on(new Recount(step, group, group::counted).row()), group).unmixed(converted(change), rules)
+        ? new VersionUnits(step.on(new Recount(step, group, group::counted).row()), group)
+            .unmixed(converted(change), rules)
         : unmixed(change, rules);
   }
 
@@ -39,13 +36,18 @@ record VersionUnits(Step step, GroupSpec group) {
                   .formatted(life.start(), named.start()));
     }
     Decision decision = rules.apply(step, change);
-    if (!(change.stated() instanceof Change.Versioned sent) || sent instanceof Change.Withhold || group.derive() != null) {
+    if (!(change.stated() instanceof Change.Versioned sent)
+        || sent instanceof Change.Withhold
+        || group.derive() != null) {
       return decision;
     }
     Cell cell = step.row().cell(group.id());
     Version held = highestIn(step, group);
-String mixed = VersionUnit.whyMixed(sent.version(), held);
-    return mixed == null || isByPosition(change) || isAtAPosition(cell) || corrects(sent, held, decision)
+    String mixed = VersionUnit.whyMixed(sent.version(), held);
+    return mixed == null
+            || isByPosition(change)
+            || isAtAPosition(cell)
+            || corrects(sent, held, decision)
         ? decision
         : Decision.invalid(mixed);
   }
@@ -59,7 +61,9 @@ String mixed = VersionUnit.whyMixed(sent.version(), held);
 
   /** A position in a database's log may have any size. */
   static boolean isByPosition(Change change) {
-    return change.lifeless() instanceof Change.Placed placed && placed.log() != null && placed.log().numbering() != LogEvent.Numbering.COLUMN;
+    return change.lifeless() instanceof Change.Placed placed
+        && placed.log() != null
+        && placed.log().numbering() != LogEvent.Numbering.COLUMN;
   }
 
   private static boolean isAtAPosition(Cell cell) {
@@ -102,6 +106,4 @@ String mixed = VersionUnit.whyMixed(sent.version(), held);
   private @Nullable Version counted(@Nullable Version version) {
     return version == null ? null : group.counted(version);
   }
-
-  
 }

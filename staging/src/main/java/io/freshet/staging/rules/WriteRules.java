@@ -97,8 +97,14 @@ public final class WriteRules {
     if (group == null || !step.edition().isSince06()) {
       return decideInOneUnit(change);
     }
-    return new FormerTables(step, group).decide(change, comparable ->
-        new VersionUnits(comparable, group).decide(change, (counting, counted) -> new WriteRules(counting).decideInOneUnit(counted)));
+    return new FormerTables(step, group)
+        .decide(
+            change,
+            comparable ->
+                new VersionUnits(comparable, group)
+                    .decide(
+                        change,
+                        (counting, counted) -> new WriteRules(counting).decideInOneUnit(counted)));
   }
 
   private Decision decideInOneUnit(Change change) {
@@ -108,7 +114,8 @@ public final class WriteRules {
         return ChildRows.decide(step, group, change);
       }
       // A connector's children belong to whichever item has their id.
-      boolean hasLives = step.edition().isSince06() && step.configuration().connectorOf(group) == null;
+      boolean hasLives =
+          step.edition().isSince06() && step.configuration().connectorOf(group) == null;
       if (!hasLives && !(change instanceof Change.RestoreCell)) {
         return decide(change, new ChildRules(step, group)::decide);
       }
@@ -138,7 +145,10 @@ public final class WriteRules {
 
   Decision decideInPlace(Change change) {
     GroupSpec group = step.configuration().group(change.group());
-    if (group != null && group.many() && step.edition().isSince06() && !(change instanceof Change.RestoreCell)) {
+    if (group != null
+        && group.many()
+        && step.edition().isSince06()
+        && !(change instanceof Change.RestoreCell)) {
       return new ChildRules(step, group).decide(change);
     }
     if (change instanceof Change.Placed placed) {

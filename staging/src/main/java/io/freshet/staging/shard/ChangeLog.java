@@ -221,7 +221,6 @@ public final class ChangeLog {
     return appendedBytes;
   }
 
-  /** Takes the next sequence for a change that names one group. */
   /**
    * Takes the next sequence.
    *

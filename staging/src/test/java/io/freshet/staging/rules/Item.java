@@ -1,9 +1,5 @@
 package io.freshet.staging.rules;
 
-import org.junit.jupiter.api.Assertions;
-import io.freshet.model.saved.BlockWriter;
-import io.freshet.model.saved.BlockReader;
-import io.freshet.model.ItemId;
 import static io.freshet.staging.Fixtures.CONFIGURATION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,11 +7,15 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.ItemId;
 import io.freshet.model.KnownFields;
 import io.freshet.model.LogEvent;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.saved.BlockReader;
+import io.freshet.model.saved.BlockWriter;
+import org.junit.jupiter.api.Assertions;
 
 /** One row under the write rules. Every change passes through the log's encoding. */
 final class Item {

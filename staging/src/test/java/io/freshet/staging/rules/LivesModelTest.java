@@ -35,7 +35,8 @@ class LivesModelTest {
         likes: {versions: staging, fields: {count: long}}
       """;
   private static final Configuration FIRST = Configuration.parse(YAML);
-  private static final Configuration CHANGED = FIRST.next(YAML + "  more: {fields: {more: long}}").next();
+  private static final Configuration CHANGED =
+      FIRST.next(YAML + "  more: {fields: {more: long}}").next();
   private static final ItemId A = ItemId.of("a");
   private static final int OWNER = 0;
   private static final int NOTE = 1;
@@ -57,7 +58,9 @@ class LivesModelTest {
       isHidden |= cell.marks().lineage().hasTakedown();
       if (cell.hasRow() && cell.owed() == null) {
         isHidden |= FIRST.group(cell.group()).hides(cell.fields());
-        record.put(cell.group(), FIRST.group(cell.group()).many() ? childrenIn(cell) : cell.fields().get(0));
+        record.put(
+            cell.group(),
+            FIRST.group(cell.group()).many() ? childrenIn(cell) : cell.fields().get(0));
       }
     }
     return isHidden ? Map.of() : record;
@@ -115,9 +118,14 @@ class LivesModelTest {
       String value = null;
       for (int number = 1; number <= versions; number++) {
         Version version = Version.of(number);
-        value = group != OWNER && random.nextInt(6) == 0 ? null : value(life, number, group == VERDICT);
+        value =
+            group != OWNER && random.nextInt(6) == 0 ? null : value(life, number, group == VERDICT);
         for (int copies = 1 + random.nextInt(2); copies > 0; copies--) {
-          send(life, value == null ? new Change.Remove(A, group, version) : anyKind(group, version, Fields.of(value)));
+          send(
+              life,
+              value == null
+                  ? new Change.Remove(A, group, version)
+                  : anyKind(group, version, Fields.of(value)));
         }
         if (random.nextInt(3) == 0) {
           send(life, new Change.Announce(A, group, version));
@@ -136,7 +144,10 @@ class LivesModelTest {
         case 0 -> new Change.Found(A, group, version, fields, 0);
         case 1 -> new Change.Fetched(A, group, version, fields, version);
         case 2 -> new Change.Correct(A, group, version, fields, 0, version);
-        case 3 -> group == OWNER && version.part(0) == 1 ? new Change.Create(A, group, version, fields) : new Change.Put(A, group, version, fields);
+        case 3 ->
+            group == OWNER && version.part(0) == 1
+                ? new Change.Create(A, group, version, fields)
+                : new Change.Put(A, group, version, fields);
         default -> new Change.Put(A, group, version, fields);
       };
     }
@@ -155,7 +166,10 @@ class LivesModelTest {
         }
         children.compute(key, (_, _) -> value);
         writtenAt.put(key, number);
-        Child child = value == null ? Child.removed(key, version) : Child.live(key, version, Fields.of(null, value));
+        Child child =
+            value == null
+                ? Child.removed(key, version)
+                : Child.live(key, version, Fields.of(null, value));
         Change line = new Change.Children(A, group, version, List.of(child), extent, null);
         writes.addAll(Collections.nCopies(1 + random.nextInt(2), line.in(life(life))));
       }
@@ -168,8 +182,14 @@ class LivesModelTest {
     }
 
     private void send(int life, Change.Versioned change) {
-      Change.Place place = new Change.Place(change.group() + 1, life * 10L + change.version().part(0));
-      writes.add((hasPlaces ? Item.event(random.nextInt(5) == 0 ? new Change.Replay(change, 0) : change, place) : change).in(life(life)));
+      Change.Place place =
+          new Change.Place(change.group() + 1, life * 10L + change.version().part(0));
+      writes.add(
+          (hasPlaces
+                  ? Item.event(
+                      random.nextInt(5) == 0 ? new Change.Replay(change, 0) : change, place)
+                  : change)
+              .in(life(life)));
     }
   }
 
@@ -185,7 +205,9 @@ class LivesModelTest {
         Version noticed = item.cell(write.group()).noticed();
         boolean isImported = write.lifeless() instanceof Change.Put && random.nextInt(4) == 0;
         assertThat(item.decide(write, isImported).reason()).as("seed %d: %s", seed, write).isNull();
-        assertThat(noticed != null && noticed.isAfter(item.cell(write.group()).noticed())).as("seed %d", seed).isFalse();
+        assertThat(noticed != null && noticed.isAfter(item.cell(write.group()).noticed()))
+            .as("seed %d", seed)
+            .isFalse();
         Map<Integer, Object> record = served(item);
         if (record.get(NOTE) instanceof String note && record.get(OWNER) instanceof String title) {
           assertThat(note.charAt(0)).as("seed %d", seed).isEqualTo(title.charAt(0));
@@ -195,7 +217,9 @@ class LivesModelTest {
       assertThat(served(item))
           .as("seed %d: %s", seed, history.writes)
           .isEqualTo(history.takedowns.isEmpty() ? history.record : Map.of());
-      assertThat(item.row.isDeleted() ? List.<Cell>of() : item.row.owedCells()).as("seed %d: %s", seed, history.writes).isEmpty();
+      assertThat(item.row.isDeleted() ? List.<Cell>of() : item.row.owedCells())
+          .as("seed %d: %s", seed, history.writes)
+          .isEmpty();
     }
   }
 
@@ -211,7 +235,10 @@ class LivesModelTest {
       Map<Integer, Newest> model = new TreeMap<>();
       int present = 0;
       for (int step = 0; step < 16; step++) {
-        int group = step == 0 ? OWNER : List.of(OWNER, NOTE, NOTE, VERDICT, VERDICT, LIKES).get(random.nextInt(6));
+        int group =
+            step == 0
+                ? OWNER
+                : List.of(OWNER, NOTE, NOTE, VERDICT, VERDICT, LIKES).get(random.nextInt(6));
         boolean isNamed = group == OWNER || random.nextBoolean();
         int life = isNamed ? Math.max(1, present + random.nextInt(-1, 2)) : present;
         int version = 1 + random.nextInt(5);
@@ -222,14 +249,20 @@ class LivesModelTest {
                 : new Change.Put(A, group, Version.of(version), Fields.of(life + "." + version));
         item.live(change.in(isNamed ? life(life) : null));
 
-        boolean isNewer = group == LIKES || version > was.version() || (isNamed && life > was.life());
+        boolean isNewer =
+            group == LIKES || version > was.version() || (isNamed && life > was.life());
         if (life >= Math.max(present, was.life()) && isNewer) {
-          Object value = group == LIKES ? (Object) (life > was.life() ? 1 : (long) was.value() + 1) : life + "." + version;
+          Object value =
+              group == LIKES
+                  ? (Object) (life > was.life() ? 1 : (long) was.value() + 1)
+                  : life + "." + version;
           model.put(group, new Newest(life, version, value));
         }
         present = model.get(OWNER).life();
         Map<Integer, Object> expected = new TreeMap<>();
-        model.forEach((each, newest) -> expected.compute(each, (_, _) -> newest.life() == model.get(OWNER).life() ? newest.value() : null));
+        model.forEach((each, newest) ->
+            expected.compute(
+                each, (_, _) -> newest.life() == model.get(OWNER).life() ? newest.value() : null));
         assertThat(served(item)).as("seed %d, step %d", seed, step).isEqualTo(expected);
       }
     }

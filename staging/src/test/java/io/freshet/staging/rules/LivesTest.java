@@ -16,13 +16,10 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.saved.BlockReader;
-import io.freshet.model.saved.BlockWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 class LivesTest {
@@ -375,7 +372,8 @@ class LivesTest {
   @Test
   void copyOfALineThatNamedNoLifeLeavesTheNextItemAlone() {
     item.live(put(OWNER, 6, "old").in(life(1)));
-    List<Change> request = List.of(put(OWNER, 7, "edited"), delete(8), put(OWNER, 1, "new").in(life(2)));
+    List<Change> request =
+        List.of(put(OWNER, 7, "edited"), delete(8), put(OWNER, 1, "new").in(life(2)));
     request.forEach(item::live);
     request.forEach(item::live);
     assertThat(served(OWNER)).isEqualTo("new");
@@ -422,9 +420,10 @@ class LivesTest {
   @Test
   void removalMayNameTheVersionOfTheValueBeforeIt() {
     item.live(put(OWNER, 1, "item"));
-    List<Change> events = List.of(
-        Item.event(put(VERDICT, 5, "ok"), new Change.Place(1, 0)),
-        Item.event(new Change.Remove(A, VERDICT, Version.of(5)), new Change.Place(1, 1)));
+    List<Change> events =
+        List.of(
+            Item.event(put(VERDICT, 5, "ok"), new Change.Place(1, 0)),
+            Item.event(new Change.Remove(A, VERDICT, Version.of(5)), new Change.Place(1, 1)));
     assertThat(events.stream().map(item::live)).containsExactly(APPLIED, APPLIED);
     assertThat(events.stream().map(item::live)).containsExactly(SUPERSEDED, DUPLICATE);
   }

@@ -58,7 +58,8 @@ class VersionUnitsTest {
   void topicTakesOverAGroupFromPostgres() {
     String yaml = "{owner: catalog, groups: {catalog: {fields: {title: text}}}, sources: {s: %s}}";
     Item item = new Item();
-    item.configuration = Configuration.parse(yaml.formatted("{type: postgres, tables: [{group: catalog}]}"));
+    item.configuration =
+        Configuration.parse(yaml.formatted("{type: postgres, tables: [{group: catalog}]}"));
     Version ofTable = Version.of(60_000_001, 22_228_064, 0);
     Change event = Item.event(put(Version.of(8)), new Change.Place(1, 1));
     item.live(put(ofTable));

@@ -7,6 +7,7 @@ import io.freshet.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,7 @@ class LivesApiTest {
         catalog: {fields: {title: text}}
         review: {fields: {by: keyword}}
         rank: {fields: {rank: long}, serve_stale: true}
+        offers: {many: true, fields: {shop: keyword}}
       """;
 
   private static String in(String life, String line) {
@@ -53,6 +55,43 @@ class LivesApiTest {
       assertThat(groups.propertyNames()).containsExactlyInAnyOrder("catalog", "rank");
       assertThat(groups.at("/catalog/fields/title").asString()).isEqualTo("new");
       assertThat(groups.at("/rank/fields/rank").asInt()).isEqualTo(5);
+
+      childrenNameALife(node);
+      wholeExportBringsSweptRowsBack(node, dir);
+    }
+  }
+
+  private static void childrenNameALife(Caller node) {
+    String line =
+        "{\"id\":\"a\",\"group\":\"offers\",\"version\":%d,\"children\":{\"%s\":{\"shop\":\"%2$s\"}}}";
+    node.write(
+        in("2026-02-01T10:00:00Z", line.formatted(1, "new")),
+        in("2026-01-01T10:00:00Z", line.formatted(5, "old")));
+    assertThat(groups(node).at("/offers").toString()).contains("new").doesNotContain("old");
+  }
+
+  private static void wholeExportBringsSweptRowsBack(Caller node, Path dir) throws IOException {
+    int exports = 0;
+    for (String option : List.of("--json", "--correct")) {
+      for (String rows : List.of("b,1,b\nc,1,c\n", "b,1,b\n", "b,1,b\nc,1,c\n")) {
+        String fence = node.get("/v1/fence").json().path("fence").asString();
+        Path file = Files.writeString(dir.resolve(exports++ + ".csv"), "id,born,title\n" + rows);
+        var run =
+            node.command(
+                "import",
+                file,
+                "--group=catalog",
+                "--version=1",
+                "--life-column=born",
+                "--complete",
+                "--yes",
+                "--fence=" + fence,
+                option);
+        assertThat(run.exitCode()).as(run.err()).isZero();
+        assertThat(node.get("/v1/items/c").json().has("groups"))
+            .as(option)
+            .isEqualTo(rows.contains("c"));
+      }
     }
   }
 

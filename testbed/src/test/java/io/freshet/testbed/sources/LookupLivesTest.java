@@ -9,9 +9,14 @@ import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.testbed.sources.JsonServer.Reply;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +121,38 @@ class LookupLivesTest {
     }
     expectOncePaid("a", "verdict", "{'state':'new'}");
     expectOncePaid("b", "verdict", "{}");
+  }
+
+  @Test
+  void announcementsInAnyOrderEndAtThePrimarysRowHoweverFarTheReplicaLags() {
+    Map<String, String> newest = new HashMap<>();
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      String id = "seed" + seed;
+      List<Runnable> events = new ArrayList<>();
+      for (String group : List.of("catalog", "verdict")) {
+        List<Reply> history = new ArrayList<>();
+        for (int number = 1; number <= 3; number++) {
+          int life = number;
+          int last = 1 + random.nextInt(3);
+          for (int version : IntStream.rangeClosed(1, last).toArray()) {
+            history.add(row(life, version, life + "." + version));
+            events.addAll(
+                Collections.nCopies(
+                    1 + random.nextInt(2), () -> announce(id, group, life(life), version)));
+          }
+          newest.put(id + " " + group, "{'state':'" + life + "." + last + "'}");
+          replies.put("/primary/" + group + "/" + id, history.getLast());
+          history.add(new Reply(404, Map.of("id", id, "life", life, "version", last + 1)));
+        }
+        replies.put(
+            "/replica/" + group + "/" + id, history.get(random.nextInt(history.size() - 1)));
+      }
+      Collections.shuffle(events, random);
+      events.forEach(Runnable::run);
+    }
+    newest.forEach(
+        (cell, shown) -> rig.expect(cell.split(" ", 2)[0], cell.split(" ", 2)[1], shown));
   }
 
   @Test

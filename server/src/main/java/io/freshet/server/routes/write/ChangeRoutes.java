@@ -92,7 +92,7 @@ public final class ChangeRoutes {
                             done ->
                                 reload == null
                                     ? completedFuture(done)
-                                    : markSeen(call, origin, batch, asOf.merge(correct)),
+                                    : markSeen(call, origin, batch, reload, asOf, correct),
                             call.eventLoop())
                     : submit(call, configuration, origin, batch),
             call.eventLoop())
@@ -119,9 +119,23 @@ public final class ChangeRoutes {
   }
 
   private CompletableFuture<Boolean> markSeen(
-      Call call, Origin origin, ChangeBatch batch, Fence writtenAt) {
-    SeenRows rows = new SeenRows(batch.lines(), !writtenAt.sequences().isEmpty());
-    return bulkTurns.send(backend.configuration(), origin, rows, call.eventLoop());
+      Call call, Origin origin, ChangeBatch batch, ReloadToken reload, Fence asOf, Fence correct) {
+    Configuration configuration = backend.configuration();
+    ReloadedRows uncorrected =
+        ReloadedRows.uncorrected(
+            correct.sequences().isEmpty() ? List.of() : batch.lines(),
+            row -> reload.meaning(backend.map(), configuration, row));
+    boolean areBackdated = !asOf.merge(correct).sequences().isEmpty();
+    return bulkTurns
+        .send(configuration, origin, uncorrected, call.eventLoop())
+        .thenComposeAsync(
+            _ ->
+                bulkTurns.send(
+                    configuration,
+                    origin,
+                    ReloadedRows.seen(batch.lines(), areBackdated),
+                    call.eventLoop()),
+            call.eventLoop());
   }
 
   private static Origin origin(Call call) {
