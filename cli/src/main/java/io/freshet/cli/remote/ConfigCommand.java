@@ -164,7 +164,7 @@ public final class ConfigCommand extends CommandGroup {
           Uninterruptibles.sleepUninterruptibly(POLL);
           change = client.call(Request.of("GET", CHANGE));
         }
-        if (!noWait && !change.path("index").equals(plan.path("index"))) {
+        if (!noWait && change.path("index").asLong() < plan.path("index").asLong()) {
           throw new CommandException(
               "the change was not made. " + TextTable.printable(describe(change)));
         }

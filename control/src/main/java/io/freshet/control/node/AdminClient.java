@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import io.freshet.model.config.LateRules;
+import io.freshet.runtime.level.Release;
 import io.freshet.control.Admin;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.ControlStatus;
@@ -160,8 +162,8 @@ public final class AdminClient implements Admin {
   }
 
   private Delta.Builder configured(Layout layout, Configuration next) {
-    ByteString encoded = next.encode();
-    if (encoded.equals(layout.configuration())) {
+    ByteString encoded = (layout.level() >= Release.LEVEL_06 ? LateRules.notedIn(next) : next).encode();
+    if (List.of(encoded, next.encode()).contains(layout.configuration())) {
       return layout.change();
     }
     Configuration present = local.configuration();

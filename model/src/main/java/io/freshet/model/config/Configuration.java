@@ -50,6 +50,7 @@ public record Configuration(
   private static final int FORMAT_WITH_EPOCH = 3;
   private static final int FORMAT_RESTORING = 4;
   private static final int FORMAT_WITH_NEXT_MODELS = 5;
+  private static final int FORMAT_WITH_LATE_RULES = 6;
   private static final List<Restoring> STEPS = List.of(Restoring.values());
 
   public Configuration {
@@ -443,7 +444,7 @@ public record Configuration(
     return new Configuration(
         newVersion,
         owner,
-        groups,
+        groups.stream().map(group -> group.withRuledLate(newIndexing.ruledLate().contains(group.id()))).toList(),
         sources,
         synonyms,
         schedule,
@@ -460,14 +461,14 @@ public record Configuration(
   public static Configuration decode(ByteString encoded) {
     ByteReader in = new ByteReader(encoded);
     long format = in.varint();
-    if (format < FORMAT || format > FORMAT_WITH_NEXT_MODELS) {
+    if (format < FORMAT || format > FORMAT_WITH_LATE_RULES) {
       throw new IllegalStateException(
           "the stored configuration has format "
               + format
               + ", but this release reads "
               + FORMAT
               + " to "
-              + FORMAT_WITH_NEXT_MODELS);
+              + FORMAT_WITH_LATE_RULES);
     }
     long epoch = format == FORMAT ? 0 : in.varint();
     return readFrom(
@@ -490,6 +491,9 @@ public record Configuration(
   }
 
   private int lowestFormat() {
+    if (indexes().stream().anyMatch(named -> !named.indexing.ruledLate().isEmpty())) {
+      return FORMAT_WITH_LATE_RULES;
+    }
     if (Stream.concat(indexes().stream(), Stream.ofNullable(transition.previous()))
         .anyMatch(named -> !named.nextModels().isEmpty())) {
       return FORMAT_WITH_NEXT_MODELS;
@@ -504,7 +508,7 @@ public record Configuration(
     String served = format >= FORMAT_WITH_NEXT_MODELS ? in.string() : "";
     Configuration read =
         ConfigurationReader.read(version, yaml, served.isEmpty() ? yaml : served, new Ids(in));
-    Indexing indexing = Indexing.readFrom(in);
+    Indexing indexing = Indexing.readFrom(in, format >= FORMAT_WITH_LATE_RULES);
     Transition transition =
         Transition.readFrom(in, nested -> readFrom(nested, format, epoch, restoring));
     return read.at(read.version, indexing, transition, epoch, restoring);
@@ -516,7 +520,7 @@ public record Configuration(
       out.string(servedYaml.equals(yaml) ? "" : servedYaml);
     }
     new Ids(this).writeTo(out);
-    indexing.writeTo(out);
+    indexing.writeTo(out, format >= FORMAT_WITH_LATE_RULES);
     transition.writeTo(out, nested -> nested.writeTo(out, format));
   }
 

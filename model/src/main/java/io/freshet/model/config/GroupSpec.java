@@ -2,6 +2,7 @@ package io.freshet.model.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.freshet.model.LooseText;
 import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.KnownFields;
@@ -30,6 +31,7 @@ import tools.jackson.databind.JsonNode;
  * @param lookup how an announced version is fetched; the sources module reads it
  * @param many whether it holds an item's rows of a child table, as a {@link ChildList}
  * @param versionUnit what its bare versions count, if they have the size of such times
+ * @param ruledLate whether it may hold takedowns in another spelling, as {@link LateRules} says
  */
 public record GroupSpec(
     int id,
@@ -44,7 +46,8 @@ public record GroupSpec(
     boolean deletePardons,
     @Nullable JsonNode lookup,
     boolean many,
-    VersionUnit versionUnit) {
+    VersionUnit versionUnit,
+    boolean ruledLate) {
 
   /** Ends the name of the group that holds another's values by its next model. */
   public static final String NEXT = "@next";
@@ -125,7 +128,7 @@ public record GroupSpec(
         false,
         null,
         false,
-        versionUnit);
+        versionUnit, ruledLate);
   }
 
   /**
@@ -137,7 +140,7 @@ public record GroupSpec(
     List<FieldSpec> all = Stream.concat(Stream.of(item), fields.stream()).toList();
     FieldRef none = new FieldRef(owner, -1);
     return new GroupSpec(
-        id, name, all, false, hideWhen, false, false, null, none, true, null, false, versionUnit);
+        id, name, all, false, hideWhen, false, false, null, none, true, null, false, versionUnit, ruledLate);
   }
 
   /** Whether it is a group as {@link Configuration#ofChildRows} has it. */
@@ -159,7 +162,7 @@ public record GroupSpec(
         deletePardons,
         lookup,
         many,
-        versionUnit);
+        versionUnit, ruledLate);
   }
 
   /**
@@ -225,12 +228,22 @@ public record GroupSpec(
     for (Map.Entry<Integer, Set<Object>> rule : hideWhen.entrySet()) {
       Object held = value.get(rule.getKey());
       if (held instanceof List<?> list
-          ? !Collections.disjoint(list, rule.getValue())
-          : held != null && rule.getValue().contains(held)) {
+          ? list.stream().anyMatch(one -> isListed(one, rule.getValue()))
+          : isListed(held, rule.getValue())) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isListed(@Nullable Object held, Set<Object> listed) {
+    return (ruledLate && held instanceof String text)
+        ? listed.stream().anyMatch(one -> LooseText.equal(one.toString(), text))
+        : (held != null && listed.contains(held));
+  }
+
+  GroupSpec withRuledLate(boolean isLate) {
+    return new GroupSpec(id, name, fields, numberedByStaging, hideWhen, required, serveStale, derive, link, deletePardons, lookup, many, versionUnit, isLate);
   }
 
   public boolean returnsAll() {

@@ -13,9 +13,10 @@ import java.util.stream.Stream;
  * @param index 0 for a cluster's first, and else the version at which its build began
  * @param retyped the groups in which some field has had another type
  * @param reshaped those, and the groups that have lost a field or changed a vector's length
+ * @param ruledLate the groups that {@link LateRules} has noted
  */
-public record Indexing(long index, Set<Integer> retyped, Set<Integer> reshaped) {
-  static final Indexing FIRST = new Indexing(0, Set.of(), Set.of());
+public record Indexing(long index, Set<Integer> retyped, Set<Integer> reshaped, Set<Integer> ruledLate) {
+  static final Indexing FIRST = new Indexing(0, Set.of(), Set.of(), Set.of());
 
   /** The indexing of a new index, for a configuration that follows {@code before}. */
   static Indexing rebuilt(Configuration before, Configuration after) {
@@ -33,16 +34,20 @@ public record Indexing(long index, Set<Integer> retyped, Set<Integer> reshaped) 
         }
       }
     }
-    return new Indexing(after.version(), Set.copyOf(retyped), Set.copyOf(reshaped));
+    return new Indexing(after.version(), Set.copyOf(retyped), Set.copyOf(reshaped), before.indexing().ruledLate());
   }
 
-  static Indexing readFrom(ByteReader in) {
-    return new Indexing(in.varint(), readGroups(in), readGroups(in));
+  Indexing withRuledLate(Set<Integer> groups) {
+    return new Indexing(index, retyped, reshaped, Set.copyOf(groups));
   }
 
-  void writeTo(ByteWriter out) {
+  static Indexing readFrom(ByteReader in, boolean withLateRules) {
+    return new Indexing(in.varint(), readGroups(in), readGroups(in), withLateRules ? readGroups(in) : Set.of());
+  }
+
+  void writeTo(ByteWriter out, boolean withLateRules) {
     out.varint(index);
-    for (Set<Integer> groups : List.of(retyped, reshaped)) {
+    for (Set<Integer> groups : withLateRules ? List.of(retyped, reshaped, ruledLate) : List.of(retyped, reshaped)) {
       out.varint(groups.size());
       new TreeSet<>(groups).forEach(out::varint);
     }

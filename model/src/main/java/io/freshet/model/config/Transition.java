@@ -44,7 +44,7 @@ public record Transition(
   /** The configuration that takes the place of {@code present} on the same index. */
   static Configuration inPlace(Configuration present, Configuration target) {
     return target.at(
-        target.version(), present.indexing(), new Transition(null, alone(present), ""));
+        target.version(), present.indexing(), new Transition(null, wayBack(present, target), ""));
   }
 
   /** Queries move to the new index. The old one is kept current for those who have not heard. */
@@ -54,8 +54,8 @@ public record Transition(
     Indexing next = target.indexing();
     // From now on, values of the new types reach the old index too.
     Configuration old =
-        present.at(version, new Indexing(present.index(), next.retyped(), next.reshaped()), NONE);
-    return target.at(version, next, new Transition(old, alone(present), ""));
+        present.at(version, new Indexing(present.index(), next.retyped(), next.reshaped(), present.indexing().ruledLate()), NONE);
+    return target.at(version, next, new Transition(old, wayBack(present, target), ""));
   }
 
   /** Drops the index that was switched from. */
@@ -73,6 +73,27 @@ public record Transition(
 
   private static Configuration following(Configuration present, Transition transition) {
     return present.at(present.version() + 1, present.indexing(), transition);
+  }
+
+  /** The end of a change of model must not close the way back to what the same file removed. */
+  private static Configuration wayBack(Configuration present, Configuration target) {
+    Configuration earlier = present.transition().previous();
+    boolean endsModels =
+        !present.nextModels().isEmpty()
+            && (target.yaml().equals(present.yaml()) || target.yaml().equals(present.servedYaml()));
+    return (endsModels && earlier != null && hasLost(present, earlier)) ? earlier : alone(present);
+  }
+
+  private static boolean hasLost(Configuration present, Configuration earlier) {
+    return earlier.groups().stream()
+        .filter(was -> was.derive() == null)
+        .anyMatch(was -> {
+          GroupSpec now = present.group(was.id());
+          return now == null
+              || was.fields().stream().anyMatch(field -> now.field(field.name()) == null)
+              || !present.hidingFields(now).containsAll(earlier.hidingFields(was))
+              || !now.hideWhen().equals(was.hideWhen());
+        });
   }
 
   private static Configuration alone(Configuration configuration) {

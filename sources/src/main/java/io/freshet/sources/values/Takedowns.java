@@ -1,6 +1,7 @@
 package io.freshet.sources.values;
 
 import com.google.common.base.CharMatcher;
+import io.freshet.model.LooseText;
 import io.freshet.model.CaseFolding;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
@@ -17,12 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param listed one field's values under {@code hide_when}
  */
 public record Takedowns(Collection<?> listed) {
-  /** Text that was pasted from a page has spaces that do not break, or have no width. */
-  private static final CharMatcher SPACE =
-      CharMatcher.whitespace()
-          .or(CharMatcher.forPredicate(Character::isWhitespace))
-          .or(CharMatcher.anyOf("\u200B\u2060\uFEFF"));
-
   public static Takedowns of(GroupSpec group, FieldSpec field) {
     return new Takedowns(group.hideWhen().getOrDefault(field.id(), Set.of()));
   }
@@ -65,7 +60,7 @@ public record Takedowns(Collection<?> listed) {
     }
     ColumnType type =
         (text.equals("true") || text.equals("false")) ? ColumnType.BOOLEAN : ColumnType.PADDED;
-    Object spelled = spell(SPACE.trimFrom(text), type, CaseFolding.UNICODE, CaseFolding.NONE);
+    Object spelled = spell(LooseText.SPACE.trimFrom(text), type, CaseFolding.UNICODE, CaseFolding.NONE);
     return listed.contains(spelled) ? spelled : text;
   }
 

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.math.LongMath;
+import java.util.stream.IntStream;
+import io.freshet.model.Fields;
+import io.freshet.model.KnownFields;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Lineage;
@@ -236,11 +239,23 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
   }
 
   private Decision confirmed(Change.Valued value, Cell cell) {
-    Marks marks = cell.marks().withValueAt(place);
+    Cell vouched = withOnlyWhatItsSenderKnew(value, cell);
+    Marks marks = vouched.marks().withValueAt(place);
     boolean creates = isCreation(value);
     Decision kept =
         Decision.unchanged(creates ? Outcome.APPLIED : Outcome.DUPLICATE, cell.version());
-    return marked(kept, touched(cell), value, creates ? marks.withLastCreation(place) : marks);
+    return marked(kept, touched(vouched), value, creates ? marks.withLastCreation(place) : marks);
+  }
+
+  /** The event may have changed a removed field, which its second reading must be able to fill. */
+  private Cell withOnlyWhatItsSenderKnew(Change.Valued value, Cell cell) {
+    KnownFields known = step.knownToSender(cell);
+    if (!step.edition().isSince06()
+        || IntStream.range(0, step.configuration().fieldIdsUsed().get(cell.group())).noneMatch(known::lacks)) {
+      return cell;
+    }
+    Fields sent = step.asSent(cell.group(), value.fields());
+    return cell.withFields(sent).withMarks(cell.marks().withKnown(known.asMarkOf(sent)));
   }
 
   private boolean followsDelete() {
