@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -178,10 +177,9 @@ public final class ChangeWriter implements AutoCloseable {
   /** Has a writer name of its own, so that its seqs reach each shard nearly in order. */
   private final class Lane {
     private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>();
-    private final String name = UUID.randomUUID().toString();
+    private final Identity identity = new Identity();
     private final Patience patience = gateways.newPatience();
     private final Thread thread = Thread.ofVirtual().name("freshet-writer").start(this::run);
-    private long seq;
     private int fruitless;
     private long lastTriedAt;
 
@@ -240,11 +238,7 @@ public final class ChangeWriter implements AutoCloseable {
         return Collections.nCopies(changes.size(), NOT_SENT);
       }
       List<WriteResult> results =
-          gateways.write(
-              request,
-              Urgency.WRITE,
-              changes.stream().map(change -> change.toLine(name, () -> ++seq)).toList(),
-              patience);
+          identity.send(changes, lines -> gateways.write(request, Urgency.WRITE, lines, patience));
       lastTriedAt = System.nanoTime();
       fruitless =
           results.stream().allMatch(result -> result.outcome().asksForResend()) ? fruitless + 1 : 0;

@@ -6,9 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -30,9 +28,6 @@ public final class FreshetClient implements AutoCloseable {
   private static final int MOST_REVISIONS = 20;
   private static final Request CHANGES = Request.of("POST", "/v1/changes");
   private static final int FEED_WAIT_MILLIS = 5000;
-
-  /** A writer name and the seqs used under it. One call has it at a time. */
-  private record Identity(String name, AtomicLong seq) {}
 
   private final Gateways gateways;
   private final Deque<Identity> idleIdentities = new ConcurrentLinkedDeque<>();
@@ -63,17 +58,9 @@ public final class FreshetClient implements AutoCloseable {
 
   private List<WriteResult> write(Request request, List<Change> changes) {
     // Staging remembers a window of each writer's seqs, which a stalled call must not fall out of.
-    Identity identity =
-        Objects.requireNonNullElseGet(
-            idleIdentities.pollFirst(),
-            () -> new Identity(UUID.randomUUID().toString(), new AtomicLong()));
+    Identity identity = Objects.requireNonNullElseGet(idleIdentities.pollFirst(), Identity::new);
     try {
-      return gateways.write(
-          request,
-          Urgency.WRITE,
-          changes.stream()
-              .map(change -> change.toLine(identity.name(), identity.seq()::incrementAndGet))
-              .toList());
+      return identity.send(changes, lines -> gateways.write(request, Urgency.WRITE, lines));
     } finally {
       idleIdentities.addFirst(identity);
     }

@@ -66,6 +66,15 @@ class ChangeWriterTest {
   }
 
   @Test
+  void aChangeThatWasGivenUpEndsItsRoundOfSeqs() {
+    outcome.complete("unavailable");
+    writer.write(CHANGE).join();
+    writer.write(CHANGE).join();
+    assertThat(received.getFirst()).contains("\"in-rounds:", "\"seq\":1}");
+    assertThat(received.getLast()).contains("\"seq\":1000000000001}");
+  }
+
+  @Test
   void callsThatFillTheCommonPoolAreAnswered() {
     assertThat(onEachWorkerOfTheCommonPool(() -> client.call(Request.of("GET", "/"))))
         .succeedsWithin(Duration.ofSeconds(20));

@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
-import io.freshet.model.config.LateRules;
-import io.freshet.runtime.level.Release;
 import io.freshet.control.Admin;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.ControlStatus;
@@ -24,6 +22,7 @@ import io.freshet.control.wire.Request;
 import io.freshet.control.wire.Shard;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.LateRules;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Plan;
 import io.freshet.runtime.Environment;
@@ -31,6 +30,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Pauses;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.level.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -162,7 +162,8 @@ public final class AdminClient implements Admin {
   }
 
   private Delta.Builder configured(Layout layout, Configuration next) {
-    ByteString encoded = (layout.level() >= Release.LEVEL_06 ? LateRules.notedIn(next) : next).encode();
+    ByteString encoded =
+        (layout.level() >= Release.LEVEL_06 ? LateRules.notedIn(next) : next).encode();
     if (List.of(encoded, next.encode()).contains(layout.configuration())) {
       return layout.change();
     }

@@ -444,7 +444,9 @@ public record Configuration(
     return new Configuration(
         newVersion,
         owner,
-        groups.stream().map(group -> group.withRuledLate(newIndexing.ruledLate().contains(group.id()))).toList(),
+        groups.stream()
+            .map(group -> group.withRuledLate(newIndexing.ruledLate().contains(group.id())))
+            .toList(),
         sources,
         synonyms,
         schedule,

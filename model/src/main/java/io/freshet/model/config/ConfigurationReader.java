@@ -251,7 +251,8 @@ final class ConfigurationReader {
         many.contains(name),
         versionUnit(
             spec.get("version_unit"),
-            byStaging || spec.get("derive").isGiven() || many.contains(name)), false);
+            byStaging || spec.get("derive").isGiven() || many.contains(name)),
+        false);
   }
 
   private static VersionUnit versionUnit(Setting unit, boolean isUnfit) {

@@ -2,14 +2,13 @@ package io.freshet.model.config;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.freshet.model.LooseText;
 import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.KnownFields;
+import io.freshet.model.LooseText;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.VersionUnit;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -128,7 +127,8 @@ public record GroupSpec(
         false,
         null,
         false,
-        versionUnit, ruledLate);
+        versionUnit,
+        ruledLate);
   }
 
   /**
@@ -140,7 +140,20 @@ public record GroupSpec(
     List<FieldSpec> all = Stream.concat(Stream.of(item), fields.stream()).toList();
     FieldRef none = new FieldRef(owner, -1);
     return new GroupSpec(
-        id, name, all, false, hideWhen, false, false, null, none, true, null, false, versionUnit, ruledLate);
+        id,
+        name,
+        all,
+        false,
+        hideWhen,
+        false,
+        false,
+        null,
+        none,
+        true,
+        null,
+        false,
+        versionUnit,
+        ruledLate);
   }
 
   /** Whether it is a group as {@link Configuration#ofChildRows} has it. */
@@ -162,7 +175,8 @@ public record GroupSpec(
         deletePardons,
         lookup,
         many,
-        versionUnit, ruledLate);
+        versionUnit,
+        ruledLate);
   }
 
   /**
@@ -243,7 +257,21 @@ public record GroupSpec(
   }
 
   GroupSpec withRuledLate(boolean isLate) {
-    return new GroupSpec(id, name, fields, numberedByStaging, hideWhen, required, serveStale, derive, link, deletePardons, lookup, many, versionUnit, isLate);
+    return new GroupSpec(
+        id,
+        name,
+        fields,
+        numberedByStaging,
+        hideWhen,
+        required,
+        serveStale,
+        derive,
+        link,
+        deletePardons,
+        lookup,
+        many,
+        versionUnit,
+        isLate);
   }
 
   public boolean returnsAll() {

@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * @param reshaped those, and the groups that have lost a field or changed a vector's length
  * @param ruledLate the groups that {@link LateRules} has noted
  */
-public record Indexing(long index, Set<Integer> retyped, Set<Integer> reshaped, Set<Integer> ruledLate) {
+public record Indexing(
+    long index, Set<Integer> retyped, Set<Integer> reshaped, Set<Integer> ruledLate) {
   static final Indexing FIRST = new Indexing(0, Set.of(), Set.of(), Set.of());
 
   /** The indexing of a new index, for a configuration that follows {@code before}. */
@@ -34,7 +35,8 @@ public record Indexing(long index, Set<Integer> retyped, Set<Integer> reshaped, 
         }
       }
     }
-    return new Indexing(after.version(), Set.copyOf(retyped), Set.copyOf(reshaped), before.indexing().ruledLate());
+    return new Indexing(
+        after.version(), Set.copyOf(retyped), Set.copyOf(reshaped), before.indexing().ruledLate());
   }
 
   Indexing withRuledLate(Set<Integer> groups) {
@@ -42,12 +44,14 @@ public record Indexing(long index, Set<Integer> retyped, Set<Integer> reshaped, 
   }
 
   static Indexing readFrom(ByteReader in, boolean withLateRules) {
-    return new Indexing(in.varint(), readGroups(in), readGroups(in), withLateRules ? readGroups(in) : Set.of());
+    return new Indexing(
+        in.varint(), readGroups(in), readGroups(in), withLateRules ? readGroups(in) : Set.of());
   }
 
   void writeTo(ByteWriter out, boolean withLateRules) {
     out.varint(index);
-    for (Set<Integer> groups : withLateRules ? List.of(retyped, reshaped, ruledLate) : List.of(retyped, reshaped)) {
+    for (Set<Integer> groups :
+        withLateRules ? List.of(retyped, reshaped, ruledLate) : List.of(retyped, reshaped)) {
       out.varint(groups.size());
       new TreeSet<>(groups).forEach(out::varint);
     }

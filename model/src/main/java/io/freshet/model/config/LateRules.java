@@ -20,7 +20,8 @@ public final class LateRules {
     if (target == null) {
       return noting(next, _ -> isRestored);
     }
-    Configuration second = noting(target, group -> isRestored || listsMore(next.group(group.id()), group));
+    Configuration second =
+        noting(target, group -> isRestored || listsMore(next.group(group.id()), group));
     Transition was = next.transition();
     return next.at(
         next.version(),
@@ -32,7 +33,9 @@ public final class LateRules {
     Set<Integer> late = new TreeSet<>(rules.indexing().ruledLate());
     for (GroupSpec group : rules.groups()) {
       // That connector knows each column's collation, and reads its rows again for a new rule.
-      if (group.hasHideWhen() && isLate.test(group) && !"postgres".equals(rules.connectorOf(group))) {
+      if (group.hasHideWhen()
+          && isLate.test(group)
+          && !"postgres".equals(rules.connectorOf(group))) {
         late.add(group.id());
       }
     }
@@ -42,6 +45,7 @@ public final class LateRules {
   private static boolean listsMore(@Nullable GroupSpec was, GroupSpec now) {
     return was == null
         || now.hideWhen().entrySet().stream()
-            .anyMatch(rule -> !was.hideWhen().getOrDefault(rule.getKey(), Set.of()).containsAll(rule.getValue()));
+            .anyMatch(rule ->
+                !was.hideWhen().getOrDefault(rule.getKey(), Set.of()).containsAll(rule.getValue()));
   }
 }

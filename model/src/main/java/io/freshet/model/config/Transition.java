@@ -54,7 +54,11 @@ public record Transition(
     Indexing next = target.indexing();
     // From now on, values of the new types reach the old index too.
     Configuration old =
-        present.at(version, new Indexing(present.index(), next.retyped(), next.reshaped(), present.indexing().ruledLate()), NONE);
+        present.at(
+            version,
+            new Indexing(
+                present.index(), next.retyped(), next.reshaped(), present.indexing().ruledLate()),
+            NONE);
     return target.at(version, next, new Transition(old, wayBack(present, target), ""));
   }
 

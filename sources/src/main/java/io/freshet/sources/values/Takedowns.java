@@ -1,8 +1,7 @@
 package io.freshet.sources.values;
 
-import com.google.common.base.CharMatcher;
-import io.freshet.model.LooseText;
 import io.freshet.model.CaseFolding;
+import io.freshet.model.LooseText;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import java.util.Collection;
@@ -60,7 +59,8 @@ public record Takedowns(Collection<?> listed) {
     }
     ColumnType type =
         (text.equals("true") || text.equals("false")) ? ColumnType.BOOLEAN : ColumnType.PADDED;
-    Object spelled = spell(LooseText.SPACE.trimFrom(text), type, CaseFolding.UNICODE, CaseFolding.NONE);
+    Object spelled =
+        spell(LooseText.SPACE.trimFrom(text), type, CaseFolding.UNICODE, CaseFolding.NONE);
     return listed.contains(spelled) ? spelled : text;
   }
 

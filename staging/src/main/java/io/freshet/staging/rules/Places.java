@@ -4,11 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.math.LongMath;
-import java.util.stream.IntStream;
-import io.freshet.model.Fields;
-import io.freshet.model.KnownFields;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.KnownFields;
 import io.freshet.model.Lineage;
 import io.freshet.model.LogEvent;
 import io.freshet.model.Marks;
@@ -18,6 +17,7 @@ import io.freshet.model.Sent;
 import io.freshet.model.Version;
 import io.freshet.staging.earlier.NewRows;
 import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -251,7 +251,8 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
   private Cell withOnlyWhatItsSenderKnew(Change.Valued value, Cell cell) {
     KnownFields known = step.knownToSender(cell);
     if (!step.edition().isSince06()
-        || IntStream.range(0, step.configuration().fieldIdsUsed().get(cell.group())).noneMatch(known::lacks)) {
+        || IntStream.range(0, step.configuration().fieldIdsUsed().get(cell.group()))
+            .noneMatch(known::lacks)) {
       return cell;
     }
     Fields sent = step.asSent(cell.group(), value.fields());

@@ -191,6 +191,9 @@ final class BatchApplier {
     if (once == null) {
       once = named.nameOf(change, row, current, WriteRules::tombstoneTakes);
     }
+    if (once != null && edition.isSince06()) {
+      writers.endRoundsBefore(once);
+    }
     Fingerprint fingerprint =
         once == null ? Fingerprint.NONE : Fingerprint.of(change, current, edition);
     WriterWindows.Standing standing =

@@ -43,6 +43,10 @@ final class WriterWindows {
   /** In the key of a restored window, between the writer and the range. No text has this byte. */
   private static final byte BEFORE_RANGE = (byte) 0xFE;
 
+  /** Begins the name of a writer that gives up all its open seqs with each new round of them. */
+  private static final String IN_ROUNDS = "in-rounds:";
+
+  private static final long ROUND = 1_000_000_000_000L;
   private static final int SEQS_PER_MESSAGE = 8192;
   private static final int EXPORT_PAGE_BYTES = 1 << 20;
   private static final int FEWEST_OPEN = 16;
@@ -137,6 +141,12 @@ final class WriterWindows {
       return Standing.TAKEN;
     }
     return (print & MET_A_TOMBSTONE) != 0 ? Standing.DELETED : Standing.APPLIED;
+  }
+
+  void endRoundsBefore(Change.WriterSeq once) {
+    if (once.seq() >= ROUND && once.writer().startsWith(IN_ROUNDS)) {
+      window(new Name(once.writer(), null)).raiseFloor(once.seq() - once.seq() % ROUND);
+    }
   }
 
   void markApplied(Change.WriterSeq once, Fingerprint write) {

@@ -12,6 +12,8 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import java.util.List;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -26,6 +28,23 @@ class ResendsTest {
 
   private WriteResult apply(Change change) {
     return lone.apply(ShardFormat.VERSION, List.of(change)).getFirst();
+  }
+
+  @Test
+  void aPatchThatItsWriterGaveUpCannotFollowOneOfItsNextRound() {
+    lone.configure(ShardFormat.VERSION, CONFIGURATION);
+    LongFunction<Change> patch =
+        seq ->
+            new Change.Patch(
+                A, ENGAGEMENT, Fields.of(seq), new Change.WriterSeq("in-rounds:w", seq));
+    long nextRound = 1_000_000_000_000L;
+    apply(patch.apply(1));
+    assertThat(apply(patch.apply(nextRound + 2)).outcome()).isEqualTo(Outcome.APPLIED);
+    lone.reopen();
+
+    assertThat(apply(patch.apply(2)).outcome()).isEqualTo(Outcome.INVALID);
+    assertThat(apply(patch.apply(nextRound + 2)).outcome()).isEqualTo(Outcome.DUPLICATE);
+    assertThat(apply(patch.apply(nextRound + 1)).outcome()).isEqualTo(Outcome.APPLIED);
   }
 
   @ParameterizedTest
