@@ -53,7 +53,7 @@ public final class Api {
       List<Route> gateway = new ArrayList<>();
       ReadTurns reads = new ReadTurns(backend.environment().loop());
       gateway.addAll(new ChangeRoutes(backend, new OutcomeCounters(meters)).routes());
-      gateway.addAll(new SearchRoutes(backend).routes());
+      gateway.addAll(new SearchRoutes(backend, keys == null ? null : keys.cursorSeal()).routes());
       gateway.addAll(new QueryRoutes(backend).routes());
       gateway.addAll(new StagingRoutes(backend, reads).routes());
       gateway.addAll(new ExplainRoutes(backend, reads).routes());

@@ -132,6 +132,11 @@ public final class Keys {
     }
   }
 
+  /** Every node has the digest of the first admin key, and it lasts as long as the credentials. */
+  public CursorSeal cursorSeal() {
+    return new CursorSeal(firstAdmin.digest());
+  }
+
   /** What the key may do; empty if it is unknown or revoked. Fails if that cannot be told. */
   public CompletableFuture<Optional<Grant>> check(String key) {
     String digest = Secrets.digest(key);

@@ -1,5 +1,7 @@
 package io.freshet.testbed.api;
 
+import tools.jackson.databind.JsonNode;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -148,7 +150,19 @@ class SecureClusterTest {
   }
 
   @Test
-  void aKeysFilterAndFieldsBindItsSearchesGetsAndFeed() {
+  void cursorsAreSealedAndStillLeadOn() {
+    admin.awaitSearchable(admin.fence());
+    Map<String, Object> search = new HashMap<>(Map.of("include_hidden", true, "limit", 1));
+    JsonNode first = admin.call(Request.of("POST", "/v1/search").withJson(search));
+    search.put("after", first.path("next").asString());
+    JsonNode second = admin.call(Request.of("POST", "/v1/searches").withJson(Map.of("searches", List.of(search))));
+
+    assertThat(first.path("next").asString()).startsWith("s1");
+    assertThat(second.at("/results/0/hits").isArray()).isTrue();
+    assertThat(second.at("/results/0/hits/0/id").asString("")).isNotEqualTo(first.at("/hits/0/id").asString());
+  }
+
+  @Test void aKeysFilterAndFieldsBindItsSearchesGetsAndFeed() {
     admin.write(
         Change.put("unrelated", "catalog", Version.of(1), Map.of("title", "another title")));
     admin.awaitSearchable(admin.fence());

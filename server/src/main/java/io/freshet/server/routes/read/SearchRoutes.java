@@ -1,5 +1,7 @@
 package io.freshet.server.routes.read;
 
+import io.freshet.server.security.CursorSeal;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -27,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 /** One search, or several at one cut. Both pass the same checks, here. */
 public final class SearchRoutes {
   static final String MAX_LAG = "max_lag_ms";
+ private static final String AFTER = "after";
 
   private enum Count {
     ONE,
@@ -39,9 +42,13 @@ public final class SearchRoutes {
   private record Found(List<SearchResult> results, Staleness staleness) {}
 
   private final Backend backend;
+ private final @Nullable CursorSeal seal;
   private final SearchLog log = new SearchLog();
 
-  public SearchRoutes(Backend backend) {
+  /**
+ * @param seal null on a node without credentials, whose callers may see everything
+ */
+ public SearchRoutes(Backend backend, @Nullable CursorSeal seal) { this.seal = seal;
     this.backend = backend;
   }
 
@@ -59,7 +66,7 @@ public final class SearchRoutes {
     return completedFuture(body)
         .thenApply(Json::readTree)
         .thenApply(query -> query.isMissingNode() ? Json.MAPPER.createObjectNode() : query)
-        .thenCompose(query -> spellFilters(query, count))
+        .thenApply(query -> openCursors(query, count)).thenCompose(query -> spellFilters(query, count))
         .thenCompose(query -> search(call, query, count))
         .handle((found, failure) -> {
           if (failure == null) {
@@ -70,6 +77,19 @@ public final class SearchRoutes {
           log.failed(call, body, error.status(), failure);
           return error;
         });
+  }
+
+  private JsonNode openCursors(JsonNode query, Count count) {
+    for (JsonNode search : count == Count.ONE ? List.of(query) : SearchGroup.bodies(query)) {
+      if (seal != null && search.path(AFTER).isString()) {
+        search.asObject().put(AFTER, seal.open(search.path(AFTER).asString()));
+      }
+    }
+    return query;
+  }
+
+  private SearchResult sealed(SearchResult result) {
+    return seal == null || result.next() == null || !backend.environment().level().isSince06() ? result : result.withNext(seal.seal(result.next()));
   }
 
   private CompletableFuture<JsonNode> spellFilters(JsonNode query, Count count) {
@@ -91,7 +111,7 @@ public final class SearchRoutes {
         .thenApply(results -> {
           // Replicas answer a node that knows the cluster to be closed, as this one may by now.
           backend.requireOpenToViewers();
-          return new Found(results, staleness.until(backend.map()));
+          return new Found(results.stream().map(this::sealed).toList(), staleness.until(backend.map()));
         });
   }
 
