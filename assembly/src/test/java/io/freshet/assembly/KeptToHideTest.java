@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.Life;
+import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import java.time.Instant;
 import java.util.List;
@@ -70,6 +72,70 @@ class KeptToHideTest {
   }
 
   @Test
+  void newItemInheritsOnlyTheTimesUntilItsOwnRowComes() {
+    JudgedItem item = timed(FUTURE, PAST);
+    delete(item);
+    create(item);
+    assertThat(item.isVisible()).isFalse();
+    assertThat(item.served("rights")).isEqualTo(Fields.of(FUTURE));
+
+    item.put("rights", null, null, "another studio");
+    item.settle();
+    assertThat(item.isVisible()).isTrue();
+    assertThat(item.served("deal")).isEqualTo(Fields.EMPTY);
+  }
+
+  @Test
+  void lastWordOnADeletedItemsTimesHoldsForTheNextItem() {
+    JudgedItem item = timed(PAST, FUTURE);
+    delete(item);
+    assertThat(item.put("rights", FUTURE)).isEqualTo(Outcome.DELETED);
+    item.write(new Change.Put(ID, item.id("rights"), Version.of(3), Fields.of(PAST)));
+    create(item);
+    assertThat(item.isVisible()).isFalse();
+
+    delete(item);
+    item.write(new Change.Remove(ID, item.id("rights"), item.nextVersion()));
+    create(item);
+    assertThat(item.isVisible()).isTrue();
+    assertThat(item.served("rights")).isNull();
+  }
+
+  @Test
+  void newLifeStartsItsVersionsAgainThoughTheOldOneLeftAnEmbargo() {
+    JudgedItem item = timed(FUTURE, FUTURE);
+    for (int life = 1; life <= 2; life++) {
+      item.write(
+          new Change.OfLife(
+              new Change.Put(ID, 0, item.nextVersion(), Fields.of("rye")),
+              new Life(Version.of(life))));
+    }
+    assertThat(item.isVisible()).isFalse();
+    Version shown = item.stated("rights").version();
+
+    Change.Put first = new Change.Put(ID, item.id("rights"), Version.of(1), Fields.of(PAST));
+    assertThat(item.write(new Change.OfLife(first, new Life(Version.of(2)))))
+        .isEqualTo(Outcome.APPLIED);
+    assertThat(item.isVisible()).isTrue();
+    assertThat(item.stated("rights").version().isAfter(shown)).isTrue();
+  }
+
+  @Test
+  void parentsDeleteSettlesOnlyItsOwnAnnouncement() {
+    for (int deletedAt : new int[] {20, 21}) {
+      JudgedItem item =
+          new JudgedItem(TIMED.replace("deal: {link", "deal: {lookup: {url: x}, link") + SERVE);
+      item.put("catalog", "rye");
+      item.put("rights", PAST, "it");
+      item.write(new Change.Announce(ID, item.id("deal"), Version.of(20)));
+      item.write(new Change.Remove(ID, item.id("deal"), Version.of(deletedAt)));
+      item.settle();
+
+      assertThat(item.isVisible()).isEqualTo(deletedAt == 20);
+    }
+  }
+
+  @Test
   void inputThatWasKeptForAnOwedVerdictGoesOnceThatIsHarmless() {
     JudgedItem item = derived("oats");
     item.put("catalog", "spelt");
@@ -100,6 +166,15 @@ class KeptToHideTest {
     assertThat(item.isVisible()).isFalse();
     assertThat(item.served("captions")).isEqualTo(Fields.EMPTY);
     assertThat(item.served("terms")).isEqualTo(Fields.of(List.of("rye")));
+  }
+
+  private static void delete(JudgedItem item) {
+    item.write(new Change.Delete(ID, 0, item.nextVersion()));
+  }
+
+  private static void create(JudgedItem item) {
+    item.write(new Change.Create(ID, 0, item.nextVersion(), Fields.of("again")));
+    item.settle();
   }
 
   private static JudgedItem timed(Instant from, Instant until) {

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -94,6 +95,8 @@ class StaysHiddenTest {
     WITHDRAWAL,
     TRUNCATION,
     DELETE_OF_PARENT,
+    DELETE_AND_CREATION,
+    NEW_LIFE,
     ERASURE,
     DEAD_LETTER,
     EDIT,
@@ -116,7 +119,7 @@ class StaysHiddenTest {
       hide(way);
       List<String> history = new ArrayList<>();
       for (int step = 0; step < STEPS; step++) {
-        Kind kind = oneOf(List.of(Kind.values()));
+        Kind kind = oneOf(kindsFor(way));
         GroupSpec group =
             oneOf(
                 item.configuration.groups().stream()
@@ -133,6 +136,18 @@ class StaysHiddenTest {
       item.settle();
       assertThat(item.isVisible()).as("seed %d, lifted after %s", seed, history).isTrue();
     }
+  }
+
+  /**
+   * A new item states its own content, which is judged. A time that was never read ends with its
+   * item.
+   */
+  private static List<Kind> kindsFor(Way way) {
+    return Stream.of(Kind.values())
+        .filter(kind ->
+            (way != Way.VERDICT && way != Way.UNREAD_BOUND)
+                || (kind != Kind.DELETE_AND_CREATION && kind != Kind.NEW_LIFE))
+        .toList();
   }
 
   private void startVisible(Way way) {
@@ -204,6 +219,19 @@ class StaysHiddenTest {
           item.write(
               new Change.Remove(
                   ID, item.id(oneOf(List.of("creator", "network"))), item.nextVersion()));
+      case DELETE_AND_CREATION -> {
+        item.write(new Change.Delete(ID, 0, item.nextVersion()));
+        if (random.nextBoolean()) {
+          item.erase();
+        }
+        item.write(new Change.Create(ID, 0, item.nextVersion(), Fields.of("again")));
+      }
+      case NEW_LIFE -> {
+        Version version = item.nextVersion();
+        item.write(
+            new Change.OfLife(
+                new Change.Put(ID, 0, version, Fields.of("anew")), new Life(version)));
+      }
       case ERASURE -> item.erase();
       case DEAD_LETTER -> {
         if (cell.sourceVersion() != null) {

@@ -87,6 +87,11 @@ public record Cell(
     return marks.withdrawnAt() != 0;
   }
 
+  /** Whether its value is only what a deleted item has left to hide the id's next one. */
+  public boolean isRemnant() {
+    return version != null && marks.remnantOf() != null;
+  }
+
   /** For an owed or withdrawn cell, {@link #changedAt} apart from any move by a split. */
   public long lastChangedAt() {
     return marks.unsettledAt() != 0 ? marks.unsettledAt() : changedAt;

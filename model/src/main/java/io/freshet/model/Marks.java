@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaced the last write that a correction to a lower version replaced, until the source
  *     reaches its version
  * @param seenAt the sequence at which a reload last found the row and left the value; else 0
+ * @param remnantOf if the value is only what could hide of a deleted item's, its source's version
  */
 public record Marks(
     @Nullable Version given,
@@ -51,7 +52,8 @@ public record Marks(
     Lineage lineage,
     List<Inherited> inherited,
     @Nullable Replaced replaced,
-    long seenAt) {
+    long seenAt,
+    @Nullable Version remnantOf) {
   /**
    * A group's value or debt, which a delete above {@code aliveAt} shows to be an earlier item's.
    *
@@ -87,7 +89,8 @@ public record Marks(
   private static final int HAS_REPLACED_AT = 131072;
   private static final int HAS_SEEN_AT = 262144;
   private static final int HAS_LINEAGE = 524288;
-  private static final int KNOWN_FLAGS = 20;
+  private static final int HAS_REMNANT_OF = 1048576;
+  private static final int KNOWN_FLAGS = 21;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     if (Objects.equals(newGiven, given) && Objects.equals(newShown, shown)) {
@@ -164,6 +167,10 @@ public record Marks(
     return with(draft -> draft.seenAt = sequence);
   }
 
+  public Marks withRemnantOf(@Nullable Version stated) {
+    return with(draft -> draft.remnantOf = stated);
+  }
+
   /** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
     return lastDelete == null && lastCreation == null && replaced == null && lineage.isEmpty()
@@ -199,13 +206,14 @@ public record Marks(
         | (replaced != null ? HAS_REPLACED : 0)
         | (replaced != null && replaced.place() != null ? HAS_REPLACED_AT : 0)
         | (seenAt != 0 ? HAS_SEEN_AT : 0)
+        | (remnantOf != null ? HAS_REMNANT_OF : 0)
         | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
   /** A mark that is not set takes no room, so that earlier releases' marks keep their bytes. */
   public void writeTo(ByteWriter out) {
     out.varint(flags());
-    for (Version version : new @Nullable Version[] {given, shown, streamed, absentAt}) {
+    for (Version version : new @Nullable Version[] {given, shown, streamed, absentAt, remnantOf}) {
       if (version != null) {
         version.writeTo(out);
       }
@@ -269,6 +277,7 @@ public record Marks(
     read.shown = (flags & HAS_SHOWN) != 0 ? Version.readFrom(in) : null;
     read.streamed = (flags & HAS_STREAMED) != 0 ? Version.readFrom(in) : null;
     read.absentAt = (flags & HAS_ABSENT_AT) != 0 ? Version.readFrom(in) : null;
+    read.remnantOf = (flags & HAS_REMNANT_OF) != 0 ? Version.readFrom(in) : null;
     int width = (flags & HAS_WIDTH) != 0 ? in.varint32() : 0;
     read.withdrawnAt = (flags & WITHDRAWN) != 0 ? in.varint() : 0;
     read.lastDelete = (flags & HAS_LAST_DELETE) != 0 ? Place.readFrom(in) : null;
@@ -323,6 +332,7 @@ public record Marks(
     draft.inherited = inherited;
     draft.replaced = replaced;
     draft.seenAt = seenAt;
+    draft.remnantOf = remnantOf;
     change.accept(draft);
     return draft.build();
   }
@@ -346,6 +356,7 @@ public record Marks(
     List<Inherited> inherited = List.of();
     @Nullable Replaced replaced;
     long seenAt;
+    @Nullable Version remnantOf;
 
     Marks build() {
       return new Marks(
@@ -366,7 +377,8 @@ public record Marks(
           lineage,
           inherited,
           replaced,
-          seenAt);
+          seenAt,
+          remnantOf);
     }
   }
 }

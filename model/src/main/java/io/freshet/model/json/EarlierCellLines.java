@@ -109,7 +109,8 @@ final class EarlierCellLines {
             Marks.NONE.lineage(),
             inherited,
             replaced(versions.get("replaced"), numbers),
-            0);
+            0,
+            null);
     Cell cell =
         new Cell(
             group.id(),

@@ -100,12 +100,24 @@ public record SearchResult(
       return this;
     }
     List<Integer> all =
-        Stream.concat(laggingShards.stream(), shards.stream()).distinct().sorted().toList(); return with(next, all); }
+        Stream.concat(laggingShards.stream(), shards.stream()).distinct().sorted().toList();
+    return with(next, all);
+  }
 
-  public SearchResult withNext(String cursor) { return with(cursor, laggingShards); }
+  public SearchResult withNext(String cursor) {
+    return with(cursor, laggingShards);
+  }
 
   private SearchResult with(@Nullable String cursor, List<Integer> lagging) {
-  return new SearchResult( configuration, cut, hits, cursor, total, facets, missingShards, lagging,
+    return new SearchResult(
+        configuration,
+        cut,
+        hits,
+        cursor,
+        total,
+        facets,
+        missingShards,
+        lagging,
         provisionalScores,
         suggestion,
         profile);

@@ -41,7 +41,8 @@ public final class CursorSeal {
     byte[] plain = Base64.getUrlDecoder().decode(cursor);
     byte[] nonce = Arrays.copyOf(nonces.hashBytes(plain).asBytes(), NONCE_BYTES);
     try {
-      return PREFIX + encode(Bytes.concat(nonce, cipher(Cipher.ENCRYPT_MODE, nonce).doFinal(plain)));
+      return PREFIX
+          + encode(Bytes.concat(nonce, cipher(Cipher.ENCRYPT_MODE, nonce).doFinal(plain)));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
@@ -58,9 +59,12 @@ public final class CursorSeal {
     }
     try {
       byte[] sealed = Base64.getUrlDecoder().decode(cursor.substring(PREFIX.length()));
-      return encode(cipher(Cipher.DECRYPT_MODE, sealed).doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES));
+      return encode(
+          cipher(Cipher.DECRYPT_MODE, sealed)
+              .doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new InvalidInputException("after: expected the 'next' of an earlier reply from a cluster with these credentials");
+      throw new InvalidInputException(
+          "after: expected the 'next' of an earlier reply from a cluster with these credentials");
     }
   }
 

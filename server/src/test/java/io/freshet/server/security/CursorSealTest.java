@@ -27,7 +27,8 @@ class CursorSealTest {
       assertThat(elsewhere.open(sealed)).isEqualTo(plain);
       assertThat(elsewhere.open(plain)).isEqualTo(plain);
       assertThatThrownBy(() -> here.open(cut)).isInstanceOf(InvalidInputException.class);
-      assertThatThrownBy(() -> new CursorSeal("theirs").open(sealed)).isInstanceOf(InvalidInputException.class);
+      assertThatThrownBy(() -> new CursorSeal("theirs").open(sealed))
+          .isInstanceOf(InvalidInputException.class);
     }
   }
 }

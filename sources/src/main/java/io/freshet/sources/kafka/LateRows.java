@@ -82,7 +82,7 @@ final class LateRows implements AutoCloseable {
   private boolean wouldBeServed(Reading reading) {
     return reading.change() instanceof Change.Valued value
         && !(value instanceof Change.Remove)
-        && !(Sweep.mayHide(context, source.group) && source.group.hides(value.fields()));
+        && !(Sweep.mayHide(context, source.group) && context.hides(source.group, value.fields()));
   }
 
   /** Takedowns, debts and dead letters are left to the truncation's own rules. */

@@ -30,7 +30,7 @@ record PaddedIds(String source, boolean areRefused, boolean hasEnvelopes) {
             .anyMatch(group ->
                 group.id() != configuration.owner()
                     && group.derive() == null
-                    && group.hasHideWhen());
+                    && configuration.valueCanHide(group));
     return new PaddedIds(source, !KafkaSource.flag(setting, false) && hasTakedowns, hasEnvelopes);
   }
 

@@ -78,7 +78,7 @@ public record FilterSpelling(
     if (record != null ? record.fields().containsKey(name) : wasFolded) {
       return Staged.FOLDED;
     }
-    if (isCurrent && !wasFolded) {
+    if (record != null && isCurrent && !wasFolded) {
       return Staged.AS_WRITTEN;
     }
     return record != null || isCurrent ? Staged.LIKELY_AS_WRITTEN : Staged.UNKNOWN;

@@ -378,7 +378,9 @@ final class LogReader implements AutoCloseable {
   /** A parent that may be pardoned waits for the changes of items that came before it. */
   private boolean precedesTheItems(HeldChange parent) {
     Table.Tuple row = toStage(parent).row();
-    return parent.ordinal() < firstEdit || !row.table().mapping().valueCanHide() || row.hides();
+    return parent.ordinal() < firstEdit
+        || !session.context.configuration().decidesWhatIsServed(row.table().group())
+        || row.hides();
   }
 
   private void handOn(List<HeldChange> ofOneId) throws InterruptedException {

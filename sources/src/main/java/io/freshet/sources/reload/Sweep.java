@@ -128,7 +128,7 @@ public record Sweep(
     Map<ItemId, Cell> gone = new LinkedHashMap<>();
     for (Map.Entry<ItemId, Row> row : rows.entrySet()) {
       // A tombstone may keep another group's row for the id's next item.
-      if (owns() && row.getValue().isDeleted()) {
+      if (row.getValue().isDeleted() && (owns() || row.getValue().cell(group.id()).isRemnant())) {
         continue;
       }
       ItemId id = row.getKey();

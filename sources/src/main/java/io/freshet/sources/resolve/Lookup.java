@@ -279,8 +279,10 @@ public final class Lookup implements Payer, Running {
     return context
         .read(id, group)
         .thenApply(row -> {
-          if (context.hides(
-              spec, Objects.requireNonNullElse(row.cell(group).fields(), Fields.EMPTY))) {
+          Version owed = row.cell(group).owed();
+          if ((owed != null && version.isAfter(owed))
+              || context.hides(
+                  spec, Objects.requireNonNullElse(row.cell(group).fields(), Fields.EMPTY))) {
             activity.problem(Context.banStands(spec, id));
           }
           return removal;

@@ -165,7 +165,7 @@ public final class Sink implements AutoCloseable {
   }
 
   private boolean canBan(GroupSpec group) {
-    return group.link() != null && configuration.isJudged(group);
+    return group.link() != null && configuration.decidesWhatIsServed(group);
   }
 
   private boolean mayPardon(Change change) {

@@ -198,7 +198,7 @@ record Absences(Step step, Cell cell) {
     if (keepsBans()) {
       marks = marks.withStreamed(keepsBan ? lastValue() : version, false);
     }
-    if (keepsBan && keepsOwnBans(group) && after.owed() == null && mayBeOwedABan(group)) {
+    if (keepsBan && keepsOwnBans(group) && after.owed() == null && mayBeOwedABan(group, version)) {
       after =
           after.withOwed(
               Version.max(
@@ -252,9 +252,12 @@ record Absences(Step step, Cell cell) {
         : null;
   }
 
-  /** Only a lookup can say of an announced version that it was no ban. */
-  private boolean mayBeOwedABan(GroupSpec group) {
-    return cell.owed() != null && (group.lookup() == null || Holds.stampOf(cell) != 0);
+  /** Only a lookup can say of an announced version that it was no ban, but this very removal. */
+  private boolean mayBeOwedABan(GroupSpec group, Version removal) {
+    return cell.owed() != null
+        && (group.lookup() == null
+            || Holds.stampOf(cell) != 0
+            || (step.edition().isSince06() && removal.isAfter(cell.owed())));
   }
 
   private @Nullable Version lastValue() {

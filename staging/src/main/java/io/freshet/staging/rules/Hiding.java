@@ -67,15 +67,26 @@ public final class Hiding {
    * after which a derived group has yet to be computed again.
    */
   static Set<Integer> outlasting(Step step, GroupSpec group) {
+    return outlasting(step, group, _ -> true);
+  }
+
+  private static Set<Integer> outlasting(Step step, GroupSpec group, Predicate<GroupSpec> counts) {
     Set<Integer> fields = new HashSet<>();
     step.configuration()
         .withRollback()
         .forEach(rules ->
-            fields.addAll(leadingTo(rules, group, other -> mightHide(step, rules, other))));
+            fields.addAll(
+                leadingTo(
+                    rules, group, other -> counts.test(other) && mightHide(step, rules, other))));
     if (step.edition().isSince06()) {
       fields.addAll(step.configuration().boundsAcrossRollback(group.id()));
     }
     return fields;
+  }
+
+  /** Those of {@link #outlasting} that are no inputs of a derived group. */
+  static Set<Integer> boundsAndLinks(Step step, GroupSpec group) {
+    return outlasting(step, group, other -> other.link() != null);
   }
 
   /** The ids of the group's links to parents that give the item a bound, or are owed and might. */

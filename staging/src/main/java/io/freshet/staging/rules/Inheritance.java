@@ -161,7 +161,7 @@ record Inheritance(Step step) {
         : withoutDependents(cell, row.with(new Tombstones(step).floor(cell)));
   }
 
-  private Row withoutDependents(Cell cell, Row row) {
+  Row withoutDependents(Cell cell, Row row) {
     Row ended = row;
     for (GroupSpec dependent : groups().filter(group -> group.dependsOn(cell.group())).toList()) {
       Cell next = row.cell(dependent.id());

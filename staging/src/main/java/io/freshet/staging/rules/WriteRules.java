@@ -121,7 +121,8 @@ public final class WriteRules {
       }
     }
     return step.edition().isSince05()
-        ? decide(change, new Lives(step)::decide)
+        ? decide(
+            change, _ -> new Remnants(step).decide(change, seen -> new Lives(seen).decide(change)))
         : decideInOneLife(change);
   }
 

@@ -1,7 +1,5 @@
 package io.freshet.testbed.api;
 
-import tools.jackson.databind.JsonNode;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -40,6 +38,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -53,6 +52,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Two nodes with credentials, which speak TLS to each other and to their clients. */
 @Timeout(180)
@@ -155,14 +155,18 @@ class SecureClusterTest {
     Map<String, Object> search = new HashMap<>(Map.of("include_hidden", true, "limit", 1));
     JsonNode first = admin.call(Request.of("POST", "/v1/search").withJson(search));
     search.put("after", first.path("next").asString());
-    JsonNode second = admin.call(Request.of("POST", "/v1/searches").withJson(Map.of("searches", List.of(search))));
+    JsonNode second =
+        admin.call(
+            Request.of("POST", "/v1/searches").withJson(Map.of("searches", List.of(search))));
 
     assertThat(first.path("next").asString()).startsWith("s1");
     assertThat(second.at("/results/0/hits").isArray()).isTrue();
-    assertThat(second.at("/results/0/hits/0/id").asString("")).isNotEqualTo(first.at("/hits/0/id").asString());
+    assertThat(second.at("/results/0/hits/0/id").asString(""))
+        .isNotEqualTo(first.at("/hits/0/id").asString());
   }
 
-  @Test void aKeysFilterAndFieldsBindItsSearchesGetsAndFeed() {
+  @Test
+  void aKeysFilterAndFieldsBindItsSearchesGetsAndFeed() {
     admin.write(
         Change.put("unrelated", "catalog", Version.of(1), Map.of("title", "another title")));
     admin.awaitSearchable(admin.fence());

@@ -71,29 +71,31 @@ public record CatchUp(Backend backend) {
       // An item is judged by its stored link or inputs while newer ones are owed.
       boolean holdsInputs =
           group.lookup() != null
-              && (group.serveStale() || !group.hasHideWhen())
+              && (group.serveStale() || !configuration.isJudged(group))
               && configuration.groups().stream()
-                  .anyMatch(
-                      other -> other.hasHideWhen() && configuration.follows(other, group.id()));
+                  .anyMatch(other ->
+                      configuration.isJudged(other) && configuration.follows(other, group.id()));
       boolean servesUnjudged =
           holdsInputs
-              || (group.hasHideWhen()
+              || (configuration.isJudged(group)
                   && group.serveStale()
                   && (group.derive() != null || group.lookup() != null));
       // A backup has no derived or linked values, so such a group hides items until it is remade.
       boolean hidesUntilRemade =
-          (group.hasHideWhen() || group.required()) && !group.inputs().isEmpty();
+          (configuration.isJudged(group) || group.required()) && !group.inputs().isEmpty();
       boolean hidesUntilLookedUp =
           group.lookup() != null
               && !group.serveStale()
-              && (group.hasHideWhen() || group.required() || group.id() == configuration.owner());
+              && (configuration.isJudged(group)
+                  || group.required()
+                  || group.id() == configuration.owner());
       if ((servesUnjudged || hidesUntilRemade || hidesUntilLookedUp)
           && isOwedFromBefore(age, group, shards)) {
         long owed =
             shards.stream().mapToLong(shard -> shard.owed().getOrDefault(group.id(), 0L)).sum();
         groups.put(group.name(), "it can hide items, and " + owed + " are still owed it");
         // Such an item is served once it has read its parent, and the token covers that read.
-        boolean needsOnlyACopy = group.link() != null && !group.hasHideWhen();
+        boolean needsOnlyACopy = group.link() != null && !configuration.isJudged(group);
         if (needsOnlyACopy
             || (owed <= items / 2
                 && (!servesUnjudged || isOwedOnlyByUnwritten(configuration, group)))) {

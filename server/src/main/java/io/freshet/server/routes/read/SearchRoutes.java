@@ -1,7 +1,5 @@
 package io.freshet.server.routes.read;
 
-import io.freshet.server.security.CursorSeal;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -19,17 +17,19 @@ import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.MapProof;
 import io.freshet.server.routes.Staleness;
+import io.freshet.server.security.CursorSeal;
 import io.freshet.server.security.Permission;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
 /** One search, or several at one cut. Both pass the same checks, here. */
 public final class SearchRoutes {
   static final String MAX_LAG = "max_lag_ms";
- private static final String AFTER = "after";
+  private static final String AFTER = "after";
 
   private enum Count {
     ONE,
@@ -42,13 +42,14 @@ public final class SearchRoutes {
   private record Found(List<SearchResult> results, Staleness staleness) {}
 
   private final Backend backend;
- private final @Nullable CursorSeal seal;
+  private final @Nullable CursorSeal seal;
   private final SearchLog log = new SearchLog();
 
   /**
- * @param seal null on a node without credentials, whose callers may see everything
- */
- public SearchRoutes(Backend backend, @Nullable CursorSeal seal) { this.seal = seal;
+   * @param seal null on a node without credentials, whose callers may see everything
+   */
+  public SearchRoutes(Backend backend, @Nullable CursorSeal seal) {
+    this.seal = seal;
     this.backend = backend;
   }
 
@@ -66,7 +67,8 @@ public final class SearchRoutes {
     return completedFuture(body)
         .thenApply(Json::readTree)
         .thenApply(query -> query.isMissingNode() ? Json.MAPPER.createObjectNode() : query)
-        .thenApply(query -> openCursors(query, count)).thenCompose(query -> spellFilters(query, count))
+        .thenApply(query -> openCursors(query, count))
+        .thenCompose(query -> spellFilters(query, count))
         .thenCompose(query -> search(call, query, count))
         .handle((found, failure) -> {
           if (failure == null) {
@@ -89,7 +91,9 @@ public final class SearchRoutes {
   }
 
   private SearchResult sealed(SearchResult result) {
-    return seal == null || result.next() == null || !backend.environment().level().isSince06() ? result : result.withNext(seal.seal(result.next()));
+    return seal == null || result.next() == null || !backend.environment().level().isSince06()
+        ? result
+        : result.withNext(seal.seal(result.next()));
   }
 
   private CompletableFuture<JsonNode> spellFilters(JsonNode query, Count count) {
@@ -111,7 +115,8 @@ public final class SearchRoutes {
         .thenApply(results -> {
           // Replicas answer a node that knows the cluster to be closed, as this one may by now.
           backend.requireOpenToViewers();
-          return new Found(results.stream().map(this::sealed).toList(), staleness.until(backend.map()));
+          return new Found(
+              results.stream().map(this::sealed).toList(), staleness.until(backend.map()));
         });
   }
 

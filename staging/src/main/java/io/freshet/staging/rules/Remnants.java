@@ -1,0 +1,165 @@
+package io.freshet.staging.rules;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Life;
+import io.freshet.model.Marks;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A time of {@code serve} outlasts its item as a takedown does, and so does a link to a parent that
+ * hides. Where the other rules leave only a floor, this one keeps those fields on it, as a
+ * withdrawn value. The group's own writes see just the floor, so a remnant never makes one of them
+ * lose.
+ *
+ * <p>A verdict's inputs do not stay. They are the deleted item's content, and the next item's own
+ * is judged before it is served.
+ */
+record Remnants(Step step) {
+  Decision decide(Change change, Function<Step, Decision> rules) {
+    if (!step.edition().isSince06()
+        || change.id().isApart()
+        || change instanceof Change.RestoreCell) {
+      return rules.apply(step);
+    }
+    Cell own = step.row().cell(change.group());
+    boolean seesFloor = own.isRemnant() && !buildsOn(own, change.stated());
+    Decision decision = rules.apply(seesFloor ? step.on(step.row().with(floorOf(own))) : step);
+    if (decision.outcome().isFailure()) {
+      return decision;
+    }
+    Row decided = requireNonNullElse(decision.row(), step.row());
+    Row row = decided;
+    for (Cell cell : decision.touched()) {
+      if (cell.version() == null && cell.group() != own.group()) {
+        row = keeping(row, cell.group(), null);
+      }
+    }
+    row = keeping(row, own.group(), change);
+    return row.equals(decided)
+        ? decision
+        : step.changed(
+            decision.outcome(), requireNonNullElse(decision.version(), Version.of(0)), row);
+  }
+
+  private static boolean buildsOn(Cell remnant, Change change) {
+    return switch (change) {
+      case Change.Withdraw _, Change.Patch _, Change.Add _ -> true;
+      case Change.Expect expect -> expect.expected() != null;
+      default -> false;
+    };
+  }
+
+  /**
+   * @param change the group's own change. Though it has lost, it may be its source's last word
+   */
+  private Row keeping(Row row, int id, @Nullable Change change) {
+    GroupSpec group = step.configuration().group(id);
+    if (group == null || !(leavesRemnants(group) || step.row().cell(id).isRemnant())) {
+      return row;
+    }
+    Cell before = step.row().cell(id);
+    Cell after = row.cell(id);
+    if (after.version() != null && !after.isRemnant()) {
+      return before.isRemnant() ? following(row, before, after) : row;
+    }
+    Cell floor = after.isRemnant() ? floorOf(after) : after;
+    Version version = before.isRemnant() ? before.marks().remnantOf() : before.sourceVersion();
+    Fields kept;
+    if (change != null && isLastWord(change, before)) {
+      Change.Valued word = (Change.Valued) change.stated();
+      version = word.version();
+      Fields value = step.asSent(id, FieldEdits.amend(step.valueOf(before), word.fields()));
+      // No copy in the row is of a parent that this value names.
+      kept = FieldEdits.only(value, Hiding.boundsAndLinks(step.on(Row.EMPTY), group));
+    } else if (version == null || after.isRemnant()) {
+      return row;
+    } else {
+      kept = FieldEdits.only(step.valueOf(before), Hiding.boundsAndLinks(step, group));
+    }
+
+    Cell remnant =
+        remnant(floor, Version.max(before.highestShown(), floor.highestShown()), version, kept);
+    // A debt must be above its cell's value. One that is not hides the item by itself.
+    if (kept.equals(Fields.EMPTY)
+        || (floor.owed() != null && !floor.owed().isAfter(remnant.sourceVersion()))) {
+      return before.isRemnant()
+          ? new Inheritance(step).withoutDependents(floor, row.with(floor.at(step.sequence())))
+          : row;
+    }
+    return following(row.with(remnant), before, remnant);
+  }
+
+  /** Where an absence hides, a floor does too. */
+  private boolean leavesRemnants(GroupSpec group) {
+    Configuration present = step.configuration();
+    Configuration previous = present.transition().previous();
+    return new Tombstones(step).isStated(group)
+        && !group.many()
+        && (present.valueCanHide(group) || (previous != null && previous.valueCanHide(group)))
+        && !present.absenceHides(group);
+  }
+
+  private static boolean isLastWord(Change change, Cell cell) {
+    Life life = cell.life();
+    if (!(change.stated() instanceof Change.Valued word)
+        || (change.life() != null && life != null && life.isAfter(change.life()))) {
+      return false;
+    }
+    Version last =
+        Version.max(
+            cell.isRemnant() ? cell.marks().remnantOf() : cell.statedVersion(),
+            cell.marks().lineage().refused());
+    // A row's delete may name the version of its last value.
+    return word.version().isAfter(last)
+        || (word instanceof Change.Remove && word.version().equals(last));
+  }
+
+  private Row following(Row row, Cell before, Cell after) {
+    return row.isDeleted() ? row : step.on(row.with(before)).withDependentsOwed(row, after);
+  }
+
+  private Cell remnant(Cell floor, @Nullable Version shown, Version stated, Fields kept) {
+    Version last = requireNonNullElse(shown, Version.of(0));
+    int part = step.groupOf(floor).numberedByStaging() ? 0 : Math.max(1, last.size() - 1);
+    return new Cell(
+        floor.group(),
+        step.sequence(),
+        last.withPart(part, last.part(part) + 1),
+        floor.owed(),
+        false,
+        floor.precedence(),
+        kept,
+        floor.marks().withdrawn(step.sequence(), null).withRemnantOf(stated));
+  }
+
+  private static Cell floorOf(Cell remnant) {
+    Marks marks = remnant.marks();
+    Marks floor =
+        marks
+            .withVersions(
+                Version.max(marks.given(), marks.absentAt()),
+                Version.max(marks.shown(), requireNonNull(remnant.version())))
+            .withdrawn(0, null)
+            .withRemnantOf(null);
+    return new Cell(
+        remnant.group(),
+        remnant.changedAt(),
+        null,
+        remnant.owed(),
+        false,
+        remnant.precedence(),
+        null,
+        floor);
+  }
+}
