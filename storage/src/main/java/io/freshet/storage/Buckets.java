@@ -1,5 +1,15 @@
 package io.freshet.storage;
 
+import java.io.InterruptedIOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import javax.xml.stream.XMLStreamException;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -31,6 +41,12 @@ final class Buckets {
   /** Their pauses come to about 45 seconds. */
   private static final int ATTEMPTS = 12;
 
+  /** It ends a reply that only trickles. One that stands still ends after 30 seconds. */
+  private static final Duration LONGEST_ATTEMPT = Duration.ofMinutes(10);
+
+  private static final Duration FIRST_TIME_TO_SEND = Duration.ofMinutes(1);
+  private static final int TIMES_SENT = 4;
+
   /** Set up as AWS's own tools are: by variables, by a profile, or by the machine's role. */
   private static final Supplier<S3Client> CLIENT = Suppliers.memoize(Buckets::connect);
 
@@ -58,12 +74,22 @@ final class Buckets {
         .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
         .httpClientBuilder(UrlConnectionHttpClient.builder())
         .overrideConfiguration(calls ->
-            calls.retryStrategy(retries ->
-                retries
-                    .maxAttempts(ATTEMPTS)
-                    .backoffStrategy(
-                        BackoffStrategy.exponentialDelayHalfJitter(
-                            Duration.ofMillis(100), Duration.ofSeconds(10)))))
+            calls.apiCallAttemptTimeout(LONGEST_ATTEMPT).retryStrategy(retries()))
+        .build();
+  }
+
+  /** Each request has its own tries, also for a reply that breaks off while it is parsed. */
+  private static RetryStrategy retries() {
+    BackoffStrategy pauses =
+        BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(100), Duration.ofSeconds(10));
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .maxAttempts(ATTEMPTS)
+        .circuitBreakerEnabled(false)
+        .retryOnException(failure ->
+            Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof IOException || cause instanceof XMLStreamException))
+        .backoffStrategy(pauses)
+        .throttlingBackoffStrategy(pauses)
         .build();
   }
 
@@ -78,6 +104,54 @@ final class Buckets {
 
   static <T> T call(Location about, Function<S3Client, T> request) throws IOException {
     return Objects.requireNonNull(callUnless(Set.of(), about, request));
+  }
+
+  /** As {@link #call}, for a request with a large body, which must take the given settings. */
+  static <T> T send(Location about, BiFunction<S3Client, AwsRequestOverrideConfiguration, T> request)
+      throws IOException {
+    return send(about, FIRST_TIME_TO_SEND, request);
+  }
+
+  /**
+   * No socket's timeout covers a write, and a stalled one looks like a slow one. So a request that
+   * takes too long is sent again, with twice the time.
+   */
+  static <T> T send(Location about, Duration firstLimit, BiFunction<S3Client, AwsRequestOverrideConfiguration, T> request)
+      throws IOException {
+    Function<S3Client, T> patiently =
+        s3 -> {
+          for (int sent = 1; ; sent++) {
+            Duration limit = firstLimit.multipliedBy(1L << (sent - 1));
+            try {
+              return request.apply(s3, AwsRequestOverrideConfiguration.builder().apiCallTimeout(limit).build());
+            } catch (ApiCallTimeoutException e) {
+              if (sent == TIMES_SENT) {
+                throw e;
+              }
+            }
+          }
+        };
+    // The limit interrupts the thread, and only of a virtual one does that end a write over TLS.
+    FutureTask<T> sending = new FutureTask<>(() -> call(about, patiently));
+    Thread.startVirtualThread(sending);
+    try {
+      return await(about, sending);
+    } finally {
+      sending.cancel(true);
+    }
+  }
+
+  static <T> T await(Location about, Future<T> request) throws IOException {
+    try {
+      return request.get();
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      throw new IOException(cause);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(about.toString());
+    }
   }
 
   /** Gives null for these statuses, unless it is the bucket that is missing. */

@@ -61,19 +61,10 @@ final class RangeStream extends InputStream {
     if (ahead.isEmpty()) {
       return false;
     }
-    try {
-      // A range that failed stays first, so that no later read can skip it.
-      range = ahead.element().get();
-      ahead.remove();
-      return true;
-    } catch (ExecutionException e) {
-      Throwable cause = Objects.requireNonNull(e.getCause());
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      throw new IOException(cause);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException(file.toString());
-    }
+    // A range that failed stays first, so that no later read can skip it.
+    range = Buckets.await(file, ahead.element());
+    ahead.remove();
+    return true;
   }
 
   @Override

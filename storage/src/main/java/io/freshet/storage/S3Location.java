@@ -98,11 +98,12 @@ final class S3Location implements Location {
     return head == null ? null : new Facts(head.contentLength(), head.lastModified(), head.eTag());
   }
 
+  /** A page may be empty though more follow. */
   @Override
   public boolean isFolder() throws IOException {
     return isListedFolder
         || (listed == null
-            && !call(s3 -> s3.listObjectsV2(listing().maxKeys(1).build())).contents().isEmpty());
+            && call(s3 -> s3.listObjectsV2Paginator(listing().maxKeys(1).build()).stream().anyMatch(page -> !page.contents().isEmpty())));
   }
 
   @Override

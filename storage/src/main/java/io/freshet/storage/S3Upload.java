@@ -46,7 +46,7 @@ final class S3Upload extends Location.Draft {
     byte[] content = unsent.toByteArray();
     int number = parts.size() + 1;
     String tag =
-        file.call(s3 ->
+        Buckets.send(file, (s3, limit) ->
                 s3.uploadPart(
                     request ->
                         request
@@ -54,7 +54,7 @@ final class S3Upload extends Location.Draft {
                             .key(file.key)
                             .uploadId(upload)
                             .partNumber(number)
-                            .contentMD5(checksum(content)),
+                            .contentMD5(checksum(content)).overrideConfiguration(limit),
                     RequestBody.fromBytes(content)))
             .eTag();
     parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
@@ -70,9 +70,9 @@ final class S3Upload extends Location.Draft {
 
   private String sendWhole() throws IOException {
     byte[] content = unsent.toByteArray();
-    return file.call(s3 ->
+    return Buckets.send(file, (s3, limit) ->
             s3.putObject(
-                request -> request.bucket(file.bucket).key(file.key).contentMD5(checksum(content)),
+                request -> request.bucket(file.bucket).key(file.key).contentMD5(checksum(content)).overrideConfiguration(limit),
                 RequestBody.fromBytes(content)))
         .eTag();
   }
