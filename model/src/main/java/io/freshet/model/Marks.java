@@ -62,10 +62,18 @@ public record Marks(
   public record Inherited(int group, Version version, Version aliveAt) {}
 
   /**
-   * @param digest a hash of its value; never negative
+   * @param digest a hash of its value. It is negative if it goes by the fields' names, and else goes by their ids, as before release 0.6.0
    * @param place where it stood in its stream
    */
-  public record Replaced(Version version, int digest, @Nullable Place place) {}
+  public record Replaced(Version version, int digest, @Nullable Place place) {
+    /** The digest that any value may have had. */
+    public static final int UNKNOWN = 0;
+
+    /** As it is once the group's fields may have other ids. */
+    public Replaced renumbered() {
+      return digest < 0 ? this : new Replaced(version, UNKNOWN, place);
+    }
+  }
 
   public static final Marks NONE = new Draft().build();
 
@@ -249,7 +257,7 @@ public record Marks(
     }
     if (replaced != null) {
       replaced.version().writeTo(out);
-      out.varint(replaced.digest());
+      out.varint(Integer.toUnsignedLong(replaced.digest()));
       if (replaced.place() != null) {
         replaced.place().writeTo(out);
       }
@@ -300,7 +308,7 @@ public record Marks(
       read.replaced =
           new Replaced(
               Version.readFrom(in),
-              in.varint32(),
+              (int) in.varint(),
               (flags & HAS_REPLACED_AT) != 0 ? Place.readFrom(in) : null);
     }
     read.seenAt = (flags & HAS_SEEN_AT) != 0 ? in.varint() : 0;

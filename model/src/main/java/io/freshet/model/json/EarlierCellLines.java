@@ -164,8 +164,8 @@ final class EarlierCellLines {
 
   private static Marks.@Nullable Replaced replaced(
       @Nullable Version version, Map<String, Long> numbers) {
-    int digest = Math.clamp(numbers.getOrDefault("replaced_digest", 0L), 0, Integer.MAX_VALUE);
-    return version == null ? null : new Marks.Replaced(version, digest, place(numbers, "replaced"));
+    // Its digest goes by the fields' ids, which these lines do not give.
+    return version == null ? null : new Marks.Replaced(version, Marks.Replaced.UNKNOWN, place(numbers, "replaced"));
   }
 
   private static Change.@Nullable Place place(Map<String, Long> numbers, String name) {

@@ -102,6 +102,10 @@ public final class BlockReader {
     if (!marks.inherited().isEmpty()) {
       marks = marks.withInherited(renumber(marks.inherited()));
     }
+    Marks.Replaced replaced = marks.replaced();
+    if (replaced != null && !saved.hasTheIdsOf(group)) {
+      marks = marks.withReplaced(replaced.renumbered());
+    }
     KnownFields known =
         old == null || value == null || group.many()
             ? KnownFields.AS_IN_VALUE

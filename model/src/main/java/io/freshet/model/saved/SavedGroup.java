@@ -62,6 +62,10 @@ record SavedGroup(String name, boolean many, Map<Integer, String> fields) {
     return Fields.of(values);
   }
 
+  boolean hasTheIdsOf(GroupSpec group) {
+    return group.fields().stream().allMatch(field -> field.name().equals(fields.get(field.id())));
+  }
+
   KnownFields renumber(KnownFields saved, GroupSpec group) {
     BitSet known = new BitSet();
     fields.forEach((id, fieldName) -> {

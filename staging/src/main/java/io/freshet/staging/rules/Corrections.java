@@ -1,5 +1,7 @@
 package io.freshet.staging.rules;
 
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -23,7 +25,7 @@ record Corrections(Step step, Cell cell) {
     }
     Version wrong = cell.sourceVersion();
     return (wrong != null && wrong.isAfter(corrected))
-        ? new Marks.Replaced(wrong, digest(step.valueOf(cell)), cell.marks().valueAt())
+        ? new Marks.Replaced(wrong, digest(step.valueOf(cell), step.edition().isSince06()), cell.marks().valueAt())
         : cell.marks().replaced();
   }
 
@@ -63,7 +65,7 @@ record Corrections(Step step, Cell cell) {
             && replaced.version().isNextAfter(bar)
             && cell.hasRow()
             && sent.equals(step.valueOf(cell));
-    return (digest(sent) != replaced.digest() || undoesNothing)
+    return (!mayHaveBeen(sent, replaced.digest()) || undoesNothing)
         ? null
         : step.conflict(
             cell,
@@ -81,7 +83,30 @@ record Corrections(Step step, Cell cell) {
     };
   }
 
-  private static int digest(Fields value) {
-    return Hashing.murmur3_32_fixed().hashBytes(value.bytes()).asInt() >>> 1;
+  /** Where any value may be the copy, only a takedown is safe to let through. */
+  private boolean mayHaveBeen(Fields sent, int digest) {
+    return digest == Marks.Replaced.UNKNOWN && step.edition().isSince06()
+        ? !step.groupOf(cell).hides(sent)
+        : digest == digest(sent, digest < 0);
+  }
+
+  /** A restore keeps the fields' names, but not their ids. */
+  private int digest(Fields value, boolean byNames) {
+    if (!byNames) {
+      return hash(value) >>> 1;
+    }
+    GroupSpec group = step.groupOf(cell);
+    int sum = 0;
+    @Nullable Object[] unnamed = value.toArray(group.fieldSlots());
+    for (FieldSpec field : group.fields()) {
+      Object held = unnamed[field.id()];
+      sum += held == null ? 0 : hash(Fields.of(field.name(), held));
+      unnamed[field.id()] = null;
+    }
+    return (sum + hash(Fields.of(unnamed))) | Integer.MIN_VALUE;
+  }
+
+  private static int hash(Fields value) {
+    return Hashing.murmur3_32_fixed().hashBytes(value.bytes()).asInt();
   }
 }

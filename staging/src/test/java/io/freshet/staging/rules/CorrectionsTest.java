@@ -1,5 +1,11 @@
 package io.freshet.staging.rules;
 
+import io.freshet.model.saved.BlockWriter;
+import io.freshet.model.saved.BlockReader;
+import io.freshet.model.config.Configuration;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.freshet.staging.Fixtures.A;
 import static io.freshet.staging.Fixtures.CATALOG;
 import static io.freshet.staging.Fixtures.MODERATION;
@@ -121,5 +127,29 @@ class CorrectionsTest {
       assertThat(marks.replaced()).isNotNull();
       assertThat(Marks.readFrom(new ByteReader(out.toByteArray()))).isEqualTo(marks);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateCopyStillConflictsAfterARestoreThatRenumbersTheFields(boolean wasCorrectedBy05) {
+    String yaml =
+        "{owner: a, groups: {a: {fields: {n: long}}, b: {fields: {%s}, hide_when: {state: down}}}}";
+    Configuration first = Configuration.parse(yaml.formatted("state: keyword, by: keyword"));
+    item.configuration = first;
+    item.edition = wasCorrectedBy05 ? Edition.WITH_LIVES : Edition.CURRENT;
+    item.live(put(1, 905, "ok"));
+    item.live(correct(1, 5, "ok"));
+    item.live(put(1, 6, "down"));
+
+    Item restored = new Item();
+    restored.configuration = Configuration.parse(yaml.formatted("by: keyword, state: keyword"));
+    byte[] block = new BlockWriter(first).add(new Change.RestoreCell(A, item.cell(1), null)).finish();
+    restored.bulk(BlockReader.read(restored.configuration, block, Assertions::fail).getFirst());
+
+    assertThat(restored.live(new Change.Put(A, 1, Version.of(905), Fields.of(null, "ok"))))
+        .isEqualTo(Outcome.CONFLICT);
+    String other = wasCorrectedBy05 ? "down" : "fine";
+    assertThat(restored.live(new Change.Put(A, 1, Version.of(905), Fields.of(null, other))))
+        .isEqualTo(Outcome.APPLIED);
   }
 }

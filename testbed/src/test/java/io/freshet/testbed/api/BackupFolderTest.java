@@ -1,5 +1,7 @@
 package io.freshet.testbed.api;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import static io.freshet.testbed.api.Caller.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,6 +90,32 @@ class BackupFolderTest {
       assertThat(filesAtTheTop(backup).get("groups.yaml")).isNotEqualTo(wayBack.get("groups.yaml"));
       assertThat(node.command("backup", backup).out()).contains("incremental");
       assertThat(target.command("restore", backup, "--list").out()).hasLineCount(3);
+    }
+  }
+
+  @Test
+  void aPointIsServedByItsOwnModelWhicheverTheClusterBeganWith() throws Exception {
+    String yaml =
+        """
+        owner: catalog
+        groups:
+          catalog: {fields: {title: text}}
+          embedding:
+            derive: {from: [catalog.title], url: "http://127.0.0.1:%d/", model: %d}
+            fields: {vector: {type: vector, dimensions: 3}}
+        """;
+    Path backup = dir.resolve("backup");
+    try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        LocalCluster first = start("first", yaml.formatted(silent.getLocalPort(), 1));
+        LocalCluster fresh = start("new", yaml.formatted(silent.getLocalPort(), 2))) {
+      backUp(new Caller(first.url(0)), backup, 1);
+      Caller target = new Caller(fresh.url(0));
+
+      Caller.Run restore = target.command("restore", backup, "--open-early");
+
+      assertThat(restore.exitCode()).as(restore.err()).isZero();
+      assertThat(target.get("/v1/config/change").body()).contains("settled").doesNotContain("next_models");
+      assertThat(target.get("/v1/config").body()).contains("model: 1");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.server.backup.restore;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.InvalidInputException;
@@ -63,20 +64,26 @@ record Configuring(Backend backend, JobAttempt attempt) {
    * one's. An empty cluster loses nothing by dropping them first.
    */
   void makeWay(String groupsAtTop, String groups) throws InterruptedException {
-    if (RestoreState.configuration(backend).isPresent()
-        && RestoreOrder.digest(settled().servedYaml()).equals(groupsAtTop)
-        && !accepts(groups)
-        && accepts(blank(groups))) {
+    if (RestoreState.configuration(backend).isEmpty()) {
+      return;
+    }
+    boolean isFolders = RestoreOrder.digest(settled().servedYaml()).equals(groupsAtTop);
+    // One change would make the point's model only the next, which waits for a switch.
+    boolean isInTheWay =
+        planned(groups)
+            .map(next -> next.indexes().stream().anyMatch(index -> !index.nextModels().isEmpty()))
+            .orElse(isFolders);
+    if (isInTheWay && planned(blank(groups)).isPresent()) {
       apply(blank(groups));
     }
   }
 
-  private boolean accepts(String yaml) throws InterruptedException {
+  /** Empty if the change is refused. */
+  private Optional<Configuration> planned(String yaml) throws InterruptedException {
     try {
-      Task.await(backend.rebuilds().plan(yaml));
-      return true;
+      return Optional.of(Task.await(backend.rebuilds().plan(yaml)).next());
     } catch (InvalidInputException e) {
-      return false;
+      return Optional.empty();
     }
   }
 
