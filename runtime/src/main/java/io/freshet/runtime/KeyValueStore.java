@@ -1,5 +1,6 @@
 package io.freshet.runtime;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,14 @@ public interface KeyValueStore extends AutoCloseable {
 
   /** Makes every earlier batch survive a power cut. */
   void sync();
+
+  /** Gives a test of whether every snapshot that is open now has been closed. It does not block. */
+  BooleanSupplier presentSnapshotsEnded();
+
+  /** About how much free disk {@link #purge} needs. */
+  default long bytesToPurge() {
+    return 0;
+  }
 
   /** Frees the room of what was replaced or removed in [from, to). It may take minutes. */
   void compact(byte[] from, byte[] to);

@@ -55,6 +55,9 @@ public final class IndexFiles {
 
     void write(Piece piece);
 
+    /** Removes what a copy that failed has brought. */
+    default void discard() {}
+
     /**
      * Puts the files in the place of the index, which must be closed. A crash leaves all or none.
      */

@@ -68,6 +68,9 @@ public interface ShardIndex extends AutoCloseable {
       return null;
     }
 
+    /** Notes {@link #cleanThrough} for an open index that was filled from nothing. */
+    default void markClean(int shard, long index, long sequence) {}
+
     /** By shard, the numbers of the indexes of which the disk holds anything. */
     Multimap<Integer, Long> stored();
 
@@ -117,6 +120,11 @@ public interface ShardIndex extends AutoCloseable {
    */
   default boolean tidy() {
     return false;
+  }
+
+  /** Its share of {@link Factory#heldBytes}. */
+  default long heldBytes() {
+    return 0;
   }
 
   /** Returns once everything applied is durable. */

@@ -1,5 +1,7 @@
 package io.freshet.simulation;
 
+import java.util.function.BooleanSupplier;
+import java.util.Collections;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.StoreException;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An open store on a simulated disk. */
 final class SimulatedStore implements KeyValueStore {
+  private final List<Object> openSnapshots = new ArrayList<>();
   /** As much less than a real store's as a simulated heap is. */
   private static final long LEAST_BYTES_OF_A_TABLE = 64 << 10;
 
@@ -98,8 +101,16 @@ final class SimulatedStore implements KeyValueStore {
   }
 
   @Override
+  public BooleanSupplier presentSnapshotsEnded() {
+    List<Object> present = List.copyOf(openSnapshots);
+    return () -> Collections.disjoint(openSnapshots, present);
+  }
+
+  @Override
   public Snapshot snapshot() {
     checkOpen();
+    Object token = new Object();
+    openSnapshots.add(token);
     return new Snapshot() {
       private StoreContent.@Nullable Frozen frozen = content.freeze();
 
@@ -117,6 +128,7 @@ final class SimulatedStore implements KeyValueStore {
       public void close() {
         if (frozen != null) {
           frozen.release();
+          openSnapshots.remove(token);
           frozen = null;
         }
       }

@@ -1,5 +1,7 @@
 package io.freshet.staging;
 
+import io.freshet.staging.shard.StorePurge;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +45,32 @@ class ShardBackupsTest {
     assertThat(windows.windows())
         .containsExactly(new ShardBackups.Window("w", 0, List.of(1L, 2L), fingerprints));
     assertThat(windows.next()).isNull();
+  }
+
+  @Test
+  void aLongExportOutlastsAPurgeWhichEndsAfterIt() {
+    Fields title = Fields.of("a loaf of rye and spelt, ".repeat(8));
+    for (int from = 0; from < 21_000; from += 1000) {
+      cluster.write(
+          IntStream.range(from, from + 1000)
+              .mapToObj(n -> new Change.Put(ItemId.of("i" + n), 0, Version.of(1), title))
+              .toList());
+    }
+    // The leaders take their places meanwhile. A snapshot does not move with them.
+    cluster.world.runFor(Duration.ofMinutes(1));
+    String next = export(null).orElseThrow().next();
+    StorePurge purge = cluster.machine(shard()).purge();
+    cluster.node(cluster.leaderOf(shard())).environment().loop().execute(() -> purge.beginOnceAt(1, () -> true));
+
+    for (int tries = 0; tries < 12; tries++) {
+      cluster.world.runFor(Duration.ofSeconds(30));
+      assertThat(export(next).orElseThrow().items())
+          .isNotEmpty()
+          .allMatch(item -> title.equals(item.row().cell(0).fields()));
+    }
+    assertThat(purge.through()).isZero();
+    cluster.world.runFor(Duration.ofSeconds(90));
+    assertThat(purge.through()).isPositive();
   }
 
   @Test

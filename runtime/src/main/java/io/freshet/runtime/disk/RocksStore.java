@@ -41,6 +41,9 @@ import org.rocksdb.WriteOptions;
  * order, so a crash leaves the batches up to some point.
  */
 final class RocksStore implements KeyValueStore {
+  /** The newest tables, with the whole level below them. */
+  private static final long LARGEST_COMPACTION_BYTES = 2L << 30;
+
   private static final long LEAST_BYTES_OF_A_TABLE = 16 << 20;
 
   /**
@@ -157,9 +160,20 @@ final class RocksStore implements KeyValueStore {
   }
 
   @Override
+  public BooleanSupplier presentSnapshotsEnded() {
+    List<RocksSnapshot> present = List.copyOf(snapshots);
+    return () -> Collections.disjoint(snapshots, present);
+  }
+
+  @Override
+  public long bytesToPurge() {
+    long stored = use("measure", this::tableFiles).stream().mapToLong(table -> table.toFile().length()).sum();
+    return Math.min(stored, LARGEST_COMPACTION_BYTES);
+  }
+
+  @Override
   public void purge() {
-    List<RocksSnapshot> older = List.copyOf(snapshots);
-    await(() -> Collections.disjoint(snapshots, older));
+    await(presentSnapshotsEnded());
     sync();
     List<Path> before = use("purge", this::tableFiles);
     use(

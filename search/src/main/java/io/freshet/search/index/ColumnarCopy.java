@@ -1,5 +1,9 @@
 package io.freshet.search.index;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -52,12 +56,24 @@ final class ColumnarCopy implements ShardIndex.CleanCopy {
     begunAt = original.progress().oldest();
   }
 
-  /** 0 if it was never copied. */
+  /** 0 if it was never copied, or the mark is damaged. Release 0.5.0 wrote no complement. */
   static long markOf(Path folder) {
     try {
-      return Longs.fromByteArray(Files.readAllBytes(folder.resolve(MARK)));
-    } catch (IOException | IllegalArgumentException _) {
+      ByteBuffer mark = ByteBuffer.wrap(Files.readAllBytes(folder.resolve(MARK)));
+      long sequence = mark.getLong();
+      return !mark.hasRemaining() || mark.getLong() == ~sequence ? sequence : 0;
+    } catch (IOException | BufferUnderflowException _) {
       return 0;
+    }
+  }
+
+  static void mark(Path folder, long sequence) {
+    byte[] mark = ByteBuffer.allocate(2 * Long.BYTES).putLong(sequence).putLong(~sequence).array();
+    try {
+      Files.createDirectories(requireNonNull(folder.resolve(MARK).getParent()));
+      IOUtils.fsync(Files.write(folder.resolve(MARK), mark), /* isDir= */ false);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -65,13 +81,15 @@ final class ColumnarCopy implements ShardIndex.CleanCopy {
   public boolean copySome(Configuration configuration) {
     List<ItemRecord> page = new ArrayList<>();
     int end = Math.min(original.ordinalLimit(), next + RECORDS_AT_A_TIME);
-    for (long bytes = 0; next < end && bytes < BYTES_AT_A_TIME; next++) {
-      ItemRecord record = original.records().latestWhole(next);
-      if (record != null && isOwn(record)) {
-        page.add(record);
-        bytes += record.row().bytes().length;
+    original.readRecords(records -> {
+      for (long bytes = 0; next < end && bytes < BYTES_AT_A_TIME; next++) {
+        ItemRecord record = records.latestWhole(next);
+        if (record != null && isOwn(record)) {
+          page.add(record);
+          bytes += record.row().bytes().length;
+        }
       }
-    }
+    });
     copy.apply(configuration, page, original.progress());
     return next >= original.ordinalLimit();
   }
@@ -80,22 +98,24 @@ final class ColumnarCopy implements ShardIndex.CleanCopy {
   @Override
   public void follow(Configuration configuration, List<ItemRecord> applied) {
     for (List<ItemRecord> some : Lists.partition(applied, RECORDS_AT_A_TIME)) {
-      List<ItemRecord> own = some.stream().filter(this::isOwn).toList();
-      RecordStore.Held[] held = original.records().findAll(own);
-      List<ItemRecord> page = new ArrayList<>();
-      long bytes = 0;
-      for (int i = 0; i < held.length; i++) {
-        ItemRecord record =
-            held[i].isNew() ? own.get(i) : held[i].stored().record(own.get(i).id(), _ -> true);
-        if (!held[i].isNew() || record.visibility() == ItemRecord.Visibility.DELETED) {
-          page.add(record);
-          bytes += record.row().bytes().length;
-        }
-        if (bytes > BYTES_AT_A_TIME || i == held.length - 1) {
-          copy.apply(configuration, page, original.progress());
-          page.clear();
-          bytes = 0;
-        }
+      Queue<ItemRecord> own = new ArrayDeque<>(some.stream().filter(this::isOwn).toList());
+      while (!own.isEmpty()) {
+        List<ItemRecord> page = new ArrayList<>();
+        original.readRecords(records -> takeWhole(own, records, page));
+        copy.apply(configuration, page, original.progress());
+      }
+    }
+  }
+
+  private static void takeWhole(Queue<ItemRecord> applied, RecordStore records, List<ItemRecord> page) {
+    RecordStore.Held[] held = records.findAll(List.copyOf(applied));
+    long bytes = 0;
+    for (int i = 0; i < held.length && bytes <= BYTES_AT_A_TIME; i++) {
+      ItemRecord given = applied.remove();
+      ItemRecord record = held[i].isNew() ? given : held[i].stored().record(given.id(), _ -> true);
+      if (!held[i].isNew() || record.visibility() == ItemRecord.Visibility.DELETED) {
+        page.add(record);
+        bytes += record.row().bytes().length;
       }
     }
   }
@@ -108,13 +128,7 @@ final class ColumnarCopy implements ShardIndex.CleanCopy {
   public void finish() {
     isOpen = false;
     copy.close();
-    try {
-      Files.createDirectories(requireNonNull(folder.resolve(MARK).getParent()));
-      IOUtils.fsync(
-          Files.write(folder.resolve(MARK), Longs.toByteArray(begunAt)), /* isDir= */ false);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    mark(folder, begunAt);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import java.util.function.Consumer;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -379,7 +380,8 @@ final class ColumnarIndex implements ShardIndex {
         new IndexFiles.Start(origin, List.of(), accountedBytes),
         node.cachedLogBytes(),
         () -> !closed,
-        () -> offered.remove(latest.snapshot()));
+        () -> offered.remove(latest.snapshot()),
+        this::fail);
   }
 
   /** Every ordinal is below this. */
@@ -387,8 +389,14 @@ final class ColumnarIndex implements ShardIndex {
     return columns.items();
   }
 
-  RecordStore records() {
-    return records;
+  /** Reads records for a copy. Damage in them fails this index, as it would in a search. */
+  void readRecords(Consumer<RecordStore> reading) {
+    change(() -> reading.accept(records));
+  }
+
+  @Override
+  public long heldBytes() {
+    return accountedBytes;
   }
 
   @Override

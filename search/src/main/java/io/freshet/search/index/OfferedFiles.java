@@ -1,5 +1,8 @@
 package io.freshet.search.index;
 
+import org.apache.lucene.index.CorruptIndexException;
+import io.freshet.search.index.records.EntryCheck;
+import java.util.function.Consumer;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.index.upkeep.Job;
@@ -40,6 +43,7 @@ final class OfferedFiles implements IndexFiles.Source {
   private final long cachedBytes;
   private final BooleanSupplier indexIsOpen;
   private final Runnable whenClosed;
+  private final Consumer<RuntimeException> whenDamaged;
   private final Queue<Map.Entry<Path, Long>> left = new ArrayDeque<>();
   private boolean hasBegun;
   private boolean staysCached;
@@ -49,6 +53,7 @@ final class OfferedFiles implements IndexFiles.Source {
   private Path path;
   private long size;
   private long offset;
+  private EntryCheck check = new EntryCheck(Path.of(CheckpointFile.NAME));
 
   /**
    * @param whole how a copy starts that keeps nothing
@@ -60,13 +65,15 @@ final class OfferedFiles implements IndexFiles.Source {
       IndexFiles.Start whole,
       long cachedBytes,
       BooleanSupplier indexIsOpen,
-      Runnable whenClosed) {
+      Runnable whenClosed,
+      Consumer<RuntimeException> whenDamaged) {
     this.folder = folder;
     this.checkpoint = checkpoint;
     this.whole = whole;
     this.cachedBytes = cachedBytes;
     this.indexIsOpen = indexIsOpen;
     this.whenClosed = whenClosed;
+    this.whenDamaged = whenDamaged;
     this.path = folder.resolve(CheckpointFile.NAME);
   }
 
@@ -103,6 +110,9 @@ final class OfferedFiles implements IndexFiles.Source {
       IndexFiles.Piece piece = read();
       checkOpen();
       return piece;
+    } catch (CorruptIndexException e) {
+      whenDamaged.accept(new UncheckedIOException(e));
+      throw new UncheckedIOException(e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -116,6 +126,7 @@ final class OfferedFiles implements IndexFiles.Source {
       path = left.element().getKey();
       size = left.remove().getValue();
       offset = 0;
+      check = new EntryCheck(folder.relativize(path));
       file = Files.newInputStream(path);
     }
     byte[] bytes = new byte[(int) Math.min(PIECE_BYTES, size - offset)];
@@ -125,7 +136,9 @@ final class OfferedFiles implements IndexFiles.Source {
     IndexFiles.Piece piece =
         new IndexFiles.Piece(folder.relativize(path).toString(), offset, bytes);
     offset += bytes.length;
+    check.update(bytes);
     if (offset == size) {
+      check.end();
       file.close();
       file = null;
       if (!staysCached) {

@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.records.EntryCheck;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
@@ -67,6 +68,7 @@ final class ReceivedFiles implements IndexFiles.Target {
   private @Nullable OutputStream file;
   private String name = "";
   private long offset;
+  private EntryCheck check = new EntryCheck(Path.of(name));
 
   ReceivedFiles(Path folder) {
     this(folder, new AtomicLong());
@@ -132,12 +134,14 @@ final class ReceivedFiles implements IndexFiles.Target {
         finishFile();
         name = piece.path();
         offset = 0;
+        check = new EntryCheck(Path.of(name));
         Files.createDirectories(requireNonNull(placeOf(name).getParent()));
         file = NewFile.ofBytes(placeOf(name), buffer.get());
       }
       if (piece.offset() != offset) {
         throw new IOException("a piece of " + name + " is out of place");
       }
+      check.update(piece.bytes());
       file.write(piece.bytes());
       offset += piece.bytes().length;
     });
@@ -148,6 +152,7 @@ final class ReceivedFiles implements IndexFiles.Target {
     file = null;
     if (whole != null) {
       whole.close();
+      check.end();
       noteWhole(name);
     }
   }
@@ -211,14 +216,16 @@ final class ReceivedFiles implements IndexFiles.Target {
     });
     Job<byte[]> own =
         Job.start(Runnable::run, () -> Files.readAllBytes(folder.resolve(CheckpointFile.NAME)));
+    AtomicBoolean passed = isUntouched;
     return new OfferedFiles(
         folder,
         new OfferedFiles.Checkpoint(0, named, own),
         new IndexFiles.Start(installedOrigin, List.of(), heldBytes),
         // The next copy drops the records from the page cache.
         /* cachedBytes= */ Long.MAX_VALUE,
-        isUntouched::get,
-        () -> {});
+        passed::get,
+        () -> {},
+        _ -> passed.set(false));
   }
 
   private static Path replacedFor(Path folder) {
@@ -235,7 +242,8 @@ final class ReceivedFiles implements IndexFiles.Target {
     heldBytes = bytes;
   }
 
-  private void discard() {
+  @Override
+  public void discard() {
     IOUtils.closeWhileHandlingException(file);
     file = null;
     gathered.clear();

@@ -172,6 +172,11 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   }
 
   @Override
+  public void markClean(int shard, long index, long sequence) {
+    ColumnarCopy.mark(folder(shard, index), sequence);
+  }
+
+  @Override
   public ShardIndex.@Nullable CleanCopy beginCleanCopy(
       int shard, Configuration configuration, ShardIndex original, int lastHash) {
     Path folder = folder(shard, configuration.index());

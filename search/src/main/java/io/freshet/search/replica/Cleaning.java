@@ -6,6 +6,8 @@ public enum Cleaning {
   UNDER_WAY,
   /** It has yet to catch up, or waits for a change of configuration. */
   BEHIND,
-  /** Or its files cannot be written for another reason, which the log gives. */
-  NO_ROOM
+  NO_DISK,
+  NO_MEMORY,
+  /** The log gives the reason. */
+  FAILED
 }

@@ -83,6 +83,11 @@ final class HeadStart {
             >= Math.clamp(cut / PART_WORTH_A_COPY, LEAST_LAG_WORTH_A_COPY, LAG_ALWAYS_WORTH_A_COPY);
   }
 
+  /** Staging fills the replica, unless it is later left far behind. */
+  void forgoWhileEmpty() {
+    triedAt = Math.max(triedAt, 0);
+  }
+
   /** From now on, only staging fills the replica. */
   void forgo() {
     triedAt = Long.MAX_VALUE;

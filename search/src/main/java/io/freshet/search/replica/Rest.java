@@ -280,7 +280,8 @@ final class Rest {
               .whileResting()
               .passedOn(isPassedOn)
               .run(shard, index)
-              .thenCompose(sent -> Futures.run(loop, worker, target::install).thenApply(_ -> sent));
+              .thenCompose(sent -> Futures.run(loop, worker, target::install).thenApply(_ -> sent))
+              .exceptionallyCompose(failure -> Futures.run(loop, worker, target::discard).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
         });
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.search.replica;
 
+import io.freshet.runtime.memory.ItemRoom;
 import com.google.common.base.Throwables;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
@@ -34,6 +35,12 @@ final class SearchReplica {
   /** A replica with more generations than this still to apply has fallen behind the cut. */
   private static final int CLOSE_BEHIND = 2;
 
+  /** Of the room for items. A clean copy gives way before any live write would be refused. */
+  private static final double SHARE_WITH_A_CLEAN_COPY = 0.80;
+
+  private static final double SHARE_THAT_ENDS_A_CLEAN_COPY = 0.84;
+  private static final long LEAST_DISK_BESIDE_A_CLEAN_COPY = 256 << 20;
+
   /** A generation from its arrival until it has been applied. */
   private static final class Arrival {
     final long through;
@@ -49,6 +56,7 @@ final class SearchReplica {
 
   private volatile long mutedUntilNanos;
 
+  private final Environment env;
   private final Loop loop;
   private final int shard;
   private final long indexNumber;
@@ -73,6 +81,9 @@ final class SearchReplica {
   /** Whether the index's files are to replace some that were set aside. */
   private boolean isReplacement;
 
+  /** While it is {@linkplain #refill filled anew}, the sequence that it had reached; else 0. */
+  private long refillsPast;
+
   private long closedUntilNanos;
 
   /** The index forgets deleted items, so rows read before this sequence could bring one back. */
@@ -80,6 +91,7 @@ final class SearchReplica {
 
   SearchReplica(
       Environment env, int shard, long indexNumber, ShardIndex.Factory indexes, Executor worker) {
+    this.env = env;
     this.loop = env.loop();
     this.shortage = new Shortage(loop, env.disk()::freeBytes);
     this.shard = shard;
@@ -200,6 +212,7 @@ final class SearchReplica {
         && !stalled
         && !isReplacement
         && cleanCopy == null
+        && refillsPast == 0
         && indexes.cleanThrough(shard, indexNumber) == 0;
   }
 
@@ -226,23 +239,77 @@ final class SearchReplica {
             return Cleaning.DONE;
           }
           ShardIndex open = index;
-          if (open == null
-              || stalled
-              || forked
-              || isReplacement
-              || !open.progress().isExact()
-              || open.progress().oldest() < sequence) {
+          Cleaning lack = open == null ? null : lackOfRoomForCopy(open);
+          if (lack != null) {
+            dropCleanCopy();
+          }
+          if (open == null || !hasReached(open, sequence)) {
             return Cleaning.BEHIND;
           }
+          if (lack != null) {
+            return lack;
+          }
+          try {
+            cleanCopy = cleanCopy != null ? cleanCopy : indexes.beginCleanCopy(shard, configuration, open, lastHash);
+          } catch (UncheckedIOException e) {
+            LOG.warn("No copy of the search index of shard {} was begun: {}", shard, e.toString());
+            return Cleaning.FAILED;
+          }
           if (cleanCopy == null) {
-            quietly(() -> cleanCopy = indexes.beginCleanCopy(shard, configuration, open, lastHash));
+            return Cleaning.NO_DISK;
           }
           withCleanCopy(copy -> {
             if (copy.copySome(configuration)) {
               switchTo(copy, configuration);
             }
           });
-          return cleanCopy != null || !open.equals(index) ? Cleaning.UNDER_WAY : Cleaning.NO_ROOM;
+          return cleanCopy != null || !open.equals(index) ? Cleaning.UNDER_WAY : Cleaning.FAILED;
+        });
+  }
+
+  private boolean hasReached(ShardIndex open, long sequence) {
+    return !stalled
+        && !forked
+        && !isReplacement
+        && refillsPast == 0
+        && open.progress().isExact()
+        && open.progress().oldest() >= sequence;
+  }
+
+  private @Nullable Cleaning lackOfRoomForCopy(ShardIndex open) {
+    long room = ItemRoom.bytes(env.heapBytes());
+    boolean fits =
+        cleanCopy == null
+            ? indexes.heldBytes() + open.heldBytes() <= SHARE_WITH_A_CLEAN_COPY * room
+            : indexes.heldBytes() <= SHARE_THAT_ENDS_A_CLEAN_COPY * room;
+    if (!fits) {
+      return Cleaning.NO_MEMORY;
+    }
+    return env.disk().freeBytes() < LEAST_DISK_BESIDE_A_CLEAN_COPY ? Cleaning.NO_DISK : null;
+  }
+
+  /** Frees the room of a clean copy that would have to wait. */
+  CompletableFuture<Void> endCleaning() {
+    return Futures.run(loop, worker, this::dropCleanCopy);
+  }
+
+  /**
+   * Does the work of {@link #clean} in no more room: it empties the index, which staging then fills
+   * with rows that it reads past that sequence. It gives false if the replica is not that far.
+   */
+  CompletableFuture<Boolean> refill(long sequence) {
+    return Futures.supply(
+        loop,
+        worker,
+        () -> {
+          if (index == null || !hasReached(index, sequence)) {
+            return false;
+          }
+          long reached = index.progress().oldest();
+          LOG.info("The search index of shard {} has no room for a clean copy, so staging fills it anew", shard);
+          dropIndex();
+          refillsPast = reached;
+          return true;
         });
   }
 
@@ -325,6 +392,11 @@ final class SearchReplica {
         quietly(() -> indexes.deleteSetAside(shard, indexNumber));
         isReplacement = false;
       }
+      if (refillsPast > 0 && publication.getCut() > 0 && !views.current().isEmpty()) {
+        open.save();
+        indexes.markClean(shard, indexNumber, refillsPast);
+        refillsPast = 0;
+      }
       return ReplicaState.newBuilder()
           .setAccepted(accepted)
           .setOldest(progress.oldest())
@@ -368,7 +440,9 @@ final class SearchReplica {
     }
     index = open;
     isReplacement = indexes.hasSetAside(shard, indexNumber);
-    lastDelete = open.progress().newest();
+    // Files that could not be removed are no fresh start.
+    refillsPast = open.progress().newest() == 0 ? refillsPast : 0;
+    lastDelete = Math.max(open.progress().newest(), refillsPast);
     return open;
   }
 
@@ -435,6 +509,7 @@ final class SearchReplica {
     ShardIndex open = index;
     index = null;
     stalled = false;
+    refillsPast = 0;
     incarnation++;
     closedUntilNanos = loop.nanoTime() + REOPEN_PAUSE.toNanos();
     views.clear();

@@ -430,17 +430,41 @@ public final class SearchReplicas implements Views {
                 .toList());
   }
 
-  /** As {@link SearchReplica#clean}. A second index is cleaned once it is the only one. */
+  /** As {@link SearchReplica#clean}. */
   public CompletableFuture<Cleaning> clean(int shard, long sequence) {
     ClusterMap map = requireNonNull(cluster.map());
-    Configuration configuration = requireNonNull(map.configuration());
-    SearchReplica replica = replicas.get(new Key(shard, configuration.index()));
-    // The items of a new child must stay for as long as the cut may be from before the split.
-    return closed
-            || replica == null
-            || configuration.indexes().size() > 1
-            || map.placements().size() != map.shards().size()
-        ? completedFuture(Cleaning.BEHIND)
-        : replica.clean(sequence, configuration, map.lastHash(shard));
+    SearchReplica replica = replicas.get(new Key(shard, servingIndex));
+    if (closed || replica == null) {
+      return completedFuture(Cleaning.BEHIND);
+    }
+    return mayClean(map)
+        ? replica.clean(sequence, requireNonNull(map.configuration()), map.lastHash(shard))
+        : replica.endCleaning().thenApply(_ -> Cleaning.BEHIND);
+  }
+
+  /** As {@link SearchReplica#refill}. The shard's other replicas must answer meanwhile. */
+  public CompletableFuture<Boolean> refill(int shard, long sequence) {
+    Key key = new Key(shard, servingIndex);
+    SearchReplica replica = replicas.get(key);
+    if (closed || replica == null || !mayClean(requireNonNull(cluster.map()))) {
+      return completedFuture(false);
+    }
+    report(shard, false);
+    requireNonNull(headStarts.get(key)).forgoWhileEmpty();
+    return replica.refill(sequence);
+  }
+
+  /**
+   * A second index is cleaned once it is the only one. The items of a new child must stay for as long
+   * as the cut may be from before the split.
+   */
+  private static boolean mayClean(ClusterMap map) {
+    return requireNonNull(map.configuration()).indexes().size() == 1
+        && map.placements().size() == map.shards().size();
+  }
+
+  /** The shards whose replicas here have caught up. */
+  public List<Integer> current() {
+    return ready.stream().sorted().toList();
   }
 }

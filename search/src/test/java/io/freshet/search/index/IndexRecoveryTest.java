@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import java.nio.file.StandardOpenOption;
 import static io.freshet.search.index.ShardIndexTest.advance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -430,6 +431,27 @@ class IndexRecoveryTest {
   private static List<Path> files(Path under) throws IOException {
     try (Stream<Path> found = Files.walk(under)) {
       return found.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {31, 32, 33, 34, 35, 36})
+  void aDamagedRecordIsNotCopiedAndFailsItsIndex(long seed) throws IOException {
+    Random random = new Random(seed);
+    try (ShardIndex index = new SteppedNode(random, TINY_HEAP).open(root)) {
+      advance(index, new ModelShard(random, 300).change(300)).view().release();
+      index.save();
+      Path file = root.resolve("records/1");
+      byte[] content = Files.readAllBytes(file);
+      // Half of the runs hit a header.
+      content[random.nextInt(seed % 2 == 0 ? 16 : content.length)] ^= (byte) (1 << random.nextInt(8));
+      Files.write(file, content, StandardOpenOption.WRITE);
+
+      try (IndexFiles.Source source = index.offerFiles()) {
+        assertThatThrownBy(() -> Stream.generate(source::next).takeWhile(Objects::nonNull).toList())
+            .hasMessageContaining("damaged");
+      }
+      assertThatThrownBy(index::tidy).hasMessageContaining("has failed");
     }
   }
 }

@@ -30,7 +30,7 @@ class LeftBehindTest {
       Configuration.parse("{owner: core, groups: {core: {fields: {title: text}}}}");
   private static final long HELD = 10;
 
-  private record OneMap(ClusterMap map) implements ClusterView {
+  record OneMap(ClusterMap map) implements ClusterView {
     @Override
     public void watch(Consumer<ClusterMap> listener) {
       listener.accept(map);

@@ -1,5 +1,7 @@
 package io.freshet.server.erasure;
 
+import io.freshet.runtime.NodeId;
+import com.google.protobuf.Empty;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -59,6 +61,7 @@ public final class Erasure {
   private static final Duration TICK = Duration.ofSeconds(2);
   private static final Duration TIME_TO_SPREAD = Duration.ofSeconds(20);
   private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(1);
   private static final int TRIES_IN_A_PASS = 600;
   private static final int PAGE_ROWS = 1000;
 
@@ -183,6 +186,24 @@ public final class Erasure {
                   .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
             },
             env.loop());
+  }
+
+  /** What keeps erasure from going on, on the nodes that answer. Any thread may call. */
+  public CompletableFuture<List<String>> problems() {
+    if (!env.level().isSince06()) {
+      return completedFuture(List.of());
+    }
+    return Futures.onLoop(
+            env.loop(),
+            () -> Futures.all(map().nodes().keySet().stream().filter(map()::isAlive).map(this::problemsOf).toList()))
+        .thenApply(all -> all.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<List<String>> problemsOf(NodeId node) {
+    return env.rpc()
+        .call(node, Purger.OBSTACLES, Empty.getDefaultInstance(), ASK_TIMEOUT)
+        .thenApply(reply -> reply.getValue().lines().map(line -> "erasure cannot go on: node " + node + " " + line).toList())
+        .exceptionally(_ -> List.of());
   }
 
   private String whyPassLasts() {

@@ -1,5 +1,10 @@
 package io.freshet.server.erasure;
 
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import com.google.protobuf.StringValue;
+import com.google.protobuf.Empty;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -41,6 +46,10 @@ public final class Purger {
   static final Rpc.Method<BytesValue, BytesValue> HURRY =
       new Rpc.Method<>("erasure.hurry", BytesValue.parser(), BytesValue.parser());
 
+  /** Gives what keeps a node from going on, a line for each thing. */
+  static final Rpc.Method<Empty, StringValue> OBSTACLES =
+      new Rpc.Method<>("erasure.obstacles", Empty.parser(), StringValue.parser());
+
   /** A replica of the control group that has this key's revision has all that came before it. */
   private static final String BARRIER = "erasure/barrier";
 
@@ -57,8 +66,18 @@ public final class Purger {
   /**
    * @param left what the node has yet to do for the round that was asked about; null if nothing
    * @param indexes the shards whose index it has yet to write anew
+   * @param stuck those of them that it cannot, so that no other node waits for its turn
+   * @param current the shards whose searches it answers. Release 0.5.0 tells neither
    */
-  record Report(@Nullable String left, List<Integer> indexes) {}
+  record Report(@Nullable String left, List<Integer> indexes, @Nullable List<Integer> stuck, @Nullable List<Integer> current) {
+    boolean isStuck(int shard) {
+      return stuck != null && stuck.contains(shard);
+    }
+
+    boolean isCurrent(int shard) {
+      return current != null && current.contains(shard);
+    }
+  }
 
   /** Asks whether a round is done, and which indexes an order still finds unclean. */
   record Question(long round, Order order) {}
@@ -70,6 +89,9 @@ public final class Purger {
   private final StagingService staging;
   private final SearchReplicas search;
   private final QueryCoordinator queries;
+
+  /** By shard, why its index cannot be written anew. */
+  private final SortedMap<Integer, String> stuckIndexes = new TreeMap<>();
 
   /** The last order that it has carried out in full since it started. */
   private @Nullable Order done;
@@ -108,7 +130,18 @@ public final class Purger {
               hurriedUntilNanos = loop.nanoTime() + HURRY_LASTS.toNanos();
               return report(decode(question, Question.class)).thenApply(Purger::encode);
             });
+    env.rpc().serve(OBSTACLES, (_, _) -> completedFuture(StringValue.of(String.join("\n", obstacles()))));
     loop.repeat(IDLE_TICK, this::wake);
+  }
+
+  private List<String> obstacles() {
+    List<String> obstacles = new ArrayList<>(stuckIndexes.values());
+    staging.purges().forEach((shard, purge) -> {
+      if (purge != null && purge.obstacle() != null) {
+        obstacles.add("cannot write its staging store of shard " + shard + " anew: " + purge.obstacle());
+      }
+    });
+    return obstacles;
   }
 
   private static BytesValue encode(Record message) {
@@ -135,10 +168,10 @@ public final class Purger {
             isClean(ended),
             (indexes, isClean) -> {
               if (ended != null && ended.round() >= question.round() && isClean) {
-                return new Report(null, indexes);
+                return new Report(null, indexes, List.of(), search.current());
               }
               wake();
-              return new Report(doing, indexes);
+              return new Report(obstacles().stream().findFirst().orElse(doing), indexes, List.copyOf(stuckIndexes.keySet()), search.current());
             });
   }
 
@@ -271,7 +304,10 @@ public final class Purger {
 
   private @Nullable Duration purgeStores(Order order) {
     Map<Integer, @Nullable StorePurge> stores = uncleanStores(order);
-    doing = "is writing anew its staging stores of shards " + stores.keySet();
+    doing =
+        stores.values().stream().anyMatch(purge -> purge != null && purge.awaitsReaders())
+            ? "waits for a backup or another reader of its staging stores"
+            : "is writing anew its staging stores of shards " + stores.keySet();
     stores.forEach((shard, purge) -> {
       if (purge != null
           && stores.values().stream().noneMatch(other -> other != null && other.isRunning())) {
@@ -285,7 +321,7 @@ public final class Purger {
   private CompletableFuture<Boolean> cleanIndexesUntil(
       Order order, Supplier<Collection<NodeId>> nodes) {
     return repeat(() ->
-        areClean(nodes.get(), order, _ -> true)
+        allReport(nodes.get(), order, report -> report.indexes().isEmpty())
             .thenCompose(are ->
                 are
                     ? completedFuture(null)
@@ -301,16 +337,23 @@ public final class Purger {
     return search
         .unclean(order.fence())
         .thenCompose(shards -> {
+          stuckIndexes.keySet().retainAll(shards);
           if (shards.isEmpty()) {
             doing = "waits for the other nodes' indexes";
             return Futures.delay(loop, isHurried() ? BUSY_TICK.multipliedBy(3) : IDLE_TICK)
                 .thenApply(_ -> false);
           }
-          doing = "is writing anew its indexes of shards " + shards;
           int shard = shards.get(loop.random().nextInt(shards.size()));
-          return hasTurn(shard, order)
-              .thenCompose(hasTurn ->
-                  hasTurn ? repeat(() -> cleanSome(shard, order)) : completedFuture(false));
+          // A replica answers nothing while it switches to its copy, so they take turns.
+          return allReport(before(shard), order, report -> !report.indexes().contains(shard) || report.isStuck(shard))
+              .thenCompose(hasTurn -> {
+                doing = (hasTurn ? "is writing anew" : "waits for its turn to write anew") + " its indexes of shards " + shards;
+                if (!hasTurn) {
+                  stuckIndexes.remove(shard);
+                  return completedFuture(false);
+                }
+                return repeat(() -> cleanSome(shard, order));
+              });
         });
   }
 
@@ -319,12 +362,10 @@ public final class Purger {
     return search
         .clean(shard, order.fence().sequence(shard))
         .thenCompose(state -> {
-          if (state == Cleaning.NO_ROOM) {
-            doing =
-                "has no room for a second copy of its index of shard "
-                    + shard
-                    + ", or cannot write it";
-            return Futures.delay(loop, AFTER_NO_ROOM).thenApply(_ -> null);
+          if (stuckIndexes.compute(shard, (_, _) -> obstacleOf(state, shard)) != null) {
+            return (state == Cleaning.FAILED ? completedFuture(false) : refill(shard, order))
+                .thenCompose(_ -> Futures.delay(loop, AFTER_NO_ROOM))
+                .thenApply(_ -> null);
           }
           return completedFuture(
               state == Cleaning.UNDER_WAY
@@ -333,27 +374,48 @@ public final class Purger {
         });
   }
 
-  /** A replica answers nothing while it switches to its copy, so a shard's replicas take turns. */
-  private CompletableFuture<Boolean> hasTurn(int shard, Order order) {
-    ClusterMap map = requireNonNull(control.view().map());
-    List<NodeId> before =
-        map.placement(shard).search().stream()
-            .takeWhile(node -> !node.equals(env.self()))
-            .filter(map::isAlive)
-            .toList();
-    return areClean(before, order, other -> other == shard);
+  private static @Nullable String obstacleOf(Cleaning state, int shard) {
+    String copy = " a second copy of its index of shard " + shard;
+    return switch (state) {
+      case DONE, UNDER_WAY, BEHIND -> null;
+      case NO_DISK -> "has no room on its disk for" + copy;
+      case NO_MEMORY -> "has no room in its memory for" + copy;
+      case FAILED -> "cannot write" + copy + ", and its log says why";
+    };
   }
 
-  /** Whether some nodes have all answered that their indexes of some shards are clean. */
-  private CompletableFuture<Boolean> areClean(
-      Collection<NodeId> nodes, Order order, Predicate<Integer> shards) {
+  /**
+   * Without room for a copy, an index makes way for its successor. That is only for the first replica
+   * in turn, and only while all the others answer.
+   */
+  private CompletableFuture<Boolean> refill(int shard, Order order) {
+    List<NodeId> others =
+        requireNonNull(control.view().map()).placement(shard).search().stream()
+            .filter(node -> !node.equals(env.self()))
+            .toList();
+    return allReport(before(shard), order, report -> !report.indexes().contains(shard))
+        .thenCompose(hasTurn -> allReport(others, order, report -> hasTurn && report.isCurrent(shard)))
+        .thenCompose(may ->
+            may && !others.isEmpty() ? search.refill(shard, order.fence().sequence(shard)) : completedFuture(false))
+        .thenApply(hasBegun -> hasBegun && stuckIndexes.remove(shard) != null);
+  }
+
+  private List<NodeId> before(int shard) {
+    ClusterMap map = requireNonNull(control.view().map());
+    return map.placement(shard).search().stream()
+        .takeWhile(node -> !node.equals(env.self()))
+        .filter(map::isAlive)
+        .toList();
+  }
+
+  /** Whether some nodes have all answered, and as they should. */
+  private CompletableFuture<Boolean> allReport(Collection<NodeId> nodes, Order order, Predicate<Report> suits) {
     return Futures.all(
             nodes.stream()
                 .map(node ->
                     ask(env.rpc(), REPORT, node, new Question(order.round(), order))
-                        .handle((report, _) ->
-                            report != null && report.indexes().stream().noneMatch(shards)))
+                        .handle((report, _) -> report != null && suits.test(report)))
                 .toList())
-        .thenApply(areDone -> !areDone.contains(false));
+        .thenApply(all -> !all.contains(false));
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -31,14 +32,19 @@ public final class StorePurge {
 
   private static final Duration HURRIED_PAUSE = Duration.ofMillis(30);
   private static final Duration USUAL_PAUSE = Duration.ofMillis(600);
+
+  /** Of those that take no snapshot. */
   private static final Duration LONGEST_READ = Duration.ofMinutes(5);
   private static final long FREE_BYTES_NEEDED = 512 << 20;
+  private static final long FREE_BYTES_BESIDE_A_COMPACTION = 256 << 20;
 
   private final Shard shard;
   private final Environment env;
   private final Executor writeBack;
   private long through;
   private boolean isRunning;
+  private boolean awaitsReaders;
+  private @Nullable String obstacle;
 
   StorePurge(Shard shard, Environment env, Executor writeBack) {
     this.shard = shard;
@@ -51,6 +57,15 @@ public final class StorePurge {
   /** The store has nothing that was replaced or deleted up to this sequence. */
   public long through() {
     return through;
+  }
+
+  /** Why the last try failed; null if it did not, or the next has got further. */
+  public @Nullable String obstacle() {
+    return obstacle;
+  }
+
+  public boolean awaitsReaders() {
+    return awaitsReaders;
   }
 
   public boolean isRunning() {
@@ -70,12 +85,14 @@ public final class StorePurge {
         env.loop(),
         shard
             .writeBack()
+            .thenCompose(_ -> Futures.run(env.loop(), compacting(), this::requireRoom))
             .thenCompose(_ -> renewCodebook(isHurried))
             .thenCompose(_ ->
                 Futures.run(
                     env.loop(),
-                    env.workers().serial("staging-compact"),
+                    compacting(),
                     () -> {
+                      requireRoom();
                       shard.store.purge();
                       shard.store.write(
                           List.of(new KeyValueStore.Write(MARK, Longs.toByteArray(reached))));
@@ -85,17 +102,28 @@ public final class StorePurge {
                 through = reached;
                 isRunning = false;
               } else if (!shard.isClosed()) {
-                LOG.warn(
-                    "A store could not be purged, and is tried again: {}",
-                    Futures.cause(failure).getMessage());
+                obstacle = String.valueOf(Futures.cause(failure).getMessage());
+                LOG.warn("A store could not be purged, and is tried again: {}", obstacle);
                 env.loop().schedule(Duration.ofSeconds(5), () -> isRunning = false);
               }
               return true;
             }));
   }
 
+  private Executor compacting() {
+    return env.workers().serial("staging-compact");
+  }
+
+  private void requireRoom() {
+    long needed = Math.max(FREE_BYTES_NEEDED, shard.store.bytesToPurge() + FREE_BYTES_BESIDE_A_COMPACTION);
+    if (env.disk().freeBytes() < needed) {
+      throw new UnavailableException("it needs " + (needed >> 20) + " MiB of free disk");
+    }
+  }
+
   /** A codebook that an earlier purge began may have learned what was deleted since. */
   private CompletableFuture<Boolean> renewCodebook(BooleanSupplier isHurried) {
+    obstacle = null;
     SplittableRandom random = new SplittableRandom(env.loop().random().nextLong());
     return Futures.supply(env.loop(), writeBack, () -> shard.values.beginCodebook(random))
         .thenCompose(isNew ->
@@ -105,10 +133,27 @@ public final class StorePurge {
                 .thenCompose(_ -> repackAll(isHurried))
                 .thenCompose(
                     _ -> Futures.supply(env.loop(), writeBack, shard.values::endFormerCodebook))
-                .thenCompose(free -> {
-                  env.loop().schedule(LONGEST_READ, free);
-                  return isNew ? completedFuture(true) : renewCodebook(isHurried);
-                }));
+                .thenCompose(this::freeOnceUnread)
+                .thenCompose(_ -> isNew ? completedFuture(true) : renewCodebook(isHurried)));
+  }
+
+  /** A backup may read one snapshot for hours. No other codebook begins meanwhile. */
+  private CompletableFuture<Boolean> freeOnceUnread(Runnable free) {
+    CompletableFuture<Boolean> unread = new CompletableFuture<>();
+    awaitReaders(shard.store.presentSnapshotsEnded(), unread);
+    return unread.thenApply(_ -> {
+      env.loop().schedule(LONGEST_READ, free);
+      return true;
+    });
+  }
+
+  private void awaitReaders(BooleanSupplier haveEnded, CompletableFuture<Boolean> ended) {
+    awaitsReaders = !haveEnded.getAsBoolean();
+    if (!awaitsReaders) {
+      ended.complete(true);
+    } else if (!shard.isClosed()) {
+      env.loop().schedule(HURRIED_PAUSE, () -> awaitReaders(haveEnded, ended));
+    }
   }
 
   private CompletableFuture<Boolean> repackAll(BooleanSupplier isHurried) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A child process that serves from a temporary folder, and ends with this program at the latest.
  */
-final class ServerProcess implements AutoCloseable {
+public final class ServerProcess implements AutoCloseable {
   private static final Set<Integer> GIVEN_PORTS = ConcurrentHashMap.newKeySet();
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
 
@@ -38,7 +38,7 @@ final class ServerProcess implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(closeAtExit);
   }
 
-  static int freePort() throws IOException {
+  public static int freePort() throws IOException {
     for (int tries = 0; tries < 100; tries++) {
       // Below the ports of outgoing connections, which some systems start at 16,384. Among those, a
       // client that dials a server before it is up may be connected to itself, and take its port.
@@ -51,7 +51,7 @@ final class ServerProcess implements AutoCloseable {
   }
 
   /** A JVM with this program's class path. */
-  static ProcessBuilder java(String... arguments) {
+  public static ProcessBuilder java(String... arguments) {
     ProcessBuilder command =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),

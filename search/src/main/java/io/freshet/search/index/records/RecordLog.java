@@ -72,6 +72,7 @@ final class RecordLog implements Closeable {
 
   RecordLog(Workspace space, String name, LogCleaner.Policy policy, ColdReads coldReads) {
     verify(space.logBuffers().bytes() <= 1 << OFFSET_BITS);
+    verify(RecordLogs.FOLDERS.contains(name), "no copy would check the log %s", name);
     this.space = space;
     this.name = name;
     this.coldReads = coldReads;

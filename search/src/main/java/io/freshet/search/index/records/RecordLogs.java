@@ -18,6 +18,7 @@ record RecordLogs(
     RecordLog longIds,
     ValuePacking packing) {
   static final int ONLY_SLOT = 0;
+  static final List<String> FOLDERS = List.of("records", "amendments", "values", "ids");
 
   List<RecordLog> all() {
     return List.of(packed, amendments, values, longIds);

@@ -64,7 +64,8 @@ public final class StatusRoutes {
                     Stream.of(closed, warmUp.problems(), missing, damaged)
                         .flatMap(List::stream)
                         .toList());
-    return CompletableFuture.allOf(causes, splitting, copies, shards, sources, audits)
+    var erasure = backend.attempt(backend.erasure().problems());
+    return CompletableFuture.allOf(erasure, causes, splitting, copies, shards, sources, audits)
         .thenApplyAsync(
             _ ->
                 Reply.value(
@@ -77,7 +78,7 @@ public final class StatusRoutes {
                         splitting.join(),
                         causes.join(),
                         Stream.concat(
-                                copies.join().stream(),
+                                Stream.concat(copies.join().stream(), erasure.join().orElse(List.of()).stream()),
                                 OversizedGroups.problems(map, shards.join(), call.grant()))
                             .toList(),
                         shards.join(),

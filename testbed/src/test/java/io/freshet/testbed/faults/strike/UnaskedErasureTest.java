@@ -1,5 +1,10 @@
 package io.freshet.testbed.faults.strike;
 
+import io.freshet.testbed.sources.ServerProcess;
+import io.freshet.cli.Main;
+import java.nio.file.Files;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -25,8 +30,10 @@ class UnaskedErasureTest {
       """
           .getBytes(UTF_8);
 
+  private final List<String> refused = new CopyOnWriteArrayList<>();
+
   @Test
-  void aDeletedItemLeavesTheDisksOnItsSixteenthDay(@TempDir Path dir) throws IOException {
+  void aDeletedItemLeavesTheDisksOnItsSixteenthDayBesideWritesAndBackups(@TempDir Path dir) throws Exception {
     assumeTrue(Clocks.canBeSet(), "It needs libfaketime");
     Nodes.Layout layout = new Nodes.Layout(Nodes.Layout.COMBINED, 0, false, null, null, null);
     try (Nodes nodes = new Nodes(dir, layout, List.of(Fault.CLOCK_JUMPS), CONFIGURATION);
@@ -36,19 +43,54 @@ class UnaskedErasureTest {
       await().atMost(PATIENCE).until(() -> !find("erasure/order", nodes).isEmpty());
       assertThat(find("qzsecret", nodes)).isNotEmpty();
 
+      AtomicInteger written = new AtomicInteger();
+      Process backup = backUp(nodes, dir);
       for (int node : nodes.all()) {
         nodes.clocks().set(node, Duration.ofDays(16));
       }
 
+      await().atMost(PATIENCE).until(() -> {
+        write(http, written);
+        return http.get(0, "/v1/erasure?round=1").isOk();
+      });
+      assertThat(backup.waitFor()).as("the backup beside the pass").isZero();
+      backup = backUp(nodes, dir);
       await()
           .atMost(PATIENCE)
           .untilAsserted(() -> {
+            write(http, written);
             // Asking hurries a pass that has begun, and begins none.
             Http.Reply first = http.get(0, "/v1/erasure?round=1");
             assertThat(first.toString()).contains("\"done\":true");
           });
       assertThat(find("qzsecret", nodes)).isEmpty();
+      assertThat(backup.waitFor()).as("the backup beside the rewriting").isZero();
+      assertThat(refused).isEmpty();
+      byte[] count = "{\"q\":\"rye\",\"count\":true}".getBytes(UTF_8);
+      await().atMost(PATIENCE).until(() -> http.call(0, "POST", "/v1/search", count).json().path("total").asInt(0) == written.get());
     }
+  }
+
+  /** A busy machine may ask for a resend, but not for lack of room. */
+  private void write(Http http, AtomicInteger written) {
+    byte[] line =
+        "{\"id\":\"i%d\",\"group\":\"a\",\"version\":1,\"fields\":{\"title\":\"%s\"}}"
+            .formatted(written.incrementAndGet(), "a loaf of rye ".repeat(8))
+            .getBytes(UTF_8);
+    await().pollDelay(Duration.ZERO).atMost(PATIENCE).until(() -> {
+      Http.Reply reply = http.call(0, "POST", "/v1/changes", line);
+      if (reply.toString().contains("room")) {
+        refused.add(reply.toString());
+      }
+      return reply.isOk();
+    });
+  }
+
+  private static Process backUp(Nodes nodes, Path dir) throws IOException {
+    return ServerProcess.java(Main.class.getName(), "backup", Files.createTempDirectory(dir, "backup").toString(), "--url=" + nodes.access().urls().getFirst())
+        .redirectErrorStream(true)
+        .redirectOutput(dir.resolve("backup.log").toFile())
+        .start();
   }
 
   private static List<String> find(String word, Nodes nodes) {
