@@ -62,7 +62,8 @@ public record Marks(
   public record Inherited(int group, Version version, Version aliveAt) {}
 
   /**
-   * @param digest a hash of its value. It is negative if it goes by the fields' names, and else goes by their ids, as before release 0.6.0
+   * @param digest a hash of its value. It is negative if it goes by the fields' names, and else
+   *     goes by their ids, as before release 0.6.0
    * @param place where it stood in its stream
    */
   public record Replaced(Version version, int digest, @Nullable Place place) {

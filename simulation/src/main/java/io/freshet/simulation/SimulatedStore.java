@@ -1,17 +1,18 @@
 package io.freshet.simulation;
 
-import java.util.function.BooleanSupplier;
-import java.util.Collections;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An open store on a simulated disk. */
 final class SimulatedStore implements KeyValueStore {
   private final List<Object> openSnapshots = new ArrayList<>();
+
   /** As much less than a real store's as a simulated heap is. */
   private static final long LEAST_BYTES_OF_A_TABLE = 64 << 10;
 

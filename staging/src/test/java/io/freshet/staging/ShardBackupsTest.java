@@ -1,7 +1,5 @@
 package io.freshet.staging;
 
-import io.freshet.staging.shard.StorePurge;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,9 +9,11 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.staging.shard.StorePurge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -60,7 +60,11 @@ class ShardBackupsTest {
     cluster.world.runFor(Duration.ofMinutes(1));
     String next = export(null).orElseThrow().next();
     StorePurge purge = cluster.machine(shard()).purge();
-    cluster.node(cluster.leaderOf(shard())).environment().loop().execute(() -> purge.beginOnceAt(1, () -> true));
+    cluster
+        .node(cluster.leaderOf(shard()))
+        .environment()
+        .loop()
+        .execute(() -> purge.beginOnceAt(1, () -> true));
 
     for (int tries = 0; tries < 12; tries++) {
       cluster.world.runFor(Duration.ofSeconds(30));

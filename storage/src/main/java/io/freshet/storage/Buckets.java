@@ -1,28 +1,27 @@
 package io.freshet.storage;
 
-import java.io.InterruptedIOException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Future;
-import java.util.function.BiFunction;
-import javax.xml.stream.XMLStreamException;
-import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.retries.api.RetryStrategy;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.endpoint.AwsClientEndpointProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
@@ -30,6 +29,7 @@ import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -73,8 +73,8 @@ final class Buckets {
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
         .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
         .httpClientBuilder(UrlConnectionHttpClient.builder())
-        .overrideConfiguration(calls ->
-            calls.apiCallAttemptTimeout(LONGEST_ATTEMPT).retryStrategy(retries()))
+        .overrideConfiguration(
+            calls -> calls.apiCallAttemptTimeout(LONGEST_ATTEMPT).retryStrategy(retries()))
         .build();
   }
 
@@ -87,7 +87,8 @@ final class Buckets {
         .circuitBreakerEnabled(false)
         .retryOnException(failure ->
             Throwables.getCausalChain(failure).stream()
-                .anyMatch(cause -> cause instanceof IOException || cause instanceof XMLStreamException))
+                .anyMatch(
+                    cause -> cause instanceof IOException || cause instanceof XMLStreamException))
         .backoffStrategy(pauses)
         .throttlingBackoffStrategy(pauses)
         .build();
@@ -107,7 +108,8 @@ final class Buckets {
   }
 
   /** As {@link #call}, for a request with a large body, which must take the given settings. */
-  static <T> T send(Location about, BiFunction<S3Client, AwsRequestOverrideConfiguration, T> request)
+  static <T> T send(
+      Location about, BiFunction<S3Client, AwsRequestOverrideConfiguration, T> request)
       throws IOException {
     return send(about, FIRST_TIME_TO_SEND, request);
   }
@@ -116,14 +118,18 @@ final class Buckets {
    * No socket's timeout covers a write, and a stalled one looks like a slow one. So a request that
    * takes too long is sent again, with twice the time.
    */
-  static <T> T send(Location about, Duration firstLimit, BiFunction<S3Client, AwsRequestOverrideConfiguration, T> request)
+  static <T> T send(
+      Location about,
+      Duration firstLimit,
+      BiFunction<S3Client, AwsRequestOverrideConfiguration, T> request)
       throws IOException {
     Function<S3Client, T> patiently =
         s3 -> {
           for (int sent = 1; ; sent++) {
             Duration limit = firstLimit.multipliedBy(1L << (sent - 1));
             try {
-              return request.apply(s3, AwsRequestOverrideConfiguration.builder().apiCallTimeout(limit).build());
+              return request.apply(
+                  s3, AwsRequestOverrideConfiguration.builder().apiCallTimeout(limit).build());
             } catch (ApiCallTimeoutException e) {
               if (sent == TIMES_SENT) {
                 throw e;

@@ -103,7 +103,9 @@ final class S3Location implements Location {
   public boolean isFolder() throws IOException {
     return isListedFolder
         || (listed == null
-            && call(s3 -> s3.listObjectsV2Paginator(listing().maxKeys(1).build()).stream().anyMatch(page -> !page.contents().isEmpty())));
+            && call(s3 ->
+                s3.listObjectsV2Paginator(listing().maxKeys(1).build()).stream()
+                    .anyMatch(page -> !page.contents().isEmpty())));
   }
 
   @Override

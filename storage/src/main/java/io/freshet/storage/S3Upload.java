@@ -46,16 +46,19 @@ final class S3Upload extends Location.Draft {
     byte[] content = unsent.toByteArray();
     int number = parts.size() + 1;
     String tag =
-        Buckets.send(file, (s3, limit) ->
-                s3.uploadPart(
-                    request ->
-                        request
-                            .bucket(file.bucket)
-                            .key(file.key)
-                            .uploadId(upload)
-                            .partNumber(number)
-                            .contentMD5(checksum(content)).overrideConfiguration(limit),
-                    RequestBody.fromBytes(content)))
+        Buckets.send(
+                file,
+                (s3, limit) ->
+                    s3.uploadPart(
+                        request ->
+                            request
+                                .bucket(file.bucket)
+                                .key(file.key)
+                                .uploadId(upload)
+                                .partNumber(number)
+                                .contentMD5(checksum(content))
+                                .overrideConfiguration(limit),
+                        RequestBody.fromBytes(content)))
             .eTag();
     parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
     unsent.reset();
@@ -70,10 +73,17 @@ final class S3Upload extends Location.Draft {
 
   private String sendWhole() throws IOException {
     byte[] content = unsent.toByteArray();
-    return Buckets.send(file, (s3, limit) ->
-            s3.putObject(
-                request -> request.bucket(file.bucket).key(file.key).contentMD5(checksum(content)).overrideConfiguration(limit),
-                RequestBody.fromBytes(content)))
+    return Buckets.send(
+            file,
+            (s3, limit) ->
+                s3.putObject(
+                    request ->
+                        request
+                            .bucket(file.bucket)
+                            .key(file.key)
+                            .contentMD5(checksum(content))
+                            .overrideConfiguration(limit),
+                    RequestBody.fromBytes(content)))
         .eTag();
   }
 

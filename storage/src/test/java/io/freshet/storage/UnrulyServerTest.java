@@ -54,7 +54,9 @@ class UnrulyServerTest {
   @Test
   void aFolderIsFoundBehindEmptyPages() throws IOException {
     Location folder =
-        bucket("empty", (request, n) -> reply(request, 200, n < 3 ? EMPTY_PAGE.formatted(n) : LAST_PAGE));
+        bucket(
+            "empty",
+            (request, n) -> reply(request, 200, n < 3 ? EMPTY_PAGE.formatted(n) : LAST_PAGE));
 
     assertThat(folder.isFolder()).isTrue();
   }
@@ -62,15 +64,17 @@ class UnrulyServerTest {
   @Test
   void aListingThatBreaksOffIsAskedForAgain() throws IOException {
     Location folder =
-        bucket("broken", (request, n) -> {
-          if (n == 0) {
-            request.sendResponseHeaders(200, 0);
-            request.getResponseBody().write(LAST_PAGE.substring(0, 60).getBytes(UTF_8));
-            request.getResponseBody().flush();
-            throw new IOException("the server closes the connection");
-          }
-          reply(request, 200, LAST_PAGE);
-        });
+        bucket(
+            "broken",
+            (request, n) -> {
+              if (n == 0) {
+                request.sendResponseHeaders(200, 0);
+                request.getResponseBody().write(LAST_PAGE.substring(0, 60).getBytes(UTF_8));
+                request.getResponseBody().flush();
+                throw new IOException("the server closes the connection");
+              }
+              reply(request, 200, LAST_PAGE);
+            });
 
     assertThat(folder.list()).hasSize(1);
   }
@@ -78,10 +82,13 @@ class UnrulyServerTest {
   @Test
   void manyRequestsThatFailTogetherAreEachTriedAgain() throws Exception {
     Location folder =
-        bucket("failing", (request, n) -> reply(request, n < 200 ? 500 : 200, n < 200 ? "<Error/>" : LAST_PAGE));
+        bucket(
+            "failing",
+            (request, n) -> reply(request, n < 200 ? 500 : 200, n < 200 ? "<Error/>" : LAST_PAGE));
 
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Future<Boolean> found : threads.invokeAll(Collections.<Callable<Boolean>>nCopies(50, folder::isFolder))) {
+      for (Future<Boolean> found :
+          threads.invokeAll(Collections.<Callable<Boolean>>nCopies(50, folder::isFolder))) {
         assertThat(found.get()).isTrue();
       }
     }
@@ -92,22 +99,30 @@ class UnrulyServerTest {
     byte[] content = new byte[32 << 20];
     AtomicInteger received = new AtomicInteger();
     Location file =
-        bucket("stalled", (request, n) -> {
-          if (n > 0) {
-            received.set(request.getRequestBody().readAllBytes().length);
-            request.sendResponseHeaders(200, -1);
-          }
-        });
+        bucket(
+            "stalled",
+            (request, n) -> {
+              if (n > 0) {
+                received.set(request.getRequestBody().readAllBytes().length);
+                request.sendResponseHeaders(200, -1);
+              }
+            });
 
-    Buckets.send(file, Duration.ofSeconds(3), (s3, limit) ->
-        s3.putObject(put -> put.bucket("stalled").key("a").overrideConfiguration(limit), RequestBody.fromBytes(content)));
+    Buckets.send(
+        file,
+        Duration.ofSeconds(3),
+        (s3, limit) ->
+            s3.putObject(
+                put -> put.bucket("stalled").key("a").overrideConfiguration(limit),
+                RequestBody.fromBytes(content)));
 
     assertThat(received).hasValue(content.length);
   }
 
   private static Location bucket(String name, Behaviour behaviour) {
     AtomicInteger requests = new AtomicInteger();
-    server.createContext("/" + name, request -> behaviour.answer(request, requests.getAndIncrement()));
+    server.createContext(
+        "/" + name, request -> behaviour.answer(request, requests.getAndIncrement()));
     return S3Location.parse(name + "/a");
   }
 

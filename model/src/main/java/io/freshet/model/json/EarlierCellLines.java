@@ -165,7 +165,9 @@ final class EarlierCellLines {
   private static Marks.@Nullable Replaced replaced(
       @Nullable Version version, Map<String, Long> numbers) {
     // Its digest goes by the fields' ids, which these lines do not give.
-    return version == null ? null : new Marks.Replaced(version, Marks.Replaced.UNKNOWN, place(numbers, "replaced"));
+    return version == null
+        ? null
+        : new Marks.Replaced(version, Marks.Replaced.UNKNOWN, place(numbers, "replaced"));
   }
 
   private static Change.@Nullable Place place(Map<String, Long> numbers, String name) {

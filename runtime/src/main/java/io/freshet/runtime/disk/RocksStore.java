@@ -167,7 +167,8 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public long bytesToPurge() {
-    long stored = use("measure", this::tableFiles).stream().mapToLong(table -> table.toFile().length()).sum();
+    long stored =
+        use("measure", this::tableFiles).stream().mapToLong(table -> table.toFile().length()).sum();
     return Math.min(stored, LARGEST_COMPACTION_BYTES);
   }
 

@@ -1,23 +1,22 @@
 package io.freshet.search.index;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.records.RecordStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.apache.lucene.util.IOUtils;
 
 /** It goes by records alone, so it holds for whatever structures an index has. */
@@ -107,7 +106,8 @@ final class ColumnarCopy implements ShardIndex.CleanCopy {
     }
   }
 
-  private static void takeWhole(Queue<ItemRecord> applied, RecordStore records, List<ItemRecord> page) {
+  private static void takeWhole(
+      Queue<ItemRecord> applied, RecordStore records, List<ItemRecord> page) {
     RecordStore.Held[] held = records.findAll(List.copyOf(applied));
     long bytes = 0;
     for (int i = 0; i < held.length && bytes <= BYTES_AT_A_TIME; i++) {

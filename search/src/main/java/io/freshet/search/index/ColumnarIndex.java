@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import java.util.function.Consumer;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;

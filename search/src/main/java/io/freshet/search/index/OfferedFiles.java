@@ -1,10 +1,8 @@
 package io.freshet.search.index;
 
-import org.apache.lucene.index.CorruptIndexException;
-import io.freshet.search.index.records.EntryCheck;
-import java.util.function.Consumer;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
+import io.freshet.search.index.records.EntryCheck;
 import io.freshet.search.index.upkeep.Job;
 import io.freshet.search.index.upkeep.NamedFiles;
 import java.io.ByteArrayInputStream;
@@ -19,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 

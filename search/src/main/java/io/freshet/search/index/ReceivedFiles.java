@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import io.freshet.search.index.records.EntryCheck;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import com.google.common.base.Suppliers;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
+import io.freshet.search.index.records.EntryCheck;
 import io.freshet.search.index.upkeep.Job;
 import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.NewFile;

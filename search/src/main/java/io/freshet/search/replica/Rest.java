@@ -281,7 +281,9 @@ final class Rest {
               .passedOn(isPassedOn)
               .run(shard, index)
               .thenCompose(sent -> Futures.run(loop, worker, target::install).thenApply(_ -> sent))
-              .exceptionallyCompose(failure -> Futures.run(loop, worker, target::discard).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+              .exceptionallyCompose(failure ->
+                  Futures.run(loop, worker, target::discard)
+                      .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
         });
   }
 

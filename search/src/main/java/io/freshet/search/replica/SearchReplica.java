@@ -1,6 +1,5 @@
 package io.freshet.search.replica;
 
-import io.freshet.runtime.memory.ItemRoom;
 import com.google.common.base.Throwables;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
@@ -8,6 +7,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.Workers;
+import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
@@ -250,7 +250,10 @@ final class SearchReplica {
             return lack;
           }
           try {
-            cleanCopy = cleanCopy != null ? cleanCopy : indexes.beginCleanCopy(shard, configuration, open, lastHash);
+            cleanCopy =
+                cleanCopy != null
+                    ? cleanCopy
+                    : indexes.beginCleanCopy(shard, configuration, open, lastHash);
           } catch (UncheckedIOException e) {
             LOG.warn("No copy of the search index of shard {} was begun: {}", shard, e.toString());
             return Cleaning.FAILED;
@@ -306,7 +309,9 @@ final class SearchReplica {
             return false;
           }
           long reached = index.progress().oldest();
-          LOG.info("The search index of shard {} has no room for a clean copy, so staging fills it anew", shard);
+          LOG.info(
+              "The search index of shard {} has no room for a clean copy, so staging fills it anew",
+              shard);
           dropIndex();
           refillsPast = reached;
           return true;

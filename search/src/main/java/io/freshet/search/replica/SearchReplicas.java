@@ -455,8 +455,8 @@ public final class SearchReplicas implements Views {
   }
 
   /**
-   * A second index is cleaned once it is the only one. The items of a new child must stay for as long
-   * as the cut may be from before the split.
+   * A second index is cleaned once it is the only one. The items of a new child must stay for as
+   * long as the cut may be from before the split.
    */
   private static boolean mayClean(ClusterMap map) {
     return requireNonNull(map.configuration()).indexes().size() == 1

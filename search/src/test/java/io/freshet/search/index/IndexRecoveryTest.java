@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import java.nio.file.StandardOpenOption;
 import static io.freshet.search.index.ShardIndexTest.advance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -444,7 +444,8 @@ class IndexRecoveryTest {
       Path file = root.resolve("records/1");
       byte[] content = Files.readAllBytes(file);
       // Half of the runs hit a header.
-      content[random.nextInt(seed % 2 == 0 ? 16 : content.length)] ^= (byte) (1 << random.nextInt(8));
+      content[random.nextInt(seed % 2 == 0 ? 16 : content.length)] ^=
+          (byte) (1 << random.nextInt(8));
       Files.write(file, content, StandardOpenOption.WRITE);
 
       try (IndexFiles.Source source = index.offerFiles()) {

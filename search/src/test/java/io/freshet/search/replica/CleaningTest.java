@@ -1,29 +1,11 @@
 package io.freshet.search.replica;
 
-import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.freshet.control.ClusterMap;
-import io.freshet.control.ClusterView;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
-import io.freshet.model.config.Configuration;
-import io.freshet.runtime.Environment;
-import io.freshet.runtime.NodeId;
-import io.freshet.search.index.ShardIndexes;
-import io.freshet.search.replica.wire.Generation;
-import io.freshet.search.replica.wire.Publication;
-import io.freshet.search.replica.wire.ReplicaState;
-import io.freshet.simulation.World;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import io.freshet.model.Cell;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
@@ -31,15 +13,30 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
+import io.freshet.runtime.NodeId;
 import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.search.IndexFiles;
+import io.freshet.search.index.ShardIndexes;
+import io.freshet.search.replica.wire.Generation;
+import io.freshet.search.replica.wire.Publication;
+import io.freshet.search.replica.wire.ReplicaState;
+import io.freshet.simulation.World;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A replica that is to write its index anew, and meets an obstacle. */
 class CleaningTest {
@@ -73,7 +70,8 @@ class CleaningTest {
     env = world.node("node").restart();
     open();
     publish(Publication.newBuilder());
-    try (RandomAccessFile file = new RandomAccessFile(folder.resolve("shard-0-index-0/records/1").toFile(), "rw")) {
+    try (RandomAccessFile file =
+        new RandomAccessFile(folder.resolve("shard-0-index-0/records/1").toFile(), "rw")) {
       file.seek(file.length() / 2);
       file.writeLong(-1);
     }
@@ -134,7 +132,10 @@ class CleaningTest {
   }
 
   private Cleaning cleanAsFarAsItGoes() {
-    return Stream.generate(this::clean).filter(state -> state != Cleaning.UNDER_WAY).findFirst().orElseThrow();
+    return Stream.generate(this::clean)
+        .filter(state -> state != Cleaning.UNDER_WAY)
+        .findFirst()
+        .orElseThrow();
   }
 
   private ReplicaState fill(int items) {
@@ -142,16 +143,26 @@ class CleaningTest {
     IntStream.rangeClosed(1, items).mapToObj(CleaningTest::item).forEach(records::add);
     return publish(
         Publication.newBuilder()
-            .setGeneration(Generation.newBuilder().setThrough(items).setAsOf(items).setRecords(records.encoded())));
+            .setGeneration(
+                Generation.newBuilder()
+                    .setThrough(items)
+                    .setAsOf(items)
+                    .setRecords(records.encoded())));
   }
 
   private static ItemRecord item(int number) {
     Cell cell = new Cell(0, number, Version.of(1), null, false, 0, Fields.of("title " + number));
-    return new ItemRecord(ItemId.of("i" + number), ItemRecord.Visibility.VISIBLE, Row.EMPTY.with(cell));
+    return new ItemRecord(
+        ItemId.of("i" + number), ItemRecord.Visibility.VISIBLE, Row.EMPTY.with(cell));
   }
 
   private ReplicaState publish(Publication.Builder publication) {
     return world.await(
-        env.rpc().call(env.self(), ReplicaMethods.PUBLISH, publication.setCut(ITEMS).build(), Duration.ofSeconds(5)));
+        env.rpc()
+            .call(
+                env.self(),
+                ReplicaMethods.PUBLISH,
+                publication.setCut(ITEMS).build(),
+                Duration.ofSeconds(5)));
   }
 }

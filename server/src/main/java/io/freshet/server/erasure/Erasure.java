@@ -1,12 +1,11 @@
 package io.freshet.server.erasure;
 
-import io.freshet.runtime.NodeId;
-import com.google.protobuf.Empty;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.Empty;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Control;
 import io.freshet.control.Placement;
@@ -21,6 +20,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.routes.Fences;
 import io.freshet.sources.stream.ErasedLetters;
@@ -195,14 +195,24 @@ public final class Erasure {
     }
     return Futures.onLoop(
             env.loop(),
-            () -> Futures.all(map().nodes().keySet().stream().filter(map()::isAlive).map(this::problemsOf).toList()))
+            () ->
+                Futures.all(
+                    map().nodes().keySet().stream()
+                        .filter(map()::isAlive)
+                        .map(this::problemsOf)
+                        .toList()))
         .thenApply(all -> all.stream().flatMap(List::stream).toList());
   }
 
   private CompletableFuture<List<String>> problemsOf(NodeId node) {
     return env.rpc()
         .call(node, Purger.OBSTACLES, Empty.getDefaultInstance(), ASK_TIMEOUT)
-        .thenApply(reply -> reply.getValue().lines().map(line -> "erasure cannot go on: node " + node + " " + line).toList())
+        .thenApply(reply ->
+            reply
+                .getValue()
+                .lines()
+                .map(line -> "erasure cannot go on: node " + node + " " + line)
+                .toList())
         .exceptionally(_ -> List.of());
   }
 

@@ -1,15 +1,12 @@
 package io.freshet.server.erasure;
 
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import com.google.protobuf.StringValue;
-import com.google.protobuf.Empty;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
+import com.google.protobuf.StringValue;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Control;
@@ -25,9 +22,12 @@ import io.freshet.search.replica.SearchReplicas;
 import io.freshet.staging.StagingService;
 import io.freshet.staging.shard.StorePurge;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -69,7 +69,11 @@ public final class Purger {
    * @param stuck those of them that it cannot, so that no other node waits for its turn
    * @param current the shards whose searches it answers. Release 0.5.0 tells neither
    */
-  record Report(@Nullable String left, List<Integer> indexes, @Nullable List<Integer> stuck, @Nullable List<Integer> current) {
+  record Report(
+      @Nullable String left,
+      List<Integer> indexes,
+      @Nullable List<Integer> stuck,
+      @Nullable List<Integer> current) {
     boolean isStuck(int shard) {
       return stuck != null && stuck.contains(shard);
     }
@@ -130,17 +134,22 @@ public final class Purger {
               hurriedUntilNanos = loop.nanoTime() + HURRY_LASTS.toNanos();
               return report(decode(question, Question.class)).thenApply(Purger::encode);
             });
-    env.rpc().serve(OBSTACLES, (_, _) -> completedFuture(StringValue.of(String.join("\n", obstacles()))));
+    env.rpc()
+        .serve(
+            OBSTACLES, (_, _) -> completedFuture(StringValue.of(String.join("\n", obstacles()))));
     loop.repeat(IDLE_TICK, this::wake);
   }
 
   private List<String> obstacles() {
     List<String> obstacles = new ArrayList<>(stuckIndexes.values());
-    staging.purges().forEach((shard, purge) -> {
-      if (purge != null && purge.obstacle() != null) {
-        obstacles.add("cannot write its staging store of shard " + shard + " anew: " + purge.obstacle());
-      }
-    });
+    staging
+        .purges()
+        .forEach((shard, purge) -> {
+          if (purge != null && purge.obstacle() != null) {
+            obstacles.add(
+                "cannot write its staging store of shard " + shard + " anew: " + purge.obstacle());
+          }
+        });
     return obstacles;
   }
 
@@ -171,7 +180,11 @@ public final class Purger {
                 return new Report(null, indexes, List.of(), search.current());
               }
               wake();
-              return new Report(obstacles().stream().findFirst().orElse(doing), indexes, List.copyOf(stuckIndexes.keySet()), search.current());
+              return new Report(
+                  obstacles().stream().findFirst().orElse(doing),
+                  indexes,
+                  List.copyOf(stuckIndexes.keySet()),
+                  search.current());
             });
   }
 
@@ -345,9 +358,15 @@ public final class Purger {
           }
           int shard = shards.get(loop.random().nextInt(shards.size()));
           // A replica answers nothing while it switches to its copy, so they take turns.
-          return allReport(before(shard), order, report -> !report.indexes().contains(shard) || report.isStuck(shard))
+          return allReport(
+                  before(shard),
+                  order,
+                  report -> !report.indexes().contains(shard) || report.isStuck(shard))
               .thenCompose(hasTurn -> {
-                doing = (hasTurn ? "is writing anew" : "waits for its turn to write anew") + " its indexes of shards " + shards;
+                doing =
+                    (hasTurn ? "is writing anew" : "waits for its turn to write anew")
+                        + " its indexes of shards "
+                        + shards;
                 if (!hasTurn) {
                   stuckIndexes.remove(shard);
                   return completedFuture(false);
@@ -385,8 +404,8 @@ public final class Purger {
   }
 
   /**
-   * Without room for a copy, an index makes way for its successor. That is only for the first replica
-   * in turn, and only while all the others answer.
+   * Without room for a copy, an index makes way for its successor. That is only for the first
+   * replica in turn, and only while all the others answer.
    */
   private CompletableFuture<Boolean> refill(int shard, Order order) {
     List<NodeId> others =
@@ -394,9 +413,12 @@ public final class Purger {
             .filter(node -> !node.equals(env.self()))
             .toList();
     return allReport(before(shard), order, report -> !report.indexes().contains(shard))
-        .thenCompose(hasTurn -> allReport(others, order, report -> hasTurn && report.isCurrent(shard)))
+        .thenCompose(
+            hasTurn -> allReport(others, order, report -> hasTurn && report.isCurrent(shard)))
         .thenCompose(may ->
-            may && !others.isEmpty() ? search.refill(shard, order.fence().sequence(shard)) : completedFuture(false))
+            may && !others.isEmpty()
+                ? search.refill(shard, order.fence().sequence(shard))
+                : completedFuture(false))
         .thenApply(hasBegun -> hasBegun && stuckIndexes.remove(shard) != null);
   }
 
@@ -409,7 +431,8 @@ public final class Purger {
   }
 
   /** Whether some nodes have all answered, and as they should. */
-  private CompletableFuture<Boolean> allReport(Collection<NodeId> nodes, Order order, Predicate<Report> suits) {
+  private CompletableFuture<Boolean> allReport(
+      Collection<NodeId> nodes, Order order, Predicate<Report> suits) {
     return Futures.all(
             nodes.stream()
                 .map(node ->

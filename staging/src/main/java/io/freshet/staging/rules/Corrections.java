@@ -1,7 +1,5 @@
 package io.freshet.staging.rules;
 
-import io.freshet.model.config.FieldSpec;
-import io.freshet.model.config.GroupSpec;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -9,6 +7,8 @@ import io.freshet.model.Fields;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,8 @@ record Corrections(Step step, Cell cell) {
     }
     Version wrong = cell.sourceVersion();
     return (wrong != null && wrong.isAfter(corrected))
-        ? new Marks.Replaced(wrong, digest(step.valueOf(cell), step.edition().isSince06()), cell.marks().valueAt())
+        ? new Marks.Replaced(
+            wrong, digest(step.valueOf(cell), step.edition().isSince06()), cell.marks().valueAt())
         : cell.marks().replaced();
   }
 

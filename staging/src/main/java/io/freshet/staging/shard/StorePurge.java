@@ -1,6 +1,5 @@
 package io.freshet.staging.shard;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -16,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +35,7 @@ public final class StorePurge {
 
   /** Of those that take no snapshot. */
   private static final Duration LONGEST_READ = Duration.ofMinutes(5);
+
   private static final long FREE_BYTES_NEEDED = 512 << 20;
   private static final long FREE_BYTES_BESIDE_A_COMPACTION = 256 << 20;
 
@@ -115,7 +116,8 @@ public final class StorePurge {
   }
 
   private void requireRoom() {
-    long needed = Math.max(FREE_BYTES_NEEDED, shard.store.bytesToPurge() + FREE_BYTES_BESIDE_A_COMPACTION);
+    long needed =
+        Math.max(FREE_BYTES_NEEDED, shard.store.bytesToPurge() + FREE_BYTES_BESIDE_A_COMPACTION);
     if (env.disk().freeBytes() < needed) {
       throw new UnavailableException("it needs " + (needed >> 20) + " MiB of free disk");
     }

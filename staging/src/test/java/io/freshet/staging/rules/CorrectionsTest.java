@@ -1,11 +1,5 @@
 package io.freshet.staging.rules;
 
-import io.freshet.model.saved.BlockWriter;
-import io.freshet.model.saved.BlockReader;
-import io.freshet.model.config.Configuration;
-import org.junit.jupiter.api.Assertions;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.freshet.staging.Fixtures.A;
 import static io.freshet.staging.Fixtures.CATALOG;
 import static io.freshet.staging.Fixtures.MODERATION;
@@ -19,7 +13,13 @@ import io.freshet.model.Fields;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.saved.BlockReader;
+import io.freshet.model.saved.BlockWriter;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CorrectionsTest {
   private static final Change MISTYPED = put(MODERATION, 905, "ok");
@@ -143,7 +143,8 @@ class CorrectionsTest {
 
     Item restored = new Item();
     restored.configuration = Configuration.parse(yaml.formatted("by: keyword, state: keyword"));
-    byte[] block = new BlockWriter(first).add(new Change.RestoreCell(A, item.cell(1), null)).finish();
+    byte[] block =
+        new BlockWriter(first).add(new Change.RestoreCell(A, item.cell(1), null)).finish();
     restored.bulk(BlockReader.read(restored.configuration, block, Assertions::fail).getFirst());
 
     assertThat(restored.live(new Change.Put(A, 1, Version.of(905), Fields.of(null, "ok"))))

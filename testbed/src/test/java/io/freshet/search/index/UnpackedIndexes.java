@@ -16,10 +16,11 @@ public final class UnpackedIndexes {
     try (ShardIndexes indexes = new ShardIndexes(data.resolve(ShardIndexes.FOLDER), 64 << 20)) {
       for (int shard : indexes.stored().keySet()) {
         try (ColumnarIndex index = (ColumnarIndex) indexes.open(shard, configuration)) {
-          index.readRecords(records -> IntStream.range(0, index.ordinalLimit())
-              .mapToObj(records::latestWhole)
-              .filter(Objects::nonNull)
-              .forEach(record -> text.append(new String(record.row().bytes(), ISO_8859_1))));
+          index.readRecords(records ->
+              IntStream.range(0, index.ordinalLimit())
+                  .mapToObj(records::latestWhole)
+                  .filter(Objects::nonNull)
+                  .forEach(record -> text.append(new String(record.row().bytes(), ISO_8859_1))));
         }
       }
     }

@@ -1,7 +1,5 @@
 package io.freshet.testbed.api;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import static io.freshet.testbed.api.Caller.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,8 @@ import com.google.common.io.MoreFiles;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.model.json.Json;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -114,8 +114,11 @@ class BackupFolderTest {
       Caller.Run restore = target.command("restore", backup, "--open-early");
 
       assertThat(restore.exitCode()).as(restore.err()).isZero();
-      assertThat(target.get("/v1/config/change").body()).contains("settled").doesNotContain("next_models");
-      assertThat(target.get("/v1/config").body()).contains("model: 1");
+      assertThat(target.get("/v1/config/change").body())
+          .contains("settled")
+          .doesNotContain("next_models");
+      backUp(target, dir.resolve("again"), 2);
+      assertThat(dir.resolve("again/groups.yaml")).content().contains("model: 1");
     }
   }
 

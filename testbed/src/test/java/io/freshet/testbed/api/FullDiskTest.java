@@ -45,18 +45,27 @@ class FullDiskTest {
 
       disk.leaveFree(ENOUGH_FOR_THE_LOG_MIB);
       await().until(() -> node.send("POST", "/v1/erasure", "").status() == 200);
-      await().untilAsserted(() -> assertThat(node.get("/v1/erasure").body()).contains("MiB of free disk"));
+      await()
+          .untilAsserted(
+              () -> assertThat(node.get("/v1/erasure").body()).contains("MiB of free disk"));
       assertThat(node.get("/v1/status").body()).contains("erasure cannot go on");
       disk.leaveFree(PLENTY_MIB);
-      await().until(() -> disk.has("search/shard-0-index-0.incoming") || disk.has("search/shard-0-index-0/clean"));
+      await()
+          .until(() ->
+              disk.has("search/shard-0-index-0.incoming")
+                  || disk.has("search/shard-0-index-0/clean"));
       outlastAFullDisk();
-      await().untilAsserted(() -> assertThat(node.get("/v1/erasure").body()).contains("\"done\":true"));
+      await()
+          .untilAsserted(
+              () -> assertThat(node.get("/v1/erasure").body()).contains("\"done\":true"));
 
       Path next = Files.writeString(dir.resolve("next.yaml"), YAML.formatted(true));
       Thread applying = Thread.startVirtualThread(() -> node.command("config", "apply", next));
       await().until(() -> disk.has("search/shard-0-index-2"));
       outlastAFullDisk();
-      await().untilAsserted(() -> assertThat(node.get("/v1/config/change").body()).contains("settled"));
+      await()
+          .untilAsserted(
+              () -> assertThat(node.get("/v1/config/change").body()).contains("settled"));
       applying.join();
 
       Thread splitting = Thread.startVirtualThread(() -> node.command("split", "2"));
@@ -69,20 +78,25 @@ class FullDiskTest {
 
   private void outlastAFullDisk() throws IOException {
     disk.leaveFree(0);
-    await().during(Duration.ofSeconds(3)).until(() -> {
-      disk.leaveFree(0);
-      return takeDown().status() != 200;
-    });
+    await()
+        .during(Duration.ofSeconds(3))
+        .until(() -> {
+          disk.leaveFree(0);
+          return takeDown().status() != 200;
+        });
 
     disk.leaveFree(ENOUGH_FOR_THE_LOG_MIB);
     await().untilAsserted(() -> assertThat(takeDown().status()).isEqualTo(200));
     takedowns++;
-    await().untilAsserted(() ->
-        assertThat(node.send("POST", "/v1/search", "{'q':'rye','count':true,'limit':0}").body())
-            .contains("\"total\":" + (items - takedowns)));
+    await()
+        .untilAsserted(() ->
+            assertThat(node.send("POST", "/v1/search", "{'q':'rye','count':true,'limit':0}").body())
+                .contains("\"total\":" + (items - takedowns)));
 
     disk.leaveFree(PLENTY_MIB);
-    await().untilAsserted(() -> assertThat(node.get("/v1/status").body()).contains("\"healthy\":true"));
+    await()
+        .untilAsserted(
+            () -> assertThat(node.get("/v1/status").body()).contains("\"healthy\":true"));
   }
 
   private Caller.Answer takeDown() {
@@ -101,7 +115,10 @@ class FullDiskTest {
   }
 
   private String rareWords() {
-    return random.longs(40, 0, 1L << 40).mapToObj(n -> Long.toString(n, 36)).collect(Collectors.joining(" "));
+    return random
+        .longs(40, 0, 1L << 40)
+        .mapToObj(n -> Long.toString(n, 36))
+        .collect(Collectors.joining(" "));
   }
 
   private static ConditionFactory await() {

@@ -1,11 +1,11 @@
 package io.freshet.testbed.api;
 
-import java.io.File;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.cli.Main;
 import io.freshet.testbed.sources.ServerProcess;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,17 +34,28 @@ final class SmallDiskNode implements AutoCloseable {
     data = Files.createDirectory(dir.resolve("data"));
     ProcessBuilder command =
         ServerProcess.java(
-            "-Xmx512m", "--add-modules=jdk.incubator.vector", Main.class.getName(), "node", "--shards=1",
-            "--data=" + data, "--http=" + address, "--address=127.0.0.1:" + ServerProcess.freePort(),
+            "-Xmx512m",
+            "--add-modules=jdk.incubator.vector",
+            Main.class.getName(),
+            "node",
+            "--shards=1",
+            "--data=" + data,
+            "--http=" + address,
+            "--address=127.0.0.1:" + ServerProcess.freePort(),
             "--config=" + Files.writeString(dir.resolve("first.yaml"), yaml));
-    command.command().addAll(0, List.of("unshare", "-Urm", "sh", "-c", SCRIPT, "sh", data.toString()));
+    command
+        .command()
+        .addAll(0, List.of("unshare", "-Urm", "sh", "-c", SCRIPT, "sh", data.toString()));
     shell = command.redirectError(dir.resolve("node.log").toFile()).start();
     leaveFree(freeMib);
   }
 
   static boolean canStart() throws InterruptedException {
     try {
-      return new ProcessBuilder("unshare", "-Urm", "mount", "-t", "tmpfs", "disk", "/tmp").start().waitFor() == 0;
+      return new ProcessBuilder("unshare", "-Urm", "mount", "-t", "tmpfs", "disk", "/tmp")
+              .start()
+              .waitFor()
+          == 0;
     } catch (IOException noSuchProgram) {
       return false;
     }

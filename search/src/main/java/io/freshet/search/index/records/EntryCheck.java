@@ -6,8 +6,8 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.BitUtil;
 
 /**
- * Checks one file of an index while it is copied, if it is a {@link LogFile}. Any other has a checksum
- * of the whole, which is checked when it is opened.
+ * Checks one file of an index while it is copied, if it is a {@link LogFile}. Any other has a
+ * checksum of the whole, which is checked when it is opened.
  */
 public final class EntryCheck {
   private static final int HEAD_BYTES = 2 * Integer.BYTES;

@@ -1,6 +1,5 @@
 package io.freshet.server.backup.restore;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.InvalidInputException;
@@ -11,6 +10,7 @@ import io.freshet.server.backup.job.JobAttempt;
 import io.freshet.server.routes.Backend;
 import io.freshet.sources.support.Task;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * A restore's changes of the configuration. Each is made from one that was read before the attempt

@@ -78,7 +78,9 @@ public final class StatusRoutes {
                         splitting.join(),
                         causes.join(),
                         Stream.concat(
-                                Stream.concat(copies.join().stream(), erasure.join().orElse(List.of()).stream()),
+                                Stream.concat(
+                                    copies.join().stream(),
+                                    erasure.join().orElse(List.of()).stream()),
                                 OversizedGroups.problems(map, shards.join(), call.grant()))
                             .toList(),
                         shards.join(),

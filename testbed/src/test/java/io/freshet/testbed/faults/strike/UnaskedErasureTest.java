@@ -1,21 +1,21 @@
 package io.freshet.testbed.faults.strike;
 
-import io.freshet.testbed.sources.ServerProcess;
-import io.freshet.cli.Main;
-import java.nio.file.Files;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.freshet.cli.Main;
 import io.freshet.testbed.faults.clients.ByteSearch;
 import io.freshet.testbed.load.Http;
+import io.freshet.testbed.sources.ServerProcess;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,7 +33,8 @@ class UnaskedErasureTest {
   private final List<String> refused = new CopyOnWriteArrayList<>();
 
   @Test
-  void aDeletedItemLeavesTheDisksOnItsSixteenthDayBesideWritesAndBackups(@TempDir Path dir) throws Exception {
+  void aDeletedItemLeavesTheDisksOnItsSixteenthDayBesideWritesAndBackups(@TempDir Path dir)
+      throws Exception {
     assumeTrue(Clocks.canBeSet(), "It needs libfaketime");
     Nodes.Layout layout = new Nodes.Layout(Nodes.Layout.COMBINED, 0, false, null, null, null);
     try (Nodes nodes = new Nodes(dir, layout, List.of(Fault.CLOCK_JUMPS), CONFIGURATION);
@@ -49,10 +50,12 @@ class UnaskedErasureTest {
         nodes.clocks().set(node, Duration.ofDays(16));
       }
 
-      await().atMost(PATIENCE).until(() -> {
-        write(http, written);
-        return http.get(0, "/v1/erasure?round=1").isOk();
-      });
+      await()
+          .atMost(PATIENCE)
+          .until(() -> {
+            write(http, written);
+            return http.get(0, "/v1/erasure?round=1").isOk();
+          });
       assertThat(backup.waitFor()).as("the backup beside the pass").isZero();
       backup = backUp(nodes, dir);
       await()
@@ -67,7 +70,11 @@ class UnaskedErasureTest {
       assertThat(backup.waitFor()).as("the backup beside the rewriting").isZero();
       assertThat(refused).isEmpty();
       byte[] count = "{\"q\":\"rye\",\"count\":true}".getBytes(UTF_8);
-      await().atMost(PATIENCE).until(() -> http.call(0, "POST", "/v1/search", count).json().path("total").asInt(0) == written.get());
+      await()
+          .atMost(PATIENCE)
+          .until(() ->
+              http.call(0, "POST", "/v1/search", count).json().path("total").asInt(0)
+                  == written.get());
     }
   }
 
@@ -77,17 +84,24 @@ class UnaskedErasureTest {
         "{\"id\":\"i%d\",\"group\":\"a\",\"version\":1,\"fields\":{\"title\":\"%s\"}}"
             .formatted(written.incrementAndGet(), "a loaf of rye ".repeat(8))
             .getBytes(UTF_8);
-    await().pollDelay(Duration.ZERO).atMost(PATIENCE).until(() -> {
-      Http.Reply reply = http.call(0, "POST", "/v1/changes", line);
-      if (reply.toString().contains("room")) {
-        refused.add(reply.toString());
-      }
-      return reply.isOk();
-    });
+    await()
+        .pollDelay(Duration.ZERO)
+        .atMost(PATIENCE)
+        .until(() -> {
+          Http.Reply reply = http.call(0, "POST", "/v1/changes", line);
+          if (reply.toString().contains("room")) {
+            refused.add(reply.toString());
+          }
+          return reply.isOk();
+        });
   }
 
   private static Process backUp(Nodes nodes, Path dir) throws IOException {
-    return ServerProcess.java(Main.class.getName(), "backup", Files.createTempDirectory(dir, "backup").toString(), "--url=" + nodes.access().urls().getFirst())
+    return ServerProcess.java(
+            Main.class.getName(),
+            "backup",
+            Files.createTempDirectory(dir, "backup").toString(),
+            "--url=" + nodes.access().urls().getFirst())
         .redirectErrorStream(true)
         .redirectOutput(dir.resolve("backup.log").toFile())
         .start();

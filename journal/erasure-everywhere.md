@@ -1,0 +1,40 @@
+# Erasure that is whole, and background work that harms nothing
+
+## The problem
+
+Testers, all models, found sixteen bugs of erasure, backups and disks in 0.5.0. `erase` confirmed in four ways while values were on disk, and the pass cut living rows.
+Each time, erasure had reasoned from the present configuration about where a value could be, and background work had assumed that it would fit.
+
+## The rule
+
+Erasure changes no record that can still be served, and touches every shard unless it can prove which hold the value. The proof is a pass over all rows under the present configuration.
+Values stay out of stores that it does not reach. Background work asks for its room first, removes what it wrote if it fails, and frees nothing that a reader holds.
+
+## Options
+
+Only the chosen ones were built.
+
+| For | Option | Verdict |
+|---|---|---|
+| The rest of a hiding group, whose row lives | Keep it | It breaks the promise that a moderator's note goes |
+| | Cut it, and let the next item owe that very version | Chosen. The bar is lowered to just below that version, so it needs no new mark |
+| Copies of a removed linked group | Spread the erased parent | A removed group's links are not kept, and a split loses them |
+| | Empty them all in the pass | Chosen. A rollback compares each item with its parent anyway |
+| A removed group's parent | Erase every parent of that id | With numeric ids, erasing video 7 would take studio 7 from a rollback |
+| | Go by the group that replaces it | Chosen. A group with another link and other fields is not recognised, and its old parent stays until the next change of the configuration |
+| An index without room for its copy | Wait | A machine holds one shard by the advice on sizing, so it might never finish |
+| | Empty it, and fill it from staging while its peers answer | Chosen, except for a shard's only copy |
+| A stalled upload | One limit for each attempt | A slow link would never get a part through |
+| | A limit that doubles | Chosen |
+
+## What went wrong
+
+The first version let a pass look only at changed rows once one had run under the configuration. But a removed group's parent ends when *another* row is deleted. `ErasureOfEverythingTest` found the creator's name in its first run.
+
+## The three tests
+
+| Test | What it does | What it leaves out |
+|---|---|---|
+| `ErasureOfEverythingTest` | Random writes to plain, hiding, timed, linked and removed groups, children by HTTP and PostgreSQL, dead letters and a given-up build. It searches all files, and the unpacked values and records | Kafka, derived groups, lives, splits and several nodes |
+| `UnaskedErasureTest` | Moves the clocks by 16 days, beside writes and backups | A backup of over five minutes, which `ShardBackupsTest` simulates |
+| `FullDiskTest` | Fills a real file system under drains and merges, an erasure, a second index and a split | Copies between nodes. It is skipped without mount namespaces |
