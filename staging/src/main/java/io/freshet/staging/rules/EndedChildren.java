@@ -72,7 +72,8 @@ record EndedChildren(Step step, Cell cell, @Nullable Life written) {
     for (Child child : children) {
       long key = Hashing.farmHashFingerprint64().hashString(child.key(), UTF_8).asLong() >>> 2 | 1;
       writes.add(
-          new LastWrite(life, child.version(), step.groupOf(cell).hides(child.fields()), key));
+          new LastWrite(
+              life, child.version(), new Lives(step).hides(cell.group(), child.fields()), key));
     }
     return writes;
   }

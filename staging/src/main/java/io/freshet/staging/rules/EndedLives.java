@@ -65,7 +65,7 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
         ? cell.marks()
         : step.groupOf(cell).many()
             ? withEnded(cell.marks(), new EndedChildren(step, cell, written).withStored())
-            : with(new LastWrite(written, version, step.groupOf(cell).hides(step.valueOf(cell))));
+            : with(new LastWrite(written, version, new Lives(step).hides(cell)));
   }
 
   /**
@@ -94,7 +94,7 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
     }
     Change.Valued value = (Change.Valued) change.unplaced();
     LastWrite write =
-        new LastWrite(life, value.version(), step.groupOf(cell).hides(value.fields()));
+        new LastWrite(life, value.version(), new Lives(step).hides(cell.group(), value.fields()));
     boolean paysDebt =
         cell.owed() != null && !cell.waitsForNextLife() && !cell.owed().isAfter(write.version());
     if (paysDebt && !(isSince06 && isOlder)) {

@@ -5,13 +5,17 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.Life;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.Conversions;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -279,15 +283,42 @@ record Lives(Step step) {
 
   boolean mayBeATakedown(Cell cell) {
     GroupSpec group = step.configuration().group(cell.group());
-    return new Tombstones(step).isKept(cell)
-        && (group == null
-            || !group.hasHideWhen()
-            || (cell.owed() != null && !cell.waitsForNextLife())
-            || group.hides(step.valueOf(cell))
-            || step.hidAtLastChange(
-                step.edition().isSince06() && cell.waitsForNextLife()
-                    ? cell.withOwed(null)
-                    : cell));
+    boolean isOwed = cell.owed() != null && !cell.waitsForNextLife();
+    if (!new Tombstones(step).isKept(cell)) {
+      return false;
+    }
+    return group == null
+        || isOwed
+        || hides(cell)
+        || (!step.edition().isSince06() && (!group.hasHideWhen() || step.hidAtLastChange(cell)));
+  }
+
+  boolean hides(Cell cell) {
+    return hides(
+        cell.group(),
+        step.edition().isSince06() ? cell.valueOrEmpty(step.largeValues()) : step.valueOf(cell));
+  }
+
+  /** Whether a value is a takedown, and so outlasts its life. */
+  boolean hides(int group, Fields value) {
+    return judges()
+        .flatMap(rules -> Stream.ofNullable(rules.group(group)))
+        .anyMatch(spec ->
+            spec.hasHideWhen()
+                && spec.hides(
+                    step.edition().isSince06() ? Conversions.convert(spec, value) : value));
+  }
+
+  boolean mayHide(Change change) {
+    return judges().anyMatch(rules -> Overtaking.isUrgent(rules, change.stated()));
+  }
+
+  /** The configurations that are in force, or that a switch or a rollback would put in force. */
+  private Stream<Configuration> judges() {
+    Configuration present = step.configuration();
+    return step.edition().isSince06()
+        ? Stream.concat(present.indexes().stream(), present.withRollback().skip(1))
+        : Stream.of(present);
   }
 
   Decision withinOneLife(Change change) {

@@ -56,7 +56,7 @@ record QuotedLives(Step step) {
     boolean isReplaced = cell.latest() != null && isOlder;
     // A takedown outlasts its life, so its own source's later word on it must count too.
     boolean mayLift = written != null && cell.latest() != null && lives().mayBeATakedown(cell);
-    boolean mayHide = Overtaking.isUrgent(step.configuration(), change.stated());
+    boolean mayHide = lives().mayHide(change);
     boolean loses = (isOver || isReplaced) && !mayHide && (isReplaced || !mayLift);
     EndedLives ended = new EndedLives(step, cell, written);
     if (isSince06()
@@ -177,7 +177,7 @@ record QuotedLives(Step step) {
 
   /** The cell as a later life finds it. A takedown in it goes on binding, from beside it. */
   private Cell withoutBar(Cell cell, Change change, Marks setAside) {
-    boolean hides = step.groupOf(cell).hides(step.valueOf(cell));
+    boolean hides = lives().hides(cell);
     if (change.stated() instanceof Change.Withhold
         || (hides && !(change.stated() instanceof Change.Versioned))) {
       return cell;
@@ -196,7 +196,7 @@ record QuotedLives(Step step) {
         lives().isOfNextItem(cell)
             && !(change.stated() instanceof Change.Correct)
             && (step.row().isDeleted() || !(change instanceof Change.Expect));
-    boolean mayHide = waits && Overtaking.isUrgent(step.configuration(), change.stated());
+    boolean mayHide = waits && lives().mayHide(change);
     if (waits && !mayHide && step.row().isDeleted()) {
       return refused(lost(cell), cell, line);
     }

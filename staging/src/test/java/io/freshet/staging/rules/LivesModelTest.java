@@ -10,6 +10,7 @@ import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
+import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import java.util.ArrayList;
@@ -221,6 +222,19 @@ class LivesModelTest {
           .as("seed %d: %s", seed, history.writes)
           .isEmpty();
     }
+  }
+
+  @Test
+  void childrenThatWereAnsweredDeletedNeedALifeOnTheNextItem() {
+    Item item = new Item();
+    item.configuration = FIRST;
+    Change line =
+        Change.Children.some(
+            A, OFFERS, List.of(Child.live("x", Version.of(5), Fields.of(null, "old"))));
+    item.live(new Change.Delete(A, OWNER, Version.of(2)));
+    item.live(line);
+    item.live(new Change.Create(A, OWNER, Version.of(3), Fields.of("new")));
+    assertThat(item.live(line)).isEqualTo(Outcome.INVALID);
   }
 
   /** A group's newest write. Its version stays as a floor once its life is over. */

@@ -16,6 +16,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Transition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -426,6 +427,30 @@ class LivesTest {
             Item.event(new Change.Remove(A, VERDICT, Version.of(5)), new Change.Place(1, 1)));
     assertThat(events.stream().map(item::live)).containsExactly(APPLIED, APPLIED);
     assertThat(events.stream().map(item::live)).containsExactly(SUPERSEDED, DUPLICATE);
+  }
+
+  private static String withoutTheRule() {
+    return CONFIGURATION.yaml().replace(", hide_when: {state: [down]}", "");
+  }
+
+  @Test
+  void harmlessValueEndsWithItsLifeWhileARuleIsBeingAdded() {
+    item.configuration = Configuration.parse(withoutTheRule()).next(CONFIGURATION.yaml()).next();
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(put(VERDICT, 1, "ok").in(life(1)));
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    assertThat(served(VERDICT)).isNull();
+  }
+
+  @Test
+  void earlierLifesTakedownIsKeptForARollbackOfItsRule() {
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(put(VERDICT, 6, "down").in(life(1)));
+    item.configuration =
+        Transition.retire(Transition.switchOver(CONFIGURATION.next(withoutTheRule()).next()));
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    item.live(put(VERDICT, 1, "ok").in(life(2)));
+    assertThat(isTakenDown()).isTrue();
   }
 
   @Test
