@@ -115,6 +115,24 @@ final class ConnectCheck {
         .toList();
   }
 
+  /** The writers that take a snapshot at each start. A Connect that is away shows none. */
+  List<Problem> startingOver(Secrets secrets, List<String> topics) {
+    try {
+      List<Connector> all = connectors(new HttpService(address, secrets));
+      return topics.stream()
+          .flatMap(topic -> writersAmong(all, topic).stream())
+          .filter(writer -> writer.tables().startsOverAtEachStart())
+          .map(writer ->
+              new Problem(
+                  "the connector %s has snapshot.mode=always, so each of its starts closes searches until its snapshot has been read".formatted(Names.quote(writer.name())),
+                  "set snapshot.mode=initial, or give the source `on_gap: serve`"))
+          .distinct()
+          .toList();
+    } catch (IOException | InvalidInputException e) {
+      return List.of();
+    }
+  }
+
   private interface OffsetTest {
     boolean passes(Connector writer, String server, JsonNode offset);
   }

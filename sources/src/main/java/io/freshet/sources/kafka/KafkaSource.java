@@ -94,6 +94,7 @@ public final class KafkaSource implements Source {
   final GroupSpec group;
 
   private final GroupSpec filled;
+ private final boolean closesForAGap;
   final Framing framing;
   final EventReader reader;
   final PaddedIds paddedIds;
@@ -148,7 +149,8 @@ public final class KafkaSource implements Source {
                 .filter(each -> each.path("group").equals(block.get("group").json()))
                 .count()
             == 1;
-    topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
+    closesForAGap = ofItems.decidesWhatIsServed(filled) && !Gap.isAcceptedBeforehand(ofItems, name);
+ topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
     reader = reader(block, group, configuration);
     framing = new Framing(block.get("schema_registry"));
     readers = Settings.integer(block.get("readers"), 1, 256, 8);
@@ -356,9 +358,7 @@ public final class KafkaSource implements Source {
   @Override
   public List<Problem> check(Secrets secrets, Set<String> planned) {
     List<Problem> problems = new ArrayList<>(checkTopics(secrets));
-    framing.check(secrets).ifPresent(problems::add);
-    if (problems.isEmpty()) {
-      problems.addAll(checkColumns(secrets));
+    framing.check(secrets).ifPresent(problems::add); if (problems.isEmpty()) { problems.addAll(checkColumns(secrets)); problems.addAll(closingStarts(secrets));
     }
     if (connectCheck != null) {
       problems.addAll(connectCheck.check(secrets, topics));
@@ -371,6 +371,15 @@ public final class KafkaSource implements Source {
     return isDebezium && connectCheck == null
         ? Optional.of(ConnectCheck.unchecked())
         : Optional.empty();
+  }
+
+  @Override
+  public List<Problem> obstaclesToNewDefaults(Context context) {
+    return closingStarts(new Secrets());
+  }
+
+  private List<Problem> closingStarts(Secrets secrets) {
+    return closesForAGap && connectCheck != null ? connectCheck.startingOver(secrets, topics) : List.of();
   }
 
   private List<Problem> checkColumns(Secrets secrets) {

@@ -87,6 +87,16 @@ record Questions(Context context, Activity activity, Gaps gaps, String group) {
     return !about(reload).isEmpty();
   }
 
+  /** Whether a snapshot's sweep waits for an answer, so that deleted rows are still there. */
+  boolean holdUpASweep(SnapshotLog snapshots) throws InterruptedException {
+    for (Snapshot snapshot : snapshots.unswept()) {
+      if (isOpen(snapshot.name())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void close(String reload) throws InterruptedException {
     new DeadLetters(context, activity).remove(about(reload));
   }

@@ -50,7 +50,7 @@ final class ReadProof implements AutoCloseable {
     this.sweeper = sweeper;
     source = read.source();
     activity = read.activity();
-    tails = new TopicTails(read.context().configuration(), activity.secrets());
+    tails = new TopicTails(source, read.context().configuration(), activity.secrets());
   }
 
   boolean areTopicsEmpty() {

@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.model.Change;
+import java.util.Set;
 import io.freshet.model.Doubt;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
@@ -139,7 +141,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       }
       boolean isWhole =
           !snapshot.isOnDemand()
-              && (extent.isKnownWhole() || open.stream().noneMatch(snapshot::mayHaveLostRowsIn));
+              && open.stream().filter(gap -> !extent.isKnownWhole() || gap.cause().startsWith(Gaps.AMID)).noneMatch(snapshot::mayHaveLostRowsIn);
       Trust trust = approved ? Trust.APPROVED : isWhole ? Trust.UNLESS_MOST_ARE_GONE : Trust.NONE;
       Evidence evidence =
           topic.ofSnapshot(snapshot, extent, extent.beginsTheTopic() && open.isEmpty());
@@ -148,7 +150,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       // A takedown that the gap has lost has no stored row that could be missed.
       boolean mayLackTakedowns =
           FirstReadGaps.canHide(context.configuration(), source.group)
-              && open.stream().anyMatch(gap -> gap.kind().isEndedBy(Proof.RELOAD));
+              && openGaps("").stream().anyMatch(gap -> gap.kind().isEndedBy(Proof.RELOAD));
       if (isEarly
           && extent.starts().size() > 1
           && tally != null
@@ -166,6 +168,23 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       }
       return true;
     }
+  }
+
+  /** Sweeps the rows of a table that was empty when its connector took a snapshot. */
+  void fromEmptyTable(String topic, Snapshot.Taken taken, String question, boolean approved)
+      throws InterruptedException {
+    Set<Long> streams;
+    try (Topics topics = source.topics(activity)) {
+      streams = topics.streams(topic::equals).keySet();
+    }
+    Evidence earlierRows =
+        (_, cell, _) -> {
+          Change.Place value = cell.marks().valueAt();
+          return value != null && streams.contains(value.stream()) && value.latestMillis() < taken.millis()
+              ? Evidence.Verdict.GONE
+              : Evidence.Verdict.KEPT;
+        };
+    var _ = settle(earlierRows, approved ? Trust.APPROVED : Trust.UNLESS_MOST_ARE_GONE, question, "Debezium's snapshot");
   }
 
   /** Says whether there was a gap to make up for. */

@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.Metadata;
@@ -140,7 +141,7 @@ final class SnapshotLog {
 
     /** The row with which its connector has started over, until a snapshot has made up for that. */
     Snapshot.@Nullable Marker unendedStart() {
-      if (start == null || awaitsJudgement() || (settled != null && !settled.isBefore(start))) {
+      if (start == null || (settled != null && !settled.isBefore(start))) {
         return null;
       }
       boolean isRepeated =
@@ -280,6 +281,11 @@ final class SnapshotLog {
         .stream()
         .filter(snapshot -> ends.contains(snapshot.last()))
         .toList();
+  }
+
+  /** Those that were judged, and have withdrawn nothing yet. */
+  List<Snapshot> unswept() throws InterruptedException {
+    return each(table -> Objects.equals(table.judged(), table.swept()) ? null : table.judged());
   }
 
   List<Snapshot> judged() throws InterruptedException {

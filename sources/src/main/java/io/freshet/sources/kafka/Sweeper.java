@@ -44,6 +44,7 @@ final class Sweeper {
   private final Reloads reloads;
   private final UnendedSnapshot unended;
   private final DeadLetters letters;
+ private final StartOvers startOvers;
   private final Stored<Questions.Approval> approval;
   private final AtomicLong calls = new AtomicLong();
   private final AtomicLong choresRead = new AtomicLong(1);
@@ -68,8 +69,9 @@ final class Sweeper {
     questions = new Questions(context, activity, gaps, source.group.name());
     reloads = new Reloads(source, context, activity, questions);
     letters = new DeadLetters(context, activity);
-    approval = Questions.approval(context, source.name);
     snapshots = new SnapshotLog(source, context, this::noteChores);
+ startOvers = new StartOvers(reloads, snapshots);
+ approval = Questions.approval(context, source.name);
     unended = new UnendedSnapshot(source, context, snapshots);
   }
 
@@ -165,6 +167,7 @@ final class Sweeper {
       if (looks) {
         mayBeAsking |= settlePostponed();
         mayBeAsking |= reloads.fromLookup();
+ mayBeAsking |= source.isDebezium && startOvers.review(this);
         lookAt = System.nanoTime() + LOOK_GAP_NANOS;
       }
     }
@@ -178,7 +181,8 @@ final class Sweeper {
     if (answer == Questions.Approval.GIVEN) {
       settleTruncations(true);
       vouchForArrival();
-      reloads.settleApproved(snapshots);
+      startOvers.settleApproved();
+ reloads.settleApproved(snapshots);
     } else if (areOpen) {
       return true;
     }
@@ -186,6 +190,7 @@ final class Sweeper {
       approval.delete();
     }
     reloads.endUndecidedGap();
+ unended.review(questions, startOvers);
     return false;
   }
 
@@ -214,7 +219,7 @@ final class Sweeper {
       settleNamelessDeletes();
       settleTruncations(false);
       settleSnapshots();
-      unended.review();
+      unended.review(questions, startOvers);
       choresSettled = read;
     }
     if (call > answered) {
@@ -228,7 +233,10 @@ final class Sweeper {
   private void settleSnapshots() throws InterruptedException {
     Set<Snapshot.Marker> ends = snapshots.unjudgedEnds();
     if (!ends.isEmpty()) {
-      awaitOtherPartitions();
+ unended.review(questions, startOvers);
+ awaitOtherPartitions();
+ // Its first row may have been read only now.
+ unended.review(questions, startOvers);
       for (Snapshot snapshot : snapshots.endingAt(ends)) {
         // They keep their order, since the one that is judged last stays noted.
         if (postponed.isEmpty() && reloads.fromSnapshot(snapshot, snapshots, false, true)) {
@@ -265,7 +273,7 @@ final class Sweeper {
       snapshots.noteSettled(next.snapshot);
     }
     snapshots.noteJudged(next.snapshot);
-    unended.review();
+    unended.review(questions, startOvers);
     inQuestion = null;
     postponed.remove();
     return true;

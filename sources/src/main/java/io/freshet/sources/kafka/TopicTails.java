@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.InvalidInputException;
@@ -59,7 +60,8 @@ final class TopicTails implements AutoCloseable {
   private final Secrets secrets;
   private final Map<String, TopicScan> scans = new HashMap<>();
 
-  TopicTails(Configuration configuration, Secrets secrets) {
+  TopicTails(KafkaSource own, Configuration configuration, Secrets secrets) {
+ scans.put(own.name, new TopicScan(own, secrets));
     this.configuration = configuration;
     this.secrets = secrets;
   }
@@ -95,6 +97,14 @@ final class TopicTails implements AutoCloseable {
   Map<String, Snapshot.Taken> newestTimes() {
     return allTails()
         .collect(Collectors.toMap(Tail::connector, Tail::reachedByOffset, Snapshot.Taken::later));
+  }
+
+  /** Debezium's names for the connectors that sent the topic's newest events. */
+  Set<String> connectorsOf(String source, String topic) {
+    return tailsOf(source).stream()
+        .filter(tail -> tail.partition().topic().equals(topic))
+        .map(Tail::connector)
+        .collect(Collectors.toSet());
   }
 
   private Stream<Tail> allTails() {

@@ -16,7 +16,7 @@ import java.util.Objects;
  */
 record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshots) {
   /** Opens or ends the gap. Only the {@link Sweeper}'s thread calls it. */
-  void review() throws InterruptedException {
+  void review(Questions questions, StartOvers others) throws InterruptedException {
     Snapshot.Marker start = snapshots.unendedStart();
     if (start != null && !Objects.equals(givenUp().get(), start.sentAt())) {
       String reason =
@@ -26,14 +26,16 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
               .formatted(source.name);
       int group = source.group.id();
       // It is dated by the row, so that this very snapshot is no older than the gap.
-      context
-          .gaps()
-          .add(Gap.of(Doubt.STARTED_OVER, source.name, group, "", reason).datedAt(start.readAt()));
-      return;
+      Gap gap = Gap.of(Doubt.STARTED_OVER, source.name, group, "", reason).datedAt(start.readAt());
+      if (ownGaps().stream().noneMatch(gap::isSameAs)) {
+        context.gaps().supersede(ownGaps(), List.of(gap));
+      }
+      others.tell(start);
+      // So whatever ends the gap does so for good.
+      givenUp().update(_ -> start.sentAt());
     }
-    for (Gap gap : gaps()) {
-      if (context.configuration().group(gap.group()) == null
-          || (gap.group() == source.group.id() && snapshots.isSettledSince(gap.openedAtMillis()))) {
+    for (Gap gap : start == null ? ownGaps() : List.<Gap>of()) {
+      if (snapshots.isSettledSince(gap.openedAtMillis()) && !questions.holdUpASweep(snapshots)) {
         context.awaitSearchable(source.group.id());
         context.gaps().end(Proof.RELOAD, source.group.id(), List.of(gap));
       }
@@ -47,7 +49,7 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
                 + " deleted rows may be served. Have Debezium take another, or run `freshet sources"
                 + " resume %s` again to keep them")
             .formatted(source.name);
-    context.gaps().open(Doubt.STARTED_OVER, source.name, source.group.id(), "", reason);
+    context.gaps().supersede(ownGaps(), List.of(Gap.of(Doubt.STARTED_OVER, source.name, source.group.id(), "", reason)));
   }
 
   boolean isOpen() throws InterruptedException {
@@ -65,11 +67,15 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
     }
   }
 
+  private List<Gap> ownGaps() throws InterruptedException {
+    return gaps().stream().filter(gap -> gap.group() == source.group.id() && !StartOvers.isTheirGap(gap)).toList();
+  }
+
   private Stored<Long> givenUp() {
     return givenUp(context, source.name, source.group.id());
   }
 
-  /** When the first row of the last snapshot that was given up was sent. */
+  /** When the first row of the last snapshot that got its gap, or was given up, was sent. */
   static Stored<Long> givenUp(Context context, String source, int group) {
     return new Stored<>(context.metadata(), "sources/given-up/" + source + "/" + group, Long.class);
   }

@@ -28,6 +28,8 @@ class FirstReadTest {
       create table creators (id text primary key, network_id text);
       create table networks (id text primary key, banned boolean);
       create table blocks (id serial primary key, video_id text, region text);
+      create table verdicts (id text primary key, down boolean);
+      create table notes (id text primary key, note text);
       insert into videos values ('banned', 0, 'z'), ('blocked', 0, 'c1'), ('free', 0, 'c2');
       insert into creators select 'c' || n, 'good' from generate_series(1, 20000) n;
       insert into creators values ('z', 'bad');
@@ -87,6 +89,27 @@ class FirstReadTest {
         connection.commit();
         patiently().until(() -> search(node).status() == 200);
         assertThat(idsIn(search(node))).containsExactly("free");
+
+        postgres.execute(DATABASE, "insert into verdicts values ('free', true)");
+        String withVerdicts =
+            withBlocks.replace("sources:", "  verdict: {fields: {down: boolean}, hide_when: {down: true}}\nsources:")
+                + "      - {table: verdicts, group: verdict}\n";
+        assertThat(node.send("POST", "/v1/config/plan", withVerdicts).json().path("question").asString("")).contains("on_gap: close", "--yes");
+        assertThat(node.send("PUT", "/v1/config", withVerdicts).body()).contains("nothing was applied");
+        connection.createStatement().execute("lock table verdicts");
+        assertThat(node.send("PUT", "/v1/config?reveal=true", withVerdicts).status()).isEqualTo(200);
+        assertThat(search(node).body()).contains("\"free\"", "\"stale_sources\":[\"db\"]");
+        connection.commit();
+        patiently().until(() -> !search(node).json().has("stale_sources"));
+        assertThat(search(node).status()).isEqualTo(200);
+        assertThat(idsIn(search(node))).isEmpty();
+
+        String withNotes = withVerdicts.replace("sources:", "  notes: {fields: {note: text}}\nsources:") + "      - {table: notes, group: notes}\n";
+        connection.createStatement().execute("lock table notes");
+        assertThat(node.send("PUT", "/v1/config", withNotes).status()).isEqualTo(200);
+        assertThat(search(node).body()).contains("\"stale_sources\":[\"db\"]");
+        connection.commit();
+        patiently().until(() -> !search(node).json().has("stale_sources"));
       }
     }
   }

@@ -24,7 +24,9 @@ class KafkaFirstReadTest extends KafkaFixture {
 
   private final String verdicts = "db.public.verdicts_" + topic;
 
-  private String both(String settings) {
+  private long snapshotAt = 1;
+
+ private String both(String settings) {
     return yaml("group: catalog, format: debezium")
         + "  verdicts: {type: kafka, brokers: \"%s\", topic: %s, group: verdict, format: debezium%s}\n"
             .formatted(broker.address(), verdicts, settings);
@@ -43,8 +45,7 @@ class KafkaFirstReadTest extends KafkaFixture {
 
   private void row(String to, int partition, String id, String columns, String marker) {
     String event =
-        "{'op':'r','after':{'id':'%s',%s},'source':{'name':'db','lsn':1,'ts_ms':1,'snapshot':'%s'}}"
-            .formatted(id, columns, marker);
+        "{'op':'r','after':{'id':'%s',%s},'source':{'name':'db','lsn':%4$d,'ts_ms':%4$d,'snapshot':'%3$s'}}".formatted(id, columns, marker, snapshotAt);
     var _ =
         producer.send(
             new ProducerRecord<>(
@@ -473,6 +474,32 @@ class KafkaFirstReadTest extends KafkaFixture {
 
     restart(withPlainVerdicts().replace(verdicts, verdicts + "s"));
     expectClosedFor("there is no topic");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void connectorThatStartsOverInOneTableHasSkippedChangesOfItsOthers(boolean isEmptied) {
+    broker.createTopic(verdicts, 1);
+    items("last_in_data_collection");
+    row(verdicts, "a", "'state':'fine'", "last");
+    try (StandInConnect connect = new StandInConnect(topic)) {
+      connect.commit("{'ts_usec':1000}");
+      rig = new Rig(both(connect.setting()).replace("group: catalog", "reuses_ids: false, group: catalog"), folder).start();
+      expectOpen();
+
+      snapshotAt = 5001;
+      items("last_in_data_collection");
+      Rig.eventually(() -> assertThat(rig.gaps()).singleElement().matches(gap -> gap.source().equals("verdicts") && gap.closes(rig.node.configuration())));
+      if (isEmptied) {
+        connect.commit("{'ts_usec':5001000}");
+        rig.expectState("verdicts", "paused", "Most of the group's items");
+        rig.sources.resume("verdicts").join();
+      } else {
+        row(verdicts, "a", "'state':'taken_down'", "last");
+      }
+      expectOpen();
+      assertThat(rig.shown("a", "verdict")).isEqualTo(isEmptied ? "{}" : "{'state':'taken_down'}");
+    }
   }
 
   @Test

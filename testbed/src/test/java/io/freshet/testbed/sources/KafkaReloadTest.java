@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.sources.support.SourceGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Cell;
@@ -416,6 +417,54 @@ class KafkaReloadTest extends KafkaFixture {
     connect.commit("{'ts_usec':1002000}");
     expectNoGap();
     assertThat(rig.cell("taken down in the gap", "verdict").hasRow()).isTrue();
+  }
+
+  @Test
+  void repeatedSnapshotOfTakedownsClosesUntilEveryPartitionHasItsRows() throws Exception {
+    rig = new Rig(yaml(catalog.replace("catalog", "verdict")).replace("reason:", "title:"), folder).start();
+    snapshot("a", "b", "c");
+    settle();
+    expectNoGap();
+
+    connect.commit("{'ts_usec':1001000}");
+    snapshot("a", "b", "c");
+    rig.expectState("events", "snapshot", "quiet partition");
+    assertThat(rig.gaps()).anyMatch(gap -> gap.kind() == Doubt.STARTED_OVER && gap.closes(rig.node.configuration()));
+    connect.commit("{'ts_usec':1002000}");
+    expectNoGap();
+  }
+
+  @Test
+  void questionOnARepeatedSnapshotClosesAndOutlastsTheDiscardOfAllLetters() throws Exception {
+    start(catalog);
+    snapshot("a", "b", "gone", "gone2", "gone3");
+    settle();
+    snapshot("a", "b");
+    rig.expectState("events", "paused", "Most of the group's items");
+    assertThat(rig.sources.discard("events", new DeadLetter.Selection(null, "", 100)).join()).isEqualTo(new DeadLetter.Discard(0, null));
+    settle();
+    assertThat(rig.gaps()).singleElement().matches(gap -> gap.closes(rig.node.configuration()));
+    assertThat(rig.sources.obstaclesToNewDefaults().join()).singleElement().asString().contains("accept-gap events");
+
+    rig.sources.resume("events").join();
+    expectNoGap();
+    assertThat(shown("gone")).containsOnly("withdrawn");
+    assertThat(rig.sources.obstaclesToNewDefaults().join()).isEmpty();
+    connect.settings = ",'snapshot.mode':'always'";
+    assertThat(rig.sources.obstaclesToNewDefaults().join()).singleElement().asString().contains("snapshot.mode=initial");
+  }
+
+  @Test
+  void snapshotEndsNoGapThatLiesAmidItsOwnRows() throws Exception {
+    start(catalog);
+    row(0, "first", "a");
+    settle();
+    new SourceGaps(rig.node.metadata()).open(Doubt.LOSS, "events", rig.group("catalog"), "amid:here", "the log was cut");
+    row(0, "last", "b");
+    settle();
+
+    assertThat(rig.gaps()).singleElement().matches(gap -> gap.closes(rig.node.configuration()));
+    rig.expectState("events", "paused", "may be partial");
   }
 
   @Test
