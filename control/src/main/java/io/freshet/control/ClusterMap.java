@@ -43,14 +43,15 @@ public record ClusterMap(
         Release.THIS.newestLevel());
   }
 
-  /** A gap for which viewers are not served; null if there is none. */
+  /** A gap for which viewers are not served; null if there is none. A first read's comes last. */
   public @Nullable Gap closingGap() {
+    Gap closing = null;
     for (Gap gap : gaps) {
-      if (isClosedBy(gap)) {
-        return gap;
+      if ((closing == null || closing.kind().isFirstRead()) && isClosedBy(gap)) {
+        closing = gap;
       }
     }
-    return null;
+    return closing;
   }
 
   public boolean isClosedBy(Gap gap) {

@@ -104,13 +104,39 @@ public record Backend(
     requireOpen();
     ClusterMap map = view.map();
     Gap gap = map == null ? null : map.closingGap();
-    if (gap != null) {
+    if (gap != null && !gap.kind().isFirstRead()) {
       throw new UnavailableException(closedBy(gap));
     }
   }
 
+  /**
+   * Passes on what was read for a viewer. Replicas answer a node that knows the cluster to be
+   * closed, as this one may by now. A first read closes only a cluster that has an item, so that is
+   * asked after the read.
+   */
+  public <T> CompletableFuture<T> ifStillOpenToViewers(T read) {
+    requireOpenToViewers();
+    Gap firstRead = map().closingGap();
+    if (firstRead == null) {
+      return CompletableFuture.completedFuture(read);
+    }
+    return Futures.all(map().shards().stream().map(at -> staging.status(at.shard())).toList())
+        .thenApply(shards -> {
+          if (shards.stream().anyMatch(shard -> shard.items() > 0)) {
+            throw new UnavailableException(closedBy(firstRead));
+          }
+          return read;
+        });
+  }
+
   /** It leaves out the gap's reason, which is not for viewers. */
   public static String closedBy(Gap gap) {
+    if (gap.kind().isFirstRead()) {
+      return CLOSED_BY_GAP
+          + (" if the cluster has an item, until source %s has read its takedowns. See `freshet"
+                  + " status`, or serve without them by `freshet sources accept-gap %s`")
+              .formatted(gap.source(), gap.source());
+    }
     return CLOSED_BY_GAP
         + (", since source %s has a gap and may have missed a takedown"
                 + " or a delete. Reload it, or serve without those changes by `freshet sources accept-gap %s`")

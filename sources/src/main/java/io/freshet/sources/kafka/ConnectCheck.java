@@ -124,7 +124,8 @@ final class ConnectCheck {
           .filter(writer -> writer.tables().startsOverAtEachStart())
           .map(writer ->
               new Problem(
-                  "the connector %s has snapshot.mode=always, so each of its starts closes searches until its snapshot has been read".formatted(Names.quote(writer.name())),
+                  "the connector %s has snapshot.mode=always, so each of its starts closes searches until its snapshot has been read"
+                      .formatted(Names.quote(writer.name())),
                   "set snapshot.mode=initial, or give the source `on_gap: serve`"))
           .distinct()
           .toList();

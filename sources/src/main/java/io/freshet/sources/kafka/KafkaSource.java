@@ -94,7 +94,7 @@ public final class KafkaSource implements Source {
   final GroupSpec group;
 
   private final GroupSpec filled;
- private final boolean closesForAGap;
+  private final boolean closesForAGap;
   final Framing framing;
   final EventReader reader;
   final PaddedIds paddedIds;
@@ -150,7 +150,7 @@ public final class KafkaSource implements Source {
                 .count()
             == 1;
     closesForAGap = ofItems.decidesWhatIsServed(filled) && !Gap.isAcceptedBeforehand(ofItems, name);
- topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
+    topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
     reader = reader(block, group, configuration);
     framing = new Framing(block.get("schema_registry"));
     readers = Settings.integer(block.get("readers"), 1, 256, 8);
@@ -358,7 +358,10 @@ public final class KafkaSource implements Source {
   @Override
   public List<Problem> check(Secrets secrets, Set<String> planned) {
     List<Problem> problems = new ArrayList<>(checkTopics(secrets));
-    framing.check(secrets).ifPresent(problems::add); if (problems.isEmpty()) { problems.addAll(checkColumns(secrets)); problems.addAll(closingStarts(secrets));
+    framing.check(secrets).ifPresent(problems::add);
+    if (problems.isEmpty()) {
+      problems.addAll(checkColumns(secrets));
+      problems.addAll(closingStarts(secrets));
     }
     if (connectCheck != null) {
       problems.addAll(connectCheck.check(secrets, topics));
@@ -379,7 +382,9 @@ public final class KafkaSource implements Source {
   }
 
   private List<Problem> closingStarts(Secrets secrets) {
-    return closesForAGap && connectCheck != null ? connectCheck.startingOver(secrets, topics) : List.of();
+    return closesForAGap && connectCheck != null
+        ? connectCheck.startingOver(secrets, topics)
+        : List.of();
   }
 
   private List<Problem> checkColumns(Secrets secrets) {

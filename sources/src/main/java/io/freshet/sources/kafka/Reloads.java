@@ -1,7 +1,6 @@
 package io.freshet.sources.kafka;
 
 import io.freshet.model.Change;
-import java.util.Set;
 import io.freshet.model.Doubt;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
@@ -14,6 +13,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,7 +141,9 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       }
       boolean isWhole =
           !snapshot.isOnDemand()
-              && open.stream().filter(gap -> !extent.isKnownWhole() || gap.cause().startsWith(Gaps.AMID)).noneMatch(snapshot::mayHaveLostRowsIn);
+              && open.stream()
+                  .filter(gap -> !extent.isKnownWhole() || gap.cause().startsWith(Gaps.AMID))
+                  .noneMatch(snapshot::mayHaveLostRowsIn);
       Trust trust = approved ? Trust.APPROVED : isWhole ? Trust.UNLESS_MOST_ARE_GONE : Trust.NONE;
       Evidence evidence =
           topic.ofSnapshot(snapshot, extent, extent.beginsTheTopic() && open.isEmpty());
@@ -180,11 +182,18 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
     Evidence earlierRows =
         (_, cell, _) -> {
           Change.Place value = cell.marks().valueAt();
-          return value != null && streams.contains(value.stream()) && value.latestMillis() < taken.millis()
+          return value != null
+                  && streams.contains(value.stream())
+                  && value.latestMillis() < taken.millis()
               ? Evidence.Verdict.GONE
               : Evidence.Verdict.KEPT;
         };
-    var _ = settle(earlierRows, approved ? Trust.APPROVED : Trust.UNLESS_MOST_ARE_GONE, question, "Debezium's snapshot");
+    var _ =
+        settle(
+            earlierRows,
+            approved ? Trust.APPROVED : Trust.UNLESS_MOST_ARE_GONE,
+            question,
+            "Debezium's snapshot");
   }
 
   /** Says whether there was a gap to make up for. */

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.Metadata;
@@ -16,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;

@@ -43,7 +43,8 @@ final class StartOvers {
    * @param doubted the same for the newest note that got a gap
    * @param emptied its own topics that have been swept or asked about since
    */
-  private record Dealt(long sinceMillis, Map<String, Long> done, long doubted, List<String> emptied) {}
+  private record Dealt(
+      long sinceMillis, Map<String, Long> done, long doubted, List<String> emptied) {}
 
   private final Reloads reloads;
   private final KafkaSource source;
@@ -59,7 +60,8 @@ final class StartOvers {
     source = reloads.source();
     context = reloads.context();
     secrets = reloads.activity().secrets();
-    stored = new Stored<>(context.metadata(), "sources/start-overs-seen/" + source.name, Dealt.class);
+    stored =
+        new Stored<>(context.metadata(), "sources/start-overs-seen/" + source.name, Dealt.class);
   }
 
   static boolean isTheirGap(Gap gap) {
@@ -94,7 +96,8 @@ final class StartOvers {
         return sweepAnEmptyOne(lacking, dealt, sweeper);
       }
       // A backup has the gap, and no note.
-      if (!isSettled(dealt) || (notes.isEmpty() && !snapshots.isSettledSince(open.getFirst().openedAtMillis()))) {
+      if (!isSettled(dealt)
+          || (notes.isEmpty() && !snapshots.isSettledSince(open.getFirst().openedAtMillis()))) {
         return false;
       }
       context.awaitSearchable(source.group.id());
@@ -165,7 +168,8 @@ final class StartOvers {
     for (Note note : notes) {
       for (String topic : source.topics) {
         if (!topic.equals(note.topic) && !hasShown(note, topic) && concerns(note, topic)) {
-          lacking.merge(topic, note, (one, other) -> one.row.sentAt() > other.row.sentAt() ? one : other);
+          lacking.merge(
+              topic, note, (one, other) -> one.row.sentAt() > other.row.sentAt() ? one : other);
         }
       }
     }
@@ -176,7 +180,8 @@ final class StartOvers {
   private boolean hasShown(Note note, String topic) throws InterruptedException {
     for (SnapshotLog.Table table : snapshots.tablesOf(topic)) {
       Snapshot last = table.lastSnapshot();
-      if (isOfThatOrALater(table.start(), note.row) || (last != null && isOfThatOrALater(last.first(), note.row))) {
+      if (isOfThatOrALater(table.start(), note.row)
+          || (last != null && isOfThatOrALater(last.first(), note.row))) {
         return true;
       }
     }
@@ -187,7 +192,8 @@ final class StartOvers {
   private static boolean isOfThatOrALater(Snapshot.@Nullable Marker row, Snapshot.Marker that) {
     return row != null
         && !row.onDemand()
-        && (row.sentAt() >= that.sentAt() || (that.position() != 0 && row.position() == that.position()));
+        && (row.sentAt() >= that.sentAt()
+            || (that.position() != 0 && row.position() == that.position()));
   }
 
   private boolean concerns(Note note, String topic) {
@@ -236,7 +242,8 @@ final class StartOvers {
   }
 
   private Dealt dealt() throws InterruptedException {
-    return stored.update(now -> now != null ? now : new Dealt(System.currentTimeMillis(), Map.of(), 0, List.of()));
+    return stored.update(
+        now -> now != null ? now : new Dealt(System.currentTimeMillis(), Map.of(), 0, List.of()));
   }
 
   private List<Note> newNotes(Dealt dealt) throws InterruptedException {

@@ -44,7 +44,7 @@ final class Sweeper {
   private final Reloads reloads;
   private final UnendedSnapshot unended;
   private final DeadLetters letters;
- private final StartOvers startOvers;
+  private final StartOvers startOvers;
   private final Stored<Questions.Approval> approval;
   private final AtomicLong calls = new AtomicLong();
   private final AtomicLong choresRead = new AtomicLong(1);
@@ -70,8 +70,8 @@ final class Sweeper {
     reloads = new Reloads(source, context, activity, questions);
     letters = new DeadLetters(context, activity);
     snapshots = new SnapshotLog(source, context, this::noteChores);
- startOvers = new StartOvers(reloads, snapshots);
- approval = Questions.approval(context, source.name);
+    startOvers = new StartOvers(reloads, snapshots);
+    approval = Questions.approval(context, source.name);
     unended = new UnendedSnapshot(source, context, snapshots);
   }
 
@@ -167,7 +167,7 @@ final class Sweeper {
       if (looks) {
         mayBeAsking |= settlePostponed();
         mayBeAsking |= reloads.fromLookup();
- mayBeAsking |= source.isDebezium && startOvers.review(this);
+        mayBeAsking |= source.isDebezium && startOvers.review(this);
         lookAt = System.nanoTime() + LOOK_GAP_NANOS;
       }
     }
@@ -182,7 +182,7 @@ final class Sweeper {
       settleTruncations(true);
       vouchForArrival();
       startOvers.settleApproved();
- reloads.settleApproved(snapshots);
+      reloads.settleApproved(snapshots);
     } else if (areOpen) {
       return true;
     }
@@ -190,7 +190,7 @@ final class Sweeper {
       approval.delete();
     }
     reloads.endUndecidedGap();
- unended.review(questions, startOvers);
+    unended.review(questions, startOvers);
     return false;
   }
 
@@ -233,10 +233,10 @@ final class Sweeper {
   private void settleSnapshots() throws InterruptedException {
     Set<Snapshot.Marker> ends = snapshots.unjudgedEnds();
     if (!ends.isEmpty()) {
- unended.review(questions, startOvers);
- awaitOtherPartitions();
- // Its first row may have been read only now.
- unended.review(questions, startOvers);
+      unended.review(questions, startOvers);
+      awaitOtherPartitions();
+      // Its first row may have been read only now.
+      unended.review(questions, startOvers);
       for (Snapshot snapshot : snapshots.endingAt(ends)) {
         // They keep their order, since the one that is judged last stays noted.
         if (postponed.isEmpty() && reloads.fromSnapshot(snapshot, snapshots, false, true)) {

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.InvalidInputException;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -61,7 +61,7 @@ final class TopicTails implements AutoCloseable {
   private final Map<String, TopicScan> scans = new HashMap<>();
 
   TopicTails(KafkaSource own, Configuration configuration, Secrets secrets) {
- scans.put(own.name, new TopicScan(own, secrets));
+    scans.put(own.name, new TopicScan(own, secrets));
     this.configuration = configuration;
     this.secrets = secrets;
   }

@@ -49,7 +49,11 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
                 + " deleted rows may be served. Have Debezium take another, or run `freshet sources"
                 + " resume %s` again to keep them")
             .formatted(source.name);
-    context.gaps().supersede(ownGaps(), List.of(Gap.of(Doubt.STARTED_OVER, source.name, source.group.id(), "", reason)));
+    context
+        .gaps()
+        .supersede(
+            ownGaps(),
+            List.of(Gap.of(Doubt.STARTED_OVER, source.name, source.group.id(), "", reason)));
   }
 
   boolean isOpen() throws InterruptedException {
@@ -68,7 +72,9 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
   }
 
   private List<Gap> ownGaps() throws InterruptedException {
-    return gaps().stream().filter(gap -> gap.group() == source.group.id() && !StartOvers.isTheirGap(gap)).toList();
+    return gaps().stream()
+        .filter(gap -> gap.group() == source.group.id() && !StartOvers.isTheirGap(gap))
+        .toList();
   }
 
   private Stored<Long> givenUp() {

@@ -83,7 +83,7 @@ public record FirstReads(Context context) {
       for (String source : configuration.sourcesOf(group)) {
         if (FirstReadGaps.canHide(configuration, group)
             && !Gap.isAcceptedBeforehand(configuration, source)
-            && !wasProven(source, group)
+            && !hasEnded(source, group)
             && !wasSaid(Word.GO_ON, source, group)) {
           return "new items wait until source %s has read %s, which can hide them"
               .formatted(source, group.name());

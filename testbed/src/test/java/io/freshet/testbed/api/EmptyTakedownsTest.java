@@ -55,6 +55,9 @@ class EmptyTakedownsTest {
           start(
               "old", YAML.replace("KAFKA", "type: kafka, brokers: \"" + broker.address() + "\""))) {
         Caller node = new Caller(old.url(0));
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> node.send("POST", "/v1/search", "{}").status() == 200);
         String written = "{\"id\":\"b\",\"group\":\"catalog\",\"version\":1,\"fields\":{}}";
         assertThat(node.send("POST", "/v1/changes", written).status()).isEqualTo(200);
         assertThat(node.send("POST", "/v1/search", "{}").status()).isEqualTo(503);
@@ -63,9 +66,10 @@ class EmptyTakedownsTest {
               .atMost(Duration.ofMinutes(1))
               .untilAsserted(() -> expectRunningWithOneProblem(node, source));
           assertThat(node.command("sources", "accept-gap", source).exitCode()).isZero();
-          expectRunningWithOneProblem(node, source);
-          assertThat(node.command("sources", "resume", source).exitCode()).isZero();
         }
+        // Only for a child table does that say that the table is empty.
+        expectRunningWithOneProblem(node, "captured");
+        assertThat(node.command("sources", "resume", "captured").exitCode()).isZero();
         expectTheItem(node);
         assertThat(node.command("backup", backup).exitCode()).isZero();
       }

@@ -92,19 +92,30 @@ class FirstReadTest {
 
         postgres.execute(DATABASE, "insert into verdicts values ('free', true)");
         String withVerdicts =
-            withBlocks.replace("sources:", "  verdict: {fields: {down: boolean}, hide_when: {down: true}}\nsources:")
+            withBlocks.replace(
+                    "sources:",
+                    "  verdict: {fields: {down: boolean}, hide_when: {down: true}}\nsources:")
                 + "      - {table: verdicts, group: verdict}\n";
-        assertThat(node.send("POST", "/v1/config/plan", withVerdicts).json().path("question").asString("")).contains("on_gap: close", "--yes");
-        assertThat(node.send("PUT", "/v1/config", withVerdicts).body()).contains("nothing was applied");
+        assertThat(
+                node.send("POST", "/v1/config/plan", withVerdicts)
+                    .json()
+                    .path("question")
+                    .asString(""))
+            .contains("on_gap: close", "--yes");
+        assertThat(node.send("PUT", "/v1/config", withVerdicts).body())
+            .contains("nothing was applied");
         connection.createStatement().execute("lock table verdicts");
-        assertThat(node.send("PUT", "/v1/config?reveal=true", withVerdicts).status()).isEqualTo(200);
+        assertThat(node.send("PUT", "/v1/config?reveal=true", withVerdicts).status())
+            .isEqualTo(200);
         assertThat(search(node).body()).contains("\"free\"", "\"stale_sources\":[\"db\"]");
         connection.commit();
         patiently().until(() -> !search(node).json().has("stale_sources"));
         assertThat(search(node).status()).isEqualTo(200);
         assertThat(idsIn(search(node))).isEmpty();
 
-        String withNotes = withVerdicts.replace("sources:", "  notes: {fields: {note: text}}\nsources:") + "      - {table: notes, group: notes}\n";
+        String withNotes =
+            withVerdicts.replace("sources:", "  notes: {fields: {note: text}}\nsources:")
+                + "      - {table: notes, group: notes}\n";
         connection.createStatement().execute("lock table notes");
         assertThat(node.send("PUT", "/v1/config", withNotes).status()).isEqualTo(200);
         assertThat(search(node).body()).contains("\"stale_sources\":[\"db\"]");

@@ -26,7 +26,7 @@ class KafkaFirstReadTest extends KafkaFixture {
 
   private long snapshotAt = 1;
 
- private String both(String settings) {
+  private String both(String settings) {
     return yaml("group: catalog, format: debezium")
         + "  verdicts: {type: kafka, brokers: \"%s\", topic: %s, group: verdict, format: debezium%s}\n"
             .formatted(broker.address(), verdicts, settings);
@@ -45,7 +45,8 @@ class KafkaFirstReadTest extends KafkaFixture {
 
   private void row(String to, int partition, String id, String columns, String marker) {
     String event =
-        "{'op':'r','after':{'id':'%s',%s},'source':{'name':'db','lsn':%4$d,'ts_ms':%4$d,'snapshot':'%3$s'}}".formatted(id, columns, marker, snapshotAt);
+        "{'op':'r','after':{'id':'%s',%s},'source':{'name':'db','lsn':%4$d,'ts_ms':%4$d,'snapshot':'%3$s'}}"
+            .formatted(id, columns, marker, snapshotAt);
     var _ =
         producer.send(
             new ProducerRecord<>(
@@ -484,12 +485,21 @@ class KafkaFirstReadTest extends KafkaFixture {
     row(verdicts, "a", "'state':'fine'", "last");
     try (StandInConnect connect = new StandInConnect(topic)) {
       connect.commit("{'ts_usec':1000}");
-      rig = new Rig(both(connect.setting()).replace("group: catalog", "reuses_ids: false, group: catalog"), folder).start();
+      rig =
+          new Rig(
+                  both(connect.setting())
+                      .replace("group: catalog", "reuses_ids: false, group: catalog"),
+                  folder)
+              .start();
       expectOpen();
 
       snapshotAt = 5001;
       items("last_in_data_collection");
-      Rig.eventually(() -> assertThat(rig.gaps()).singleElement().matches(gap -> gap.source().equals("verdicts") && gap.closes(rig.node.configuration())));
+      Rig.eventually(() ->
+          assertThat(rig.gaps())
+              .singleElement()
+              .matches(
+                  gap -> gap.source().equals("verdicts") && gap.closes(rig.node.configuration())));
       if (isEmptied) {
         connect.commit("{'ts_usec':5001000}");
         rig.expectState("verdicts", "paused", "Most of the group's items");

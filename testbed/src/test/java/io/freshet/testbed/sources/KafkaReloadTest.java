@@ -1,6 +1,5 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.sources.support.SourceGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Cell;
@@ -10,6 +9,8 @@ import io.freshet.model.Fields;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.sources.DeadLetter;
+import io.freshet.sources.support.SourceGaps;
 import io.freshet.staging.Origin;
 import java.util.List;
 import java.util.Map;
@@ -421,7 +422,9 @@ class KafkaReloadTest extends KafkaFixture {
 
   @Test
   void repeatedSnapshotOfTakedownsClosesUntilEveryPartitionHasItsRows() throws Exception {
-    rig = new Rig(yaml(catalog.replace("catalog", "verdict")).replace("reason:", "title:"), folder).start();
+    rig =
+        new Rig(yaml(catalog.replace("catalog", "verdict")).replace("reason:", "title:"), folder)
+            .start();
     snapshot("a", "b", "c");
     settle();
     expectNoGap();
@@ -429,7 +432,8 @@ class KafkaReloadTest extends KafkaFixture {
     connect.commit("{'ts_usec':1001000}");
     snapshot("a", "b", "c");
     rig.expectState("events", "snapshot", "quiet partition");
-    assertThat(rig.gaps()).anyMatch(gap -> gap.kind() == Doubt.STARTED_OVER && gap.closes(rig.node.configuration()));
+    assertThat(rig.gaps())
+        .anyMatch(gap -> gap.kind() == Doubt.STARTED_OVER && gap.closes(rig.node.configuration()));
     connect.commit("{'ts_usec':1002000}");
     expectNoGap();
   }
@@ -441,17 +445,24 @@ class KafkaReloadTest extends KafkaFixture {
     settle();
     snapshot("a", "b");
     rig.expectState("events", "paused", "Most of the group's items");
-    assertThat(rig.sources.discard("events", new DeadLetter.Selection(null, "", 100)).join()).isEqualTo(new DeadLetter.Discard(0, null));
+    assertThat(rig.sources.discard("events", new DeadLetter.Selection(null, "", 100)).join())
+        .isEqualTo(new DeadLetter.Discard(0, null));
     settle();
     assertThat(rig.gaps()).singleElement().matches(gap -> gap.closes(rig.node.configuration()));
-    assertThat(rig.sources.obstaclesToNewDefaults().join()).singleElement().asString().contains("accept-gap events");
+    assertThat(rig.sources.obstaclesToNewDefaults().join())
+        .singleElement()
+        .asString()
+        .contains("accept-gap events");
 
     rig.sources.resume("events").join();
     expectNoGap();
     assertThat(shown("gone")).containsOnly("withdrawn");
     assertThat(rig.sources.obstaclesToNewDefaults().join()).isEmpty();
     connect.settings = ",'snapshot.mode':'always'";
-    assertThat(rig.sources.obstaclesToNewDefaults().join()).singleElement().asString().contains("snapshot.mode=initial");
+    assertThat(rig.sources.obstaclesToNewDefaults().join())
+        .singleElement()
+        .asString()
+        .contains("snapshot.mode=initial");
   }
 
   @Test
@@ -459,7 +470,8 @@ class KafkaReloadTest extends KafkaFixture {
     start(catalog);
     row(0, "first", "a");
     settle();
-    new SourceGaps(rig.node.metadata()).open(Doubt.LOSS, "events", rig.group("catalog"), "amid:here", "the log was cut");
+    new SourceGaps(rig.node.metadata())
+        .open(Doubt.LOSS, "events", rig.group("catalog"), "amid:here", "the log was cut");
     row(0, "last", "b");
     settle();
 

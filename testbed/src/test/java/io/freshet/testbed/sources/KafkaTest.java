@@ -165,7 +165,8 @@ class KafkaTest extends KafkaFixture {
   void eventsDroppedAfterTheGroupsOffsetsExpiredAreReported() throws Exception {
     start("group: catalog, properties: {group.id: " + topic + "}");
     send(0, "a", "{'version':1,'fields':{}}");
-    Rig.eventually(() -> assertThat(rig.checkpoint("events")).contains("\"next\":1"));
+    Rig.eventually(
+        () -> assertThat(rig.checkpoint("events")).contains("\"next\":1", "\"leaderEpoch\":0"));
     // The group exists only from its first commit.
     awaitCommit(topic, 1);
     rig.stop();

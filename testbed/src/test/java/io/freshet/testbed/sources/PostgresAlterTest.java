@@ -270,6 +270,20 @@ class PostgresAlterTest extends PostgresFixture {
   }
 
   @Test
+  void gapOfABrokenTableOutlastsItsRemovalFromTheSource() throws InterruptedException {
+    sql("alter table stock rename to away");
+    Rig.eventually(() -> assertThat(rig.gaps()).isNotEmpty());
+    rig.stop();
+    rig.node.apply(rig.node.configuration().yaml().replaceAll(".*table: stock.*\n", ""));
+    rig.start();
+    rig.expectState("db", "running", "");
+    assertThat(rig.gaps()).extracting(Gap::group).containsExactly(rig.group("stock"));
+
+    rig.sources.acceptGaps("db").join();
+    assertThat(rig.gaps()).isEmpty();
+  }
+
+  @Test
   void deletesAndInsertsCountWhileTheirTablesLackAColumn() {
     sql("select publish('v1', 3); delete from videos where id = 'v4'");
     sql("alter table blocks rename region to r; alter table videos rename name to n");

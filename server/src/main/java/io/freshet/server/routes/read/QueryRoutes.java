@@ -44,12 +44,6 @@ public final class QueryRoutes {
         Route.get("/v1/cut", this::cut).allowAnyKey().taking("wait_for", "timeout_ms"));
   }
 
-  /** Replicas answer a node that knows the cluster to be closed, as this one may by now. */
-  private <T> T ifStillOpen(T read) {
-    backend.requireOpenToViewers();
-    return read;
-  }
-
   private CompletableFuture<Reply> item(Call call) {
     return backend.sightOf(call).thenCompose(sight -> item(call, sight));
   }
@@ -74,7 +68,7 @@ public final class QueryRoutes {
                     sight,
                     call.flag("include_hidden"),
                     call.memory()))
-        .thenApply(this::ifStillOpen)
+        .thenCompose(backend::ifStillOpenToViewers)
         .thenApply(found -> {
           ItemRecord record = found.record();
           if (record == null) {

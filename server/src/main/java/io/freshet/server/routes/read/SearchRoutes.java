@@ -112,12 +112,9 @@ public final class SearchRoutes {
     }
     return new MapProof(backend.view(), backend.admin())
         .guard(() -> backend.sightOf(call).thenCompose(sight -> run(call, query, sight, count)))
-        .thenApply(results -> {
-          // Replicas answer a node that knows the cluster to be closed, as this one may by now.
-          backend.requireOpenToViewers();
-          return new Found(
-              results.stream().map(this::sealed).toList(), staleness.until(backend.map()));
-        });
+        .thenCompose(backend::ifStillOpenToViewers)
+        .thenApply(results ->
+            new Found(results.stream().map(this::sealed).toList(), staleness.until(backend.map())));
   }
 
   private CompletableFuture<List<SearchResult>> run(
