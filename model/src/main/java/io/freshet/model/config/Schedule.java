@@ -1,5 +1,7 @@
 package io.freshet.model.config;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.freshet.model.Fields;
 import java.time.Instant;
 import java.util.List;
@@ -50,6 +52,14 @@ public record Schedule(@Nullable FieldRef from, @Nullable FieldRef until) {
     Instant end = timeIn(until, group, value);
     return (first != null && first.isAfter(Instant.ofEpochMilli(millis)))
         || (end != null && !end.isAfter(Instant.ofEpochMilli(millis)));
+  }
+
+  /** Whether a group's new value hides its item at some time at which the old one did not. */
+  public boolean narrows(int group, Fields was, Fields is) {
+    return requireNonNullElse(timeIn(from, group, is), Instant.MIN)
+            .isAfter(requireNonNullElse(timeIn(from, group, was), Instant.MIN))
+        || requireNonNullElse(timeIn(until, group, is), Instant.MAX)
+            .isBefore(requireNonNullElse(timeIn(until, group, was), Instant.MAX));
   }
 
   private static @Nullable Instant timeIn(@Nullable FieldRef bound, int group, Fields value) {

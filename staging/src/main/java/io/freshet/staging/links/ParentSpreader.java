@@ -1,5 +1,7 @@
 package io.freshet.staging.links;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
 import io.freshet.model.Cell;
@@ -416,13 +418,17 @@ public final class ParentSpreader {
   private boolean mayBan(ItemId parent) {
     GroupSpec group = shard.linkedGroup(Parents.groupOf(parent));
     return group != null
-        && (group.hasHideWhen() || group.required())
-        && LinkRules.mayBan(group, shard.wholeRow(parent).cell(group.id()));
+        && requireNonNull(shard.configuration()).decidesWhatIsServed(group)
+        && (LinkRules.mayBan(group, shard.wholeRow(parent).cell(group.id()))
+            || bans(parent, shard.wholeRow(parent)));
   }
 
   private boolean bans(ItemId parent, Row row) {
     GroupSpec group = shard.linkedGroup(Parents.groupOf(parent));
-    return group != null && LinkRules.bans(group, row.cell(group.id()));
+    return group != null
+        && (LinkRules.bans(group, row.cell(group.id()))
+            || LinkRules.isUndue(
+                requireNonNull(shard.configuration()), row.cell(group.id()), loop.wallMillis()));
   }
 
   private Open want(LinkIndex.Unspread change) {

@@ -1,5 +1,6 @@
 package io.freshet.staging.room;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -35,7 +36,7 @@ import java.util.function.Function;
  * Account} has room for. A ban draws on the reserve, and so does the answer for an item that is out
  * of sight until it comes.
  */
-record CopyGate(Shard shard, Account account) {
+record CopyGate(Shard shard, Account account, long millis) {
   /** A copy that is longer by this much grows its shard, though it may have no more values. */
   private static final int MUCH_LONGER_BYTES = 4 << 10;
 
@@ -92,6 +93,7 @@ record CopyGate(Shard shard, Account account) {
     Fields value = requireNonNullElse(stated.fields(), Fields.EMPTY);
     Claim claim =
         LinkRules.mayBan(group, stated)
+                || LinkRules.isUndue(requireNonNull(shard.configuration()), stated, millis)
             ? Claim.CLAIM_RESERVE
             : stated.bulk() ? Claim.CLAIM_BULK_ROWS : Claim.CLAIM_ITEMS;
     List<ItemId> items =

@@ -121,7 +121,7 @@ public final class Room {
     if (batch.getLinks().getSpreadsCount() + batch.getLinks().getInheritancesCount() > 0) {
       return account.isUnlimited()
           ? leader.apply(request)
-          : new CopyGate(shard, account).admit(request, leader);
+          : new CopyGate(shard, account, env.loop().wallMillis()).admit(request, leader);
     }
     return changes.isEmpty() || account.isUnlimited()
         ? leader.apply(request)

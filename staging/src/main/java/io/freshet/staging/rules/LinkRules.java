@@ -8,6 +8,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.Marks;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -41,6 +42,11 @@ public record LinkRules(Edition edition) {
   public static boolean mayBan(GroupSpec linked, Cell parents) {
     return (linked.hasHideWhen() && (parents.owed() != null || linked.hides(fieldsOf(parents))))
         || (linked.required() && !parents.hasRow());
+  }
+
+  /** Whether its times hide them now. */
+  public static boolean isUndue(Configuration configuration, Cell parents, long millis) {
+    return configuration.schedule().excludes(parents.group(), fieldsOf(parents), millis);
   }
 
   /** Whether it does hide them. With {@code serve_stale}, an owed one goes by its stored value. */

@@ -4,6 +4,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.Row;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Schedule;
 import java.util.Objects;
 import java.util.function.IntFunction;
 
@@ -19,10 +20,12 @@ public enum ParentChange {
    * @param largeValues gives a value that either row left out, which is the one stored before
    */
   public static ParentChange between(
-      GroupSpec linked, Row before, Row after, IntFunction<Fields> largeValues) {
+      Schedule schedule, GroupSpec linked, Row before, Row after, IntFunction<Fields> largeValues) {
     Cell was = whole(before.cell(linked.id()), largeValues);
     Cell is = whole(after.cell(linked.id()), largeValues);
-    if (LinkRules.bans(linked, is) && !LinkRules.bans(linked, was)) {
+    if ((LinkRules.bans(linked, is) && !LinkRules.bans(linked, was))
+        || schedule.narrows(
+            linked.id(), was.valueOrEmpty(largeValues), is.valueOrEmpty(largeValues))) {
       return BAN;
     }
     boolean isSame =

@@ -13,14 +13,15 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A time of {@code serve} outlasts its item as a takedown does, and so does a link to a parent that
  * hides. Where the other rules leave only a floor, this one keeps those fields on it, as a
- * withdrawn value. The group's own writes see just the floor, so a remnant never makes one of them
- * lose.
+ * withdrawn value. The other rules see just the floor, so a remnant never makes a write lose.
  *
  * <p>A verdict's inputs do not stay. They are the deleted item's content, and the next item's own
  * is judged before it is served.
@@ -32,27 +33,45 @@ record Remnants(Step step) {
         || change instanceof Change.RestoreCell) {
       return rules.apply(step);
     }
-    Cell own = step.row().cell(change.group());
-    boolean seesFloor = own.isRemnant() && !buildsOn(own, change.stated());
-    Decision decision = rules.apply(seesFloor ? step.on(step.row().with(floorOf(own))) : step);
+    List<Cell> unseen = unseenBy(change);
+    Row seen = step.row();
+    for (Cell remnant : unseen) {
+      seen = seen.with(floorOf(remnant));
+    }
+    Decision decision = rules.apply(step.on(seen));
     if (decision.outcome().isFailure()) {
       return decision;
     }
     Row decided = requireNonNullElse(decision.row(), step.row());
     Row row = decided;
+    for (Cell remnant : unseen) {
+      row = row.cell(remnant.group()).changedAt() == step.sequence() ? row : row.with(remnant);
+    }
     for (Cell cell : decision.touched()) {
-      if (cell.version() == null && cell.group() != own.group()) {
+      if (cell.version() == null && cell.group() != change.group()) {
         row = keeping(row, cell.group(), null);
       }
     }
-    row = keeping(row, own.group(), change);
+    row = keeping(row, change.group(), change);
     return row.equals(decided)
         ? decision
         : step.changed(
             decision.outcome(), requireNonNullElse(decision.version(), Version.of(0)), row);
   }
 
-  private static boolean buildsOn(Cell remnant, Change change) {
+  private List<Cell> unseenBy(Change change) {
+    boolean isOwners = change.group() == step.configuration().owner();
+    List<Cell> unseen = new ArrayList<>(0);
+    for (Cell cell :
+        isOwners ? step.row().markedCells() : List.of(step.row().cell(change.group()))) {
+      if (cell.isRemnant() && (isOwners || !buildsOnIt(change.stated()))) {
+        unseen.add(cell);
+      }
+    }
+    return unseen;
+  }
+
+  private static boolean buildsOnIt(Change change) {
     return switch (change) {
       case Change.Withdraw _, Change.Patch _, Change.Add _ -> true;
       case Change.Expect expect -> expect.expected() != null;

@@ -15,6 +15,7 @@ import io.freshet.model.RowKeys;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Schedule;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.KeyValueStore;
@@ -548,7 +549,12 @@ public final class Shard implements StateMachine<List<ByteString>> {
       ParentChange change =
           linked == null
               ? ParentChange.EDIT
-              : ParentChange.between(linked, before.row, after, before);
+              : ParentChange.between(
+                  edition.isSince06() ? requireNonNull(configuration).schedule() : Schedule.ALWAYS,
+                  linked,
+                  before.row,
+                  after,
+                  before);
       // The shard that this one was split from may still be spreading the same values, and a token
       // of
       // this shard would not wait for that.

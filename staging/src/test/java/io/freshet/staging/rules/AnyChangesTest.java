@@ -49,7 +49,7 @@ class AnyChangesTest {
     }
   }
 
-  private static void checkVersions(Cell was, Cell is, String story) {
+  static void checkVersions(Cell was, Cell is, String story) {
     Version shown = was.highestShown();
     if (shown != null) {
       assertThat(is.highestShown()).as(story).isGreaterThanOrEqualTo(shown);
