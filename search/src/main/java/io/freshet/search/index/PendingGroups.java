@@ -29,8 +29,12 @@ final class PendingGroups {
     marks.add(columns.column(name(marks.size())));
   }
 
+  static boolean isPending(Cell served) {
+    return served.owed() != null && served.version() == null;
+  }
+
   void note(int ordinal, Cell cell) {
-    boolean pending = cell.owed() != null && cell.version() == null;
+    boolean pending = isPending(cell);
     while (pending && marks.size() <= cell.group()) {
       addGroup();
     }

@@ -27,7 +27,9 @@ final class Dependents {
     }
     for (Configuration index : step.configuration().indexes()) {
       for (GroupSpec group : index.dependents()) {
-        if (group.dependsOn(input) && row.cell(group.id()).version() != null) {
+        GroupSpec firstHop = step.edition().isSince06() ? index.firstHopOf(group) : null;
+        boolean follows = group.dependsOn(input) || (firstHop != null && firstHop.dependsOn(input));
+        if (follows && row.cell(group.id()).version() != null) {
           row = row.with(row.cell(group.id()).at(step.sequence()));
         }
       }
