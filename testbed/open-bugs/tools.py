@@ -17,9 +17,10 @@ PROGRAMS = {"unshare": "util-linux", "ip": "iproute2", "nft": "nftables", "strac
             "chromedriver": "chromium chromium-driver"}
 # A Python module, and its packages in conda-forge and in Debian.
 MODULES = {"psycopg2": ("psycopg2", "python3-psycopg2"), "confluent_kafka": ("python-confluent-kafka", "python3-confluent-kafka"),
-           "pyarrow": ("pyarrow", None)}
+           "pyarrow": ("pyarrow", None), "aiohttp": ("aiohttp", "python3-aiohttp")}
 # An earlier release, the variable that names its launcher, and its commit.
-RELEASES = {"0.1.0": ("FRESHET_010", "168318c"), "0.2.0": ("FRESHET_020", "d81a81f"), "0.3.0": ("FRESHET_030", "d9f8b78")}
+RELEASES = {"0.1.0": ("FRESHET_010", "168318c"), "0.2.0": ("FRESHET_020", "d81a81f"), "0.3.0": ("FRESHET_030", "d9f8b78"),
+            "0.4.0": ("FRESHET_040", "68690047"), "0.5.0": ("FRESHET_050", "9b907c4a")}
 
 
 class Missing(Exception):
@@ -72,6 +73,16 @@ class Tools:
             return {"PGBIN": self.postgres()}
         if need == "postgres18":
             return {"PGBIN18": self.conda("postgres18", "postgresql=18")}
+        if need == "mysql":
+            return {"MYSQL_BIN": self.conda("mysql", "mysql-server", "mysql-client")}
+        if need == "mariadb":
+            return {"MARIADB_HOME": self.unpacked("mariadb-server", "mariadb-server-core", "mariadb-client", "mariadb-client-core")}
+        if need == "prometheus":
+            return {"PROMETHEUS": self.unpacked("prometheus") + "/bin/prometheus"}
+        if need == "seaweedfs":
+            return {"WEED": self.conda("seaweedfs", "seaweedfs") + "/weed"}
+        if need == "debezium":
+            return {"CONNECT_LIB": self.debezium()}
         if need in RELEASES:
             return {RELEASES[need][0]: self.release(need)}
         if not shutil.which(need):
@@ -89,6 +100,21 @@ class Tools:
         self.call("git", "clone", "-q", "--no-checkout", ROOT, clone)
         self.call("git", "-C", clone, "checkout", "-q", RELEASES[version][1])
         return self.package(clone, self.scratch / version)
+
+    def debezium(self):
+        folder = self.scratch / "debezium"
+        self.call("bash", "-c", 'source bin/lib/jdk.sh && ./mvnw -q -B -f testbed/open-bugs/debezium.xml dependency:copy-dependencies "$@"', "mvnw",
+                  "-DincludeScope=runtime", f"-DoutputDirectory={folder}", f"-DmarkersDirectory={self.scratch / 'markers'}")
+        return str(folder)
+
+    def unpacked(self, *packages):
+        """The /usr of Debian's packages. They are not installed, so that no service starts."""
+        folder = self.scratch / packages[0]
+        folder.mkdir()
+        with self.locks["apt-get"]:
+            self.call("apt-get", "update", "-q")
+            self.call("bash", "-c", 'cd "$0" && apt-get download "$@" && for file in *.deb; do dpkg -x "$file" .; done', folder, *packages)
+        return str(folder / "usr")
 
     def postgres(self):
         def servers():

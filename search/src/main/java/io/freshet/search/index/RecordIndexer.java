@@ -199,13 +199,14 @@ final class RecordIndexer {
     }
   }
 
-  /**
-   * A group that no longer waits for its input has changed, though staging's cell has not.
-   */
+  /** A group that no longer waits for its input has changed, though staging's cell has not. */
   private void addEndedWaits(ItemRecord record, Held held, List<Cell> changed) {
     for (int group = 0; group < fields.pending.limit(); group++) {
       Cell cell = fields.pending.has(held.ordinal(), group) ? record.row().cell(group) : null;
-      if (cell != null && !PendingGroups.isPending(cell) && !cell.isLeftOut() && cell.changedAt() <= held.sequence()) {
+      if (cell != null
+          && !PendingGroups.isPending(cell)
+          && !cell.isLeftOut()
+          && cell.changedAt() <= held.sequence()) {
         changed.add(cell);
       }
     }
