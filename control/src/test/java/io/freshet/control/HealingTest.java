@@ -1,5 +1,8 @@
 package io.freshet.control;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.freshet.simulation.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -340,5 +343,65 @@ class HealingTest {
         .filteredOn(Objects::nonNull)
         .noneMatch(leader -> leader.members().voters().contains(drained));
     assertThat(admin.status().controllers()).doesNotContain(drained);
+  }
+
+  private static TestCluster withSourceNodes(String yaml, String... names) {
+    TestCluster cluster =
+        new TestCluster(new World(1), ClusterSettings.of(1 + names.length), "data");
+    cluster.add("data", "", EnumSet.complementOf(EnumSet.of(Role.SOURCE)));
+    Stream.of(names).forEach(name -> cluster.add(name, "", EnumSet.of(Role.SOURCE)));
+    cluster.settle();
+    cluster.world.await(cluster.any().admin().apply(yaml));
+    cluster.settle();
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"full", "failing", "hanging"})
+  void aConnectorLeavesABadDiskWhileASoundNodeCanTakeIt(String fault) {
+    TestCluster cluster =
+        withSourceNodes(
+            "{owner: a, groups: {a: {fields: {title: text}}}, sources: {s: {type: t}}}", "x", "y");
+    NodeId first = cluster.map().connectors().get("s");
+    SimulatedDisk disk = cluster.world.node(first).disk();
+    switch (fault) {
+      case "full" -> disk.leaveFree(1 << 20);
+      case "failing" -> disk.failSyncs();
+      default -> disk.hang();
+    }
+    cluster.world.runFor(Duration.ofSeconds(fault.equals("hanging") ? 7 : 2));
+    NodeId second = cluster.map().connectors().get("s");
+    assertThat(second).isNotEqualTo(first);
+
+    cluster.world.node(second).kill();
+    cluster.world.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.map().connectors()).containsEntry("s", first);
+
+    cluster.restart(second.address());
+    cluster.world.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.map().connectors()).containsEntry("s", second);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lookup: {url: u}", "derive: {from: [a.title], url: u}"})
+  void theLastNodeThatFetchesValuesCannotBeDrained(String how) {
+    TestCluster cluster =
+        withSourceNodes(
+            "{owner: a, groups: {a: {fields: {title: text}}, b: {fields: {n: long}, %s}}}"
+                .formatted(how),
+            "x");
+
+    assertThatThrownBy(() -> cluster.world.await(cluster.any().admin().drain(new NodeId("x"))))
+        .hasMessageContaining("no live node with the source role");
+  }
+
+  @Test
+  void aDrainLeavesTheControlGroupAsManyMembersAsStagingHasCopies() {
+    TestCluster cluster = TestCluster.of(1, 3);
+    cluster.add("other", "", EnumSet.complementOf(EnumSet.of(Role.CONTROL)));
+    cluster.settle();
+
+    assertThatThrownBy(() -> cluster.world.await(cluster.any().admin().drain(new NodeId("n0"))))
+        .hasMessageContaining("would leave 2 control nodes for 3 copies");
   }
 }

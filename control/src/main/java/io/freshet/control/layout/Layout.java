@@ -207,11 +207,22 @@ public record Layout(
                 .addAllNodes(nodes.subList(Math.max(0, nodes.size() - MAX_RETIRED), nodes.size())));
   }
 
-  /** The live members that can be given work of this kind, by address. */
+  /**
+   * The live members that can be given work of this kind, by address. A connector needs its disk
+   * only now and then, so a node with a bad one will do if there is no other.
+   */
   public List<Member> candidates(Role role) {
-    return members.values().stream()
-        .filter(member -> member.getAlive() && !member.getFailing() && accepts(member, role))
-        .toList();
+    List<Member> live =
+        members.values().stream().filter(member -> member.getAlive() && accepts(member, role)).toList();
+    if (role != Role.SOURCE) {
+      return live.stream().filter(member -> !member.getFailing()).toList();
+    }
+    List<Member> sound = live.stream().filter(member -> !hasBadDisk(member)).toList();
+    return sound.isEmpty() ? live : sound;
+  }
+
+  public static boolean hasBadDisk(Member member) {
+    return member.getBadDisk() || member.getFailing();
   }
 
   public static boolean accepts(Member member, Role role) {

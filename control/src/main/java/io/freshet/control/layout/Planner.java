@@ -1,5 +1,7 @@
 package io.freshet.control.layout;
 
+import java.util.stream.Collectors;
+import io.freshet.control.wire.Member;
 import com.google.common.collect.Sets;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.Role;
@@ -94,7 +96,7 @@ public final class Planner {
     Copies copies = Handover.afterReport(layout.controllers(), seen.controllers());
     Spread spread =
         new Spread(layout, Role.CONTROL, Pace.unlimited(), Stream.of(copies.getWantedList()));
-    // There is no setting to lower, so the group shrinks for a drain that has no stand-in.
+    // The group shrinks for a drain that has no stand-in, which the staging copies must allow.
     long eligible =
         layout.members().values().stream().filter(m -> Layout.accepts(m, Role.CONTROL)).count()
             + copies.getWantedList().stream()
@@ -104,7 +106,7 @@ public final class Planner {
     return next(copies, spread, size, Needs.none(), seen, layout.version());
   }
 
-  /** A connector resumes from its checkpoint, so it moves as soon as its node seems dead. */
+  /** A connector resumes from its checkpoint, so it moves as soon as its node seems dead, or has a bad disk. */
   private static Connectors connectors(Layout layout, Observations seen) {
     Map<String, List<String>> present = new TreeMap<>();
     for (String source : seen.sources()) {
@@ -113,9 +115,10 @@ public final class Planner {
     }
     Spread spread = new Spread(layout, Role.SOURCE, Pace.unlimited(), present.values().stream());
     Set<String> warm = Sets.filter(seen.steady(), layout::isReady);
+    Set<String> fit = layout.candidates(Role.SOURCE).stream().map(Member::getAddress).collect(Collectors.toSet());
     Connectors.Builder next = Connectors.newBuilder();
     present.forEach((source, runner) -> {
-      List<String> live = spread.repair(runner, 1, node -> !layout.isAlive(node), Needs.none());
+      List<String> live = spread.repair(runner, 1, node -> !fit.contains(node), Needs.none());
       spread.rebalance(live, warm, Needs.none()).stream()
           .filter(layout.members()::containsKey)
           .forEach(node -> next.putNodeBySource(source, node));

@@ -205,11 +205,18 @@ public final class AdminClient implements Admin {
       if (Layout.accepts(layout.member(address), Role.ASSEMBLER)) {
         requireAnother(after, address, Role.ASSEMBLER);
       }
-      if (layout.connectors().getNodeBySourceMap().containsValue(address)) {
+      if (Layout.accepts(layout.member(address), Role.SOURCE) && needsSourceNode()) {
         requireAnother(after, address, Role.SOURCE);
       }
       return delta;
     });
+  }
+
+  private boolean needsSourceNode() {
+    Configuration present = local.configuration();
+    return present != null
+        && (!present.sources().isEmpty()
+            || present.groups().stream().anyMatch(group -> group.lookup() != null || group.derive() != null));
   }
 
   private static void requireAnother(Layout after, String node, Role role) {
@@ -220,14 +227,10 @@ public final class AdminClient implements Admin {
     }
   }
 
-  /** Refuses a drain that could never finish. */
+  /** Refuses a drain that could never finish, or would leave the control group frailer than staging. */
   private static void requireRoom(Layout after, String node, Role role, Stream<Copies> all) {
     int configured =
-        switch (role) {
-          case STAGING -> after.policy().getStagingCopies();
-          case SEARCH -> after.policy().getSearchCopies();
-          default -> 1;
-        };
+        role == Role.SEARCH ? after.policy().getSearchCopies() : after.policy().getStagingCopies();
     int needed =
         all.filter(copies -> copies.getWantedList().contains(node))
             .mapToInt(copies -> Math.min(configured, copies.getWantedCount()))

@@ -41,6 +41,7 @@ public final class Heartbeats {
   private final ByteString firstConfiguration;
   private final long incarnation;
   private final Consensus consensus;
+  private final DiskWatch disk;
   private final Map<Integer, GroupMembers> led = new TreeMap<>();
   private final Map<Integer, ShardReport> reports = new TreeMap<>();
   private final Set<Integer> searchReady = new TreeSet<>();
@@ -71,6 +72,7 @@ public final class Heartbeats {
     this.link = link;
     this.deputy = deputy;
     String address = env.self().address();
+    disk = new DiskWatch(env, consensus::isDiskFailing, () -> local.latest().connectors().getNodeBySourceMap().containsValue(address));
     self =
         Member.newBuilder()
             .setAddress(address)
@@ -187,7 +189,7 @@ public final class Heartbeats {
             beat.setSelf(
                     self.toBuilder()
                         .setSpeed(speed)
-                        .setFailing(hasDiskFailedForLong(layout))
+                        .setFailing(hasDiskFailedForLong(layout)).setBadDisk(disk.isUnfit())
                         .setCold(warmth == Warmth.COLD)
                         .setWarming(warmth == Warmth.WARMING))
                 .setVersion(layout.version())
