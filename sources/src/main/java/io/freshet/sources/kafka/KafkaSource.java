@@ -577,7 +577,7 @@ public final class KafkaSource implements Source {
         : Activity.describe(failure);
   }
 
-  private Map<String, Object> expand(Secrets secrets) {
+  Map<String, Object> expand(Secrets secrets) {
     Map<String, Object> settings = new HashMap<>();
     properties.forEach((key, text) -> {
       String value = secrets.expand(text);

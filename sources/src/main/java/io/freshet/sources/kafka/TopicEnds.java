@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import org.apache.kafka.common.KafkaException;
+import com.google.common.collect.Maps;
 import static java.util.stream.Collectors.toMap;
 
 import io.freshet.sources.support.Activity;
@@ -24,37 +26,45 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * Measures a reader's {@link Lag} against the ends of all its topics' partitions. So it also shows
+ * Measures a reader's {@link Lag} against the {@link ProvenEnds} of all its topics' partitions. So it also shows
  * a partition that has no leader, is not assigned yet, or is held up by an open transaction.
  */
 final class TopicEnds implements Running {
   private static final Duration GAP = Duration.ofSeconds(1);
   private static final int PATIENCE_MILLIS = 2000;
+  private static final Duration MISLED_LIMIT = Duration.ofSeconds(2);
+  private static final Duration UNPROVEN_LIMIT = Duration.ofSeconds(5);
 
   private final Admin admin;
-  private final List<String> topics;
+  private final KafkaSource source;
+  private final Activity activity;
   private final Lag<Map<TopicPartition, Long>> lag;
   private final Lag<Map<TopicPartition, Long>> lagInExistingTopics;
   private final Lag<Map<TopicPartition, Long>> lagOfReading;
   private final Task task;
   private long readUpToNanos = System.nanoTime();
   private volatile Map<TopicPartition, Long> staged = Map.of();
+  private volatile Map<TopicPartition, Long> disputedEnds = Map.of();
+  private long wellLedAtNanos = System.nanoTime();
+  private long provenAtNanos = System.nanoTime();
 
   /**
    * @param readUpTo hears how current the reader is, if missing topics are left out
    */
-  TopicEnds(Admin admin, List<String> topics, Activity activity, LongConsumer readUpTo) {
+  TopicEnds(Admin admin, KafkaSource source, Activity activity, LongConsumer readUpTo) {
     this.admin = admin;
-    this.topics = topics;
+    this.source = source;
+    this.activity = activity;
     lag = new Lag<>(activity);
     lagInExistingTopics = new Lag<>(readUpTo);
     lagOfReading = new Lag<>(nanos -> readUpToNanos = nanos);
     task = Task.light("kafka-ends", activity, this::watch);
   }
 
-  /** Gives what to run once everything that the consumer has returned so far is staged. */
+  /** Gives what to run once everything that the consumer has returned so far is staged. It throws if the consumer must be replaced. */
   Runnable onceStaged(Consumer<?, ?> consumer) {
     Map<TopicPartition, Long> positions = positionsOf(consumer);
+    requireTrueLeaders(consumer, positions);
     return () -> {
       staged = positions;
       pass();
@@ -91,29 +101,62 @@ final class TopicEnds implements Running {
         .allMatch(end -> positions.getOrDefault(end.getKey(), 0L) >= end.getValue());
   }
 
-  private void watch() throws InterruptedException {
-    while (true) {
-      long now = System.nanoTime();
-      try {
-        List<TopicDescription> existing = existing();
-        Map<TopicPartition, Long> ends = ends(existing);
-        lagInExistingTopics.logEndsAt(ends, now);
-        lagOfReading.logEndsAt(ends, now);
-        if (existing.size() == Set.copyOf(topics).size()) {
-          lag.logEndsAt(ends, now);
-        }
-        pass();
-      } catch (ExecutionException e) {
-        // The lag grows, and the watch on the topics names the cause.
-      }
-      Thread.sleep(GAP);
+  /**
+   * A consumer stays with a broker that answers it, even a deposed one. A new one chooses again.
+   */
+  private void requireTrueLeaders(Consumer<?, ?> consumer, Map<TopicPartition, Long> positions) {
+    boolean seemsMisled =
+        disputedEnds.entrySet().stream()
+            .anyMatch(end ->
+                consumer.assignment().contains(end.getKey())
+                    && positions.getOrDefault(end.getKey(), 0L) < end.getValue()
+                    && consumer.currentLag(end.getKey()).orElse(0) == 0);
+    if (!seemsMisled) {
+      wellLedAtNanos = System.nanoTime();
+    } else if (System.nanoTime() - wellLedAtNanos > MISLED_LIMIT.toNanos()) {
+      throw new KafkaException("the brokers disagree on who leads " + disputedEnds.keySet());
     }
+  }
+
+  private void watch() throws InterruptedException {
+    try (ProvenEnds brokers = new ProvenEnds(source.expand(activity.secrets()))) {
+      while (true) {
+        try {
+          look(brokers);
+        } catch (ExecutionException e) {
+          // The lag grows, and the watch on the topics names the cause.
+        }
+        Thread.sleep(GAP);
+      }
+    }
+  }
+
+  private void look(ProvenEnds brokers) throws InterruptedException, ExecutionException {
+    long now = System.nanoTime();
+    List<TopicDescription> existing = existing();
+    ProvenEnds.Found found = brokers.find(existing);
+    disputedEnds = Map.copyOf(Maps.filterKeys(found.ends(), found.disputed()::contains));
+    if (!found.unproven().isEmpty()) {
+      if (now - provenAtNanos > UNPROVEN_LIMIT.toNanos()) {
+        activity.problem(
+            "no leader answers that all its in-sync replicas confirm, for "
+                + found.unproven().stream().map(TopicPartition::toString).sorted().toList());
+      }
+      return;
+    }
+    provenAtNanos = now;
+    lagInExistingTopics.logEndsAt(found.ends(), now);
+    lagOfReading.logEndsAt(found.ends(), now);
+    if (existing.size() == Set.copyOf(source.topics).size()) {
+      lag.logEndsAt(found.ends(), now);
+    }
+    pass();
   }
 
   private List<TopicDescription> existing() throws InterruptedException, ExecutionException {
     List<TopicDescription> existing = new ArrayList<>();
     DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(PATIENCE_MILLIS);
-    for (var answer : admin.describeTopics(topics, options).topicNameValues().values()) {
+    for (var answer : admin.describeTopics(source.topics, options).topicNameValues().values()) {
       try {
         existing.add(answer.get());
       } catch (ExecutionException e) {
@@ -123,25 +166,6 @@ final class TopicEnds implements Running {
       }
     }
     return existing;
-  }
-
-  private Map<TopicPartition, Long> ends(List<TopicDescription> existing)
-      throws InterruptedException, ExecutionException {
-    Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
-    for (TopicDescription topic : existing) {
-      topic
-          .partitions()
-          .forEach(each ->
-              partitions.put(
-                  new TopicPartition(topic.name(), each.partition()), OffsetSpec.latest()));
-    }
-    return admin
-        .listOffsets(partitions, new ListOffsetsOptions().timeoutMs(PATIENCE_MILLIS))
-        .all()
-        .get()
-        .entrySet()
-        .stream()
-        .collect(toMap(Map.Entry::getKey, end -> end.getValue().offset()));
   }
 
   @Override

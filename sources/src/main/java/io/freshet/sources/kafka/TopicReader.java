@@ -102,7 +102,7 @@ final class TopicReader {
         bases;
         lender;
         Topics topics = new Topics(admin, source.topics, activity);
-        TopicEnds ends = new TopicEnds(admin, source.topics, activity, sweeper::hasReadUpTo)) {
+        TopicEnds ends = new TopicEnds(admin, source, activity, sweeper::hasReadUpTo)) {
       Commits commits = new Commits(consumer, checkpoint, start(topics));
       Map<TopicPartition, OffsetAndMetadata> skippedFrom = Map.of();
       while (!topics.haveChanged() && !behindSnapshot.mustReadAgain() && !mustPollFewer) {
