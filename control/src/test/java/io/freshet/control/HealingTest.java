@@ -1,14 +1,12 @@
 package io.freshet.control;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.freshet.simulation.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.consensus.wire.Envelope;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.NodeId;
+import io.freshet.simulation.SimulatedDisk;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +17,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HealingTest {
   private static List<String> holders(ClusterMap map) {

@@ -213,7 +213,9 @@ public record Layout(
    */
   public List<Member> candidates(Role role) {
     List<Member> live =
-        members.values().stream().filter(member -> member.getAlive() && accepts(member, role)).toList();
+        members.values().stream()
+            .filter(member -> member.getAlive() && accepts(member, role))
+            .toList();
     if (role != Role.SOURCE) {
       return live.stream().filter(member -> !member.getFailing()).toList();
     }

@@ -1,7 +1,5 @@
 package io.freshet.control.layout;
 
-import java.util.stream.Collectors;
-import io.freshet.control.wire.Member;
 import com.google.common.collect.Sets;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.Role;
@@ -9,6 +7,7 @@ import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Delta;
 import io.freshet.control.wire.Epoch;
+import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Policy;
 import io.freshet.control.wire.Shard;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Decides the next step of placement, healing and rebalancing. */
@@ -106,7 +106,10 @@ public final class Planner {
     return next(copies, spread, size, Needs.none(), seen, layout.version());
   }
 
-  /** A connector resumes from its checkpoint, so it moves as soon as its node seems dead, or has a bad disk. */
+  /**
+   * A connector resumes from its checkpoint, so it moves as soon as its node seems dead, or has a
+   * bad disk.
+   */
   private static Connectors connectors(Layout layout, Observations seen) {
     Map<String, List<String>> present = new TreeMap<>();
     for (String source : seen.sources()) {
@@ -115,7 +118,8 @@ public final class Planner {
     }
     Spread spread = new Spread(layout, Role.SOURCE, Pace.unlimited(), present.values().stream());
     Set<String> warm = Sets.filter(seen.steady(), layout::isReady);
-    Set<String> fit = layout.candidates(Role.SOURCE).stream().map(Member::getAddress).collect(Collectors.toSet());
+    Set<String> fit =
+        layout.candidates(Role.SOURCE).stream().map(Member::getAddress).collect(Collectors.toSet());
     Connectors.Builder next = Connectors.newBuilder();
     present.forEach((source, runner) -> {
       List<String> live = spread.repair(runner, 1, node -> !fit.contains(node), Needs.none());

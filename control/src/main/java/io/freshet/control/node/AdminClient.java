@@ -216,7 +216,8 @@ public final class AdminClient implements Admin {
     Configuration present = local.configuration();
     return present != null
         && (!present.sources().isEmpty()
-            || present.groups().stream().anyMatch(group -> group.lookup() != null || group.derive() != null));
+            || present.groups().stream()
+                .anyMatch(group -> group.lookup() != null || group.derive() != null));
   }
 
   private static void requireAnother(Layout after, String node, Role role) {
@@ -227,7 +228,9 @@ public final class AdminClient implements Admin {
     }
   }
 
-  /** Refuses a drain that could never finish, or would leave the control group frailer than staging. */
+  /**
+   * Refuses a drain that could never finish, or would leave the control group frailer than staging.
+   */
   private static void requireRoom(Layout after, String node, Role role, Stream<Copies> all) {
     int configured =
         role == Role.SEARCH ? after.policy().getSearchCopies() : after.policy().getStagingCopies();

@@ -44,7 +44,8 @@ final class DiskWatch {
 
   private void tick() {
     boolean hangs = isProbing && ++probingTicks >= HUNG_TICKS;
-    unfitTicks = hangs || isLogFailing.getAsBoolean() ? TICKS_TO_RECOVER : Math.max(0, unfitTicks - 1);
+    unfitTicks =
+        hangs || isLogFailing.getAsBoolean() ? TICKS_TO_RECOVER : Math.max(0, unfitTicks - 1);
     if (!isProbing && (isUnfit() || runsConnector.getAsBoolean())) {
       isProbing = true;
       probingTicks = 0;

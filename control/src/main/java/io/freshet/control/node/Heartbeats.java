@@ -72,7 +72,11 @@ public final class Heartbeats {
     this.link = link;
     this.deputy = deputy;
     String address = env.self().address();
-    disk = new DiskWatch(env, consensus::isDiskFailing, () -> local.latest().connectors().getNodeBySourceMap().containsValue(address));
+    disk =
+        new DiskWatch(
+            env,
+            consensus::isDiskFailing,
+            () -> local.latest().connectors().getNodeBySourceMap().containsValue(address));
     self =
         Member.newBuilder()
             .setAddress(address)
@@ -189,7 +193,8 @@ public final class Heartbeats {
             beat.setSelf(
                     self.toBuilder()
                         .setSpeed(speed)
-                        .setFailing(hasDiskFailedForLong(layout)).setBadDisk(disk.isUnfit())
+                        .setFailing(hasDiskFailedForLong(layout))
+                        .setBadDisk(disk.isUnfit())
                         .setCold(warmth == Warmth.COLD)
                         .setWarming(warmth == Warmth.WARMING))
                 .setVersion(layout.version())

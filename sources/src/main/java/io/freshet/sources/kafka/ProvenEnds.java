@@ -96,7 +96,8 @@ final class ProvenEnds implements AutoCloseable {
             new MetadataRequest.Builder(names, false),
             reply ->
                 reply.ifPresentOrElse(
-                    body -> hear(broker, (MetadataResponse) body), () -> views.remove(broker.id())));
+                    body -> hear(broker, (MetadataResponse) body),
+                    () -> views.remove(broker.id())));
       }
     }
 

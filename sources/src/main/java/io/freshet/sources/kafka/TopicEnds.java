@@ -1,9 +1,6 @@
 package io.freshet.sources.kafka;
 
-import org.apache.kafka.common.KafkaException;
 import com.google.common.collect.Maps;
-import static java.util.stream.Collectors.toMap;
-
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Lag;
 import io.freshet.sources.support.Running;
@@ -18,16 +15,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.LongConsumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * Measures a reader's {@link Lag} against the {@link ProvenEnds} of all its topics' partitions. So it also shows
- * a partition that has no leader, is not assigned yet, or is held up by an open transaction.
+ * Measures a reader's {@link Lag} against the {@link ProvenEnds} of all its topics' partitions. So
+ * it also shows a partition that has no leader, is not assigned yet, or is held up by an open
+ * transaction.
  */
 final class TopicEnds implements Running {
   private static final Duration GAP = Duration.ofSeconds(1);
@@ -61,7 +58,10 @@ final class TopicEnds implements Running {
     task = Task.light("kafka-ends", activity, this::watch);
   }
 
-  /** Gives what to run once everything that the consumer has returned so far is staged. It throws if the consumer must be replaced. */
+  /**
+   * Gives what to run once everything that the consumer has returned so far is staged. It throws if
+   * the consumer must be replaced.
+   */
   Runnable onceStaged(Consumer<?, ?> consumer) {
     Map<TopicPartition, Long> positions = positionsOf(consumer);
     requireTrueLeaders(consumer, positions);

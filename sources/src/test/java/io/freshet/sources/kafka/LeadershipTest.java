@@ -65,7 +65,9 @@ class LeadershipTest {
       }
       views.keySet().removeIf(_ -> random.nextInt(4) == 0);
 
-      assertThat(proven(views)).as("seed %d", seed).isIn(Optional.empty(), Optional.of(last.leader()));
+      assertThat(proven(views))
+          .as("seed %d", seed)
+          .isIn(Optional.empty(), Optional.of(last.leader()));
       proofs += proven(views).isPresent() ? 1 : 0;
     }
     assertThat(proofs).isGreaterThan(500);
