@@ -27,7 +27,7 @@ class UnrulyServerTest {
   private static final String LAST_PAGE =
       "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a/b</Key><Size>1</Size></Contents></ListBucketResult>";
   private static final String EMPTY_PAGE =
-      "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>t%d</NextContinuationToken></ListBucketResult>";
+      "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>TOKEN</NextContinuationToken></ListBucketResult>";
 
   private interface Behaviour {
     void answer(HttpExchange request, int number) throws IOException;
@@ -56,7 +56,8 @@ class UnrulyServerTest {
     Location folder =
         bucket(
             "empty",
-            (request, n) -> reply(request, 200, n < 3 ? EMPTY_PAGE.formatted(n) : LAST_PAGE));
+            (request, n) ->
+                reply(request, 200, n < 3 ? EMPTY_PAGE.replace("TOKEN", "t" + n) : LAST_PAGE));
 
     assertThat(folder.isFolder()).isTrue();
   }

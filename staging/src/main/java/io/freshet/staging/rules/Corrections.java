@@ -86,7 +86,7 @@ record Corrections(Step step, Cell cell) {
 
   /** Where any value may be the copy, only a takedown is safe to let through. */
   private boolean mayHaveBeen(Fields sent, int digest) {
-    return digest == Marks.Replaced.UNKNOWN && step.edition().isSince06()
+    return (digest == Marks.Replaced.UNKNOWN && step.edition().isSince06())
         ? !step.groupOf(cell).hides(sent)
         : digest == digest(sent, digest < 0);
   }
