@@ -1,0 +1,35 @@
+# Doubts and proofs
+
+## The problem
+
+Release 0.5.0 had nineteen known bugs in first reads and gaps. They had two causes. Code took finding nothing for a proof: no tail, no topic, ten quiet seconds, or some connector's offset.
+And each caller chose whether its gap closed searches, and had a filter of its own for the gaps that it ended.
+
+## The rule
+
+Each gap has a kind (`Doubt`) and a group. One switch says in which groups a kind closes searches, and which `Proof` ends it. `SourceGaps.end` takes a proof and its group, and ends nothing else.
+A first read is such a gap, and `ReadProof` ends it only on evidence about each of its own topics.
+
+The stored form did not change. The kind is the first word of the cause. Release 0.5.0 stored "accepted" for the kinds that it only named, so an operator's consent to one of those is stored as 2, which that release reads as true.
+Those kinds close searches from level 4 on, and `upgrade finish` is refused while one of them would (`NewDefaults`).
+
+A gap that `config apply` opens names the version and the index from which it counts. Otherwise the old connector could end it, or it would close searches while a second index is built.
+The configuration with which a cluster is founded passes no route, so its gaps enter the map in the same step as it does.
+
+## What was tried
+
+- **Closing every cluster during a first read,** as child tables did (commit c69ef689). Six of six scripts then waited in vain for their new cluster's first answer, and the manual promises that answer.
+  Now the gateway asks after each read whether staging has an item, and answers 503 only then. That costs one call to each shard for each read, during a first read only.
+  Closing at the first write instead was not built: a gateway that had not heard yet would serve that item.
+- **Leaving the gaps of padded ids out of a snapshot's open gaps,** since no reload ends them. The snapshot then spared other writers' values without its question, and `StoredPaddedIdTest` failed.
+- **Asking the lookup before each new item is staged** was weighed against following the notices, and not built. It would leave no moment in which a later item is served, but would tie every write of the owner to the lookup's health for good.
+
+## What it costs
+
+A connector that starts over closes searches until its snapshot is swept. A topic of takedowns that has lost events, or has only a snapshot on demand, needs a reload or a yes. Each bug's file has its own cost.
+
+## What remains
+
+- Questions on truncations and on compacted topics are still dead letters, and no gaps. Only an answer removes one, but replies stop naming a source that is removed with such a question open.
+- What 0.5.0 noted as read is believed, since the evidence is gone. One new snapshot mends such a cluster.
+- Whether a snapshot was asked for by a signal is told from its events. Connect is asked only whether two topics have the same writer, and whether a snapshot has ended.
