@@ -50,11 +50,11 @@ class ErasureOfEverythingTest {
       sources:
         db:
           type: postgres
-          url: '%s'
+          url: 'URL'
           tables: [{table: comments, group: comments, many: true, id: item}, {table: ratings, group: rating}]
       serve: {until: rights.ends}
       groups:
-        catalog: {fields: {title: text, tag: keyword, creator: keyword, raw: json, year: %s}}
+        catalog: {fields: {title: text, tag: keyword, creator: keyword, raw: json, year: TYPE}}
         moderation: {fields: {state: keyword, note: text}, hide_when: {state: down}}
         rights: {fields: {ends: timestamp, holder: keyword}}
         parts: {many: true, fields: {name: keyword}}
@@ -259,7 +259,7 @@ class ErasureOfEverythingTest {
   }
 
   private String yaml(String typeOfYear) {
-    return YAML.formatted(postgres.url("postgres"), typeOfYear);
+    return YAML.replace("TYPE", typeOfYear).replace("URL", postgres.url("postgres"));
   }
 
   private Caller.Run apply(String yaml) throws IOException {
