@@ -33,6 +33,15 @@ public record Cell(
   /** The stamp of the hold that keeps the next item's value from being served with this one. */
   public static final long NEXT_LIFE = 999;
 
+  /** The stamp of the hold on a row that a truncation may have ended. An owner's hides its item. */
+  public static final long TABLE_IN_DOUBT = 996;
+
+  /** The stamp of a connector's hold, while it keeps back a change whose meaning is in doubt. */
+  public static final long CHANGE_IN_DOUBT = 997;
+
+  /** The same if that change is a takedown or a delete. The item is hidden meanwhile. */
+  public static final long HIDING_IN_DOUBT = 998;
+
   static final int HAS_VERSION = 1;
   static final int HAS_OWED = 2;
   static final int BULK = 4;
@@ -171,6 +180,17 @@ public record Cell(
   /** The version of its notices. No query sees the hold of a value that waits for its item. */
   public @Nullable Version noticed() {
     return (waitsForNextLife() ? withOwed(null) : this).highestShown();
+  }
+
+  /** Whether a connector withholds the value, for the sake of a change that it keeps back. */
+  public boolean isInDoubt() {
+    return hidesInDoubt() || (owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == CHANGE_IN_DOUBT);
+  }
+
+  public boolean mayBeTruncated() { return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == TABLE_IN_DOUBT; }
+
+ public boolean hidesInDoubt() {
+    return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == HIDING_IN_DOUBT;
   }
 
   public Cell withLife(@Nullable Life life) {

@@ -89,6 +89,14 @@ public record LogEvent(
         needsOrder);
   }
 
+  public LogEvent with(Images others) {
+    return new LogEvent(kind, numbering, position, commit, opensStream, epochMillis, aheadUntil, others, sent, needsOrder);
+  }
+
+  public LogEvent at(long other) {
+    return new LogEvent(kind, numbering, other, commit, opensStream, epochMillis, aheadUntil, images, sent, needsOrder);
+  }
+
   public LogEvent needingOrder() {
     return new LogEvent(
         kind,

@@ -6,7 +6,7 @@ public enum Proof {
   RELOAD,
   /** The source has delivered every row of its present topics or tables. */
   WHOLE_READ,
-  /** A scan of staging has found nothing of what the doubt is about. */
+  /** A scan of staging, or of the settings, has found nothing of what the doubt is about. */
   CLEAN_SCAN,
   /** An operator has answered this very doubt. */
   OPERATORS_WORD,

@@ -3,6 +3,10 @@ package io.freshet.server;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.luben.zstd.util.Native;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.control.ClusterMap;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
 import io.freshet.control.Warmth;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
@@ -62,6 +66,8 @@ public final class Server implements AutoCloseable {
   /** What has been started, the latest first. */
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
 
+  private @Nullable InvalidInputException refusalOfFirst;
+
   private Server() {}
 
   /** Returns once the node listens. It joins its cluster in the background. */
@@ -71,10 +77,14 @@ public final class Server implements AutoCloseable {
 
   /** For the testbed, which takes defences away to show that its checkers notice. */
   public static Server start(ServerSettings settings, Set<Defence> defences) {
-    if (settings.cluster().configuration() != null) {
-      Sources.validate(settings.cluster().configuration());
-    }
     Server server = new Server();
+    Configuration first = settings.cluster().configuration();
+    if (first != null) {
+      Sources.validate(first);
+      // A node that starts again must not wait for other servers.
+      String[] files = settings.data().toFile().list();
+      server.refusalOfFirst = Sources.refusalAsFirst(first, files == null || files.length == 0).orElse(null);
+    }
     try {
       server.startParts(settings, defences);
       return server;
@@ -152,15 +162,14 @@ public final class Server implements AutoCloseable {
                   Node made =
                       new Node(
                           environment,
-                          settings.node(),
-                          settings.cluster(),
-                          Sources::validate,
+                          settings.node(), refusalOfFirst == null ? settings.cluster() : settings.cluster().withConfiguration(null), Sources::validate,
                           indexes);
                   // In the same task, so that no heartbeat says otherwise.
                   made.control().publish(Warmth.COLD);
                   made.shards().room().expectReports();
                   NodeSizes.serve(environment, settings.data(), indexes);
                   RollCall.serve(environment.rpc());
+ made.control().view().watch(this::stopIfRefusedAsFirst);
                   return completedFuture(made);
                 }));
     started.push(() -> {
@@ -178,6 +187,13 @@ public final class Server implements AutoCloseable {
             node.control()::uses));
     own(new HeapTrimmer(settings.data()));
     return node;
+  }
+
+  /** A cluster that has a configuration goes on with it, whatever this node's file says. */
+  private void stopIfRefusedAsFirst(ClusterMap map) {
+    if (refusalOfFirst != null && map.configuration() == null) {
+      stopped.completeExceptionally(new UnavailableException("its configuration is refused: " + refusalOfFirst.getMessage()));
+    }
   }
 
   private static void favourThisThread() {

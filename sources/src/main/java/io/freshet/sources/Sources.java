@@ -121,6 +121,20 @@ public final class Sources implements AutoCloseable {
     return new NewReads(contextOf(map, plan.target()), map, plan);
   }
 
+  /**
+   * Why a configuration cannot be a cluster's first.
+   *
+   * @param mayAsk whether servers may be contacted
+   */
+  public static Optional<InvalidInputException> refusalAsFirst(Configuration first, boolean mayAsk) {
+    try {
+      new Blocks(first).sources.values().forEach(source -> source.requireDecidable(mayAsk));
+      return Optional.empty();
+    } catch (InvalidInputException refusal) {
+      return Optional.of(refusal);
+    }
+  }
+
   /** Contacts each source's server from here, and says what would keep it from working. */
   public static List<Finding> check(Configuration configuration) {
     List<Finding> findings = new ArrayList<>();

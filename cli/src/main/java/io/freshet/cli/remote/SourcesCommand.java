@@ -65,6 +65,7 @@ public final class SourcesCommand extends CommandGroup {
       Sources.validate(configuration);
       List<Finding> findings = Sources.check(configuration);
       List<Finding> unchecked = Sources.unchecked(configuration);
+ boolean isSound = findings.isEmpty() && unchecked.isEmpty();
       PrintWriter out = spec.commandLine().getOut();
       if (json) {
         out.println(Json.MAPPER.writeValueAsString(new Report(findings, unchecked)));
@@ -74,11 +75,11 @@ public final class SourcesCommand extends CommandGroup {
                 out.printf(
                     "%s: %s%n  Fix: %s%n",
                     finding.source(), TextTable.printable(finding.problem()), finding.fix()));
-        if (findings.isEmpty()) {
+        if (isSound) {
           out.println("No problems found.");
         }
       }
-      return findings.isEmpty() ? 0 : 1;
+      return isSound ? 0 : 1;
     }
   }
 

@@ -23,7 +23,7 @@ import java.util.Set;
  * They wait here until the stream shows which they are. If it reaches the row's content, they lose
  * to that. If it passes the time of the row's reading, they are staged in their order.
  *
- * <p>The topic is their store: no offset is committed meanwhile, and what finds no room here is
+ * <p>The topic is their store: no offset is committed past them, and what finds no room here is
  * read again. One thread uses it.
  */
 final class BehindSnapshot {
@@ -33,7 +33,9 @@ final class BehindSnapshot {
   /** After a change that is only narrowly later, the stream has so long to bring more. */
   private static final Duration GRACE = Duration.ofSeconds(20);
 
-  private record TableInStream(int table, long stream) {
+  private static final Duration USUAL_WAIT = Duration.ofSeconds(3);
+
+ private record TableInStream(int table, long stream) {
     static TableInStream of(Change.Place place) {
       return new TableInStream(place.table(), place.stream());
     }
@@ -49,6 +51,10 @@ final class BehindSnapshot {
   /** When its partition was first seen narrowly past the row's reading. */
   private final Map<Target, Long> seemedPassedAt = new HashMap<>();
 
+  /** When each row's changes were first found waiting. */
+  private final Map<Target, Long> waitingSince = new HashMap<>();
+
+  private final List<Reading> skipped = new ArrayList<>();
   private long bytes;
   private boolean skipsOtherRows;
 
@@ -107,6 +113,22 @@ final class BehindSnapshot {
     return rows.isEmpty() && !skipsOtherRows;
   }
 
+  List<Reading> waiting() {
+    return rows.values().stream().flatMap(row -> row.inOrder().stream()).toList();
+  }
+
+  /** Whether the wait of its row has outlasted the usual one, which ends with the next few polls. */
+  boolean isLate(Reading waiting, long nowNanos) {
+    return nowNanos - waitingSince.computeIfAbsent(requireNonNull(waiting.target()), _ -> nowNanos) >= USUAL_WAIT.toNanos();
+  }
+
+  /** What has found no room since the last call. */
+  List<Reading> takeSkipped() {
+    List<Reading> taken = List.copyOf(skipped);
+    skipped.clear();
+    return taken;
+  }
+
   /** Whether there is room again for what was skipped. */
   boolean mustReadAgain() {
     return rows.isEmpty() && skipsOtherRows;
@@ -120,6 +142,7 @@ final class BehindSnapshot {
       noteTime(reading);
       Target target = unchanged.isEmpty() && isEmpty() ? null : reading.target();
       if (skipsOtherRows && !rows.containsKey(target)) {
+ skipped.add(reading);
         continue;
       }
       Row row = mayBeBehind(reading) ? unchanged.get(target) : null;
@@ -208,10 +231,21 @@ final class BehindSnapshot {
     return passed;
   }
 
+  /** The time of the database's that ends every wait. */
+  long nextEnd() {
+    return rows.values().stream().mapToLong(WaitingChanges::until).max().orElse(0) + LogOrder.CLOCKS_MILLIS;
+  }
+
+  /** Says that every partition has brought its changes up to this time. */
+  void noteReached(long millis) {
+    rows.values().forEach(row -> reached.merge(TableInStream.of(row.place()), millis, Math::max));
+  }
+
   private List<Reading> release(Target target) {
     WaitingChanges waiting = requireNonNull(rows.remove(target));
     seemedPassedAt.remove(target);
-    bytes -= waiting.bytes();
+    waitingSince.remove(target);
+ bytes -= waiting.bytes();
     return waiting.inOrder();
   }
 }

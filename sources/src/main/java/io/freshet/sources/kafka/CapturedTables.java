@@ -33,7 +33,7 @@ record CapturedTables(Map<String, String> settings) {
 
   /** Whether the snapshot with which it starts sends every row of the table to that topic. */
   boolean copies(String topic) {
-    if (!captures(topic) || !COPYING.contains(mode()) || mayRoute()) {
+    if (!captures(topic) || !copiesRows() || mayRoute()) {
       return false;
     }
     String table = tableOf(topic);
@@ -49,7 +49,9 @@ record CapturedTables(Map<String, String> settings) {
             .anyMatch(entry -> entry.replace("\\.", ".").equals(tableOf(topic)));
   }
 
-  boolean startsOverAtEachStart() {
+  boolean copiesRows() { return COPYING.contains(mode()); }
+
+ boolean startsOverAtEachStart() {
     return mode().equals("always");
   }
 

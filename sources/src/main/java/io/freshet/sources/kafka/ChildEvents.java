@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import java.util.stream.Stream;
+import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.freshet.model.Child;
@@ -28,11 +30,22 @@ final class ChildEvents {
           "the record has no key, so nothing tells this child from others; give the table a primary"
               + " key, or name unique columns in Debezium's message.key.columns");
     }
-    return ItemId.of(
-        Child.keyOf(
-            columns
-                .valueStream()
-                .map(column -> column.isString() ? column.asString() : column.toString())
+    return keyOf(columns.valueStream());
+  }
+
+  /** The key that its row would have under other columns; null if the event does not show them. */
+  static @Nullable ItemId keyOf(KafkaEvent event, List<String> names) {
+    try {
+      List<JsonNode> values = event.isTombstone() || event.flaw() != null ? null : new Envelope(event.parse()).oldValuesOf(names);
+      return values == null ? null : keyOf(values.stream());
+    } catch (InvalidInputException e) {
+      // It becomes a dead letter, and is looked at again in a replay.
+      return null;
+    }
+  }
+
+  private static ItemId keyOf(Stream<JsonNode> columns) {
+    return ItemId.of(Child.keyOf(columns.map(column -> column.isString() ? column.asString() : column.toString())
                 .toList()));
   }
 

@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
@@ -236,6 +238,39 @@ final class ConnectCheck {
       problems.addAll(DebeziumSettings.losses(writer.name(), writer.settings(), topic));
     }
     return problems;
+  }
+
+  /**
+   * The settings under which the running writers of these topics lose changes.
+   *
+   * @throws IOException also if none runs
+   */
+  List<Problem> losses(Secrets secrets, List<String> topics) throws IOException {
+    List<Connector> all = connectors(new HttpService(address, secrets));
+    Set<Problem> losses = new LinkedHashSet<>();
+    for (String topic : topics) {
+      List<Connector> running = writersAmong(all, topic).stream().filter(Connector::isRunning).toList();
+      if (running.isEmpty()) {
+        throw new IOException("no connector that writes " + topic + " is running");
+      }
+      // One that only copies rows loses nothing beside one that streams.
+      List<Connector> streaming = running.stream().filter(each -> DebeziumSettings.streams(each.settings())).toList();
+      (streaming.isEmpty() ? running : streaming).forEach(each -> losses.addAll(DebeziumSettings.losses(each.name(), each.settings(), topic)));
+    }
+    return List.copyOf(losses);
+  }
+
+  /** The GTIDs that the topics' writers have committed, as far as they have reached this time. */
+  List<String> gtidSetsSince(Secrets secrets, List<String> topics, long millis) throws IOException {
+    HttpService connect = new HttpService(address, secrets);
+    List<Connector> all = connectors(connect);
+    List<String> sets = new ArrayList<>();
+    for (Connector writer : topics.stream().flatMap(topic -> writersAmong(all, topic).stream()).distinct().toList()) {
+      connect.getBelow("/connectors/" + HttpService.segment(writer.name()) + "/offsets").findValues("offset").stream()
+          .filter(offset -> offset.hasNonNull("gtids") && offset.path("ts_sec").asLong(0) >= millis / 1000)
+          .forEach(offset -> sets.add(offset.path("gtids").asString("")));
+    }
+    return sets;
   }
 
   private static List<Connector> connectors(HttpService connect) throws IOException {

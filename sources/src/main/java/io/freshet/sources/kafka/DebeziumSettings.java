@@ -114,7 +114,7 @@ final class DebeziumSettings {
         problems.add(new Problem(subject + has + ", so " + rule.loss(), "set " + rule.wanted()));
       }
     }
-    if (settings.getOrDefault("snapshot.mode", "").strip().equalsIgnoreCase("initial_only")) {
+    if (!streams(settings)) {
       problems.add(
           new Problem(
               subject + " has snapshot.mode=initial_only, so no change is sent after the snapshot",
@@ -140,4 +140,6 @@ final class DebeziumSettings {
     }
     return problems;
   }
+
+static boolean streams(Map<String, String> settings) { return !settings.getOrDefault("snapshot.mode", "").strip().equalsIgnoreCase("initial_only"); }
 }

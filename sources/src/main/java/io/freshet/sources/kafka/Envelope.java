@@ -45,6 +45,8 @@ final class Envelope {
    */
   private static final Set<String> MADE_UP = Set.of("0", "", new UUID(0, 0).toString());
 
+  private static final List<String> NAMES_OF_TRANSACTIONS = List.of("txId", "gtid", "thread", "ts_ms");
+
   /** Five bytes as it is stored. */
   private static final long DIGEST_MASK = (1L << 35) - 1;
 
@@ -146,7 +148,8 @@ final class Envelope {
    * only Connect's clock bounds the reading of a row.
    */
   long aheadUntil(KafkaEvent event) {
-    boolean isRepeated = event.offset() != 0 && event.past().origin() != inLog.position();
+    long origin = event.past().origin();
+ boolean isRepeated = event.offset() != 0 ? origin != inLog.position() : origin != 0 && origin < inLog.position();
     if (!is("r") || isOfIncrementalSnapshot() || !(inLog.showsStream() || isRepeated)) {
       return 0;
     }
@@ -159,6 +162,20 @@ final class Envelope {
   /** Whether it is a row of any snapshot but its connector's first. */
   boolean isBesideStream(KafkaEvent event) {
     return is("r") && (isOfIncrementalSnapshot() || aheadUntil(event) != 0);
+  }
+
+  /**
+   * The same for the changes of one transaction. Without GTIDs, MySQL names at best the connection
+   * that made them.
+   */
+  String transaction() {
+    JsonNode source = payload.path("source");
+    for (String key : NAMES_OF_TRANSACTIONS) {
+      if (source.hasNonNull(key)) {
+        return source.get(key).asString("");
+      }
+    }
+    return "";
   }
 
   Sent sent() {
@@ -187,11 +204,12 @@ final class Envelope {
     return text(payload.path("source").path("snapshot")).equals("incremental");
   }
 
-  /** For an update, the event that deletes its old row. */
+  /** The event that deletes its old row or, if it shows none, its new one. */
   static byte[] asDelete(byte[] update) {
     JsonNode event = Json.readExactTree(update);
     JsonNode payload = payloadIn(event);
-    payload.asObject().put("op", "d").putNull("after");
+    if (!payload.path("before").isObject()) { payload.asObject().set("before", payload.path("after")); }
+ payload.asObject().put("op", "d").putNull("after");
     return Json.MAPPER.writeValueAsBytes(event);
   }
 
@@ -211,7 +229,18 @@ final class Envelope {
         && !mayBeMadeUp(before, column);
   }
 
-  boolean leavesOutValues() {
+  /** What the row had in these columns, as far as the event shows; null if it lacks one. */
+  @Nullable List<JsonNode> oldValuesOf(List<String> columns) {
+    JsonNode row = payload.path(payload.path("before").isObject() ? "before" : "after");
+    boolean mayBePartial = is("d") && !inLog.isInBinaryLog();
+    return columns.stream().allMatch(name -> row.hasNonNull(name) && row.get(name).isValueNode() && !(mayBePartial && mayBeMadeUp(row.get(name), name)))
+        ? columns.stream().map(row::get).toList()
+        : null;
+  }
+
+  boolean lacksOldRow() { return is("u") && !payload.path("before").isObject(); }
+
+ boolean leavesOutValues() {
     return payload.path("after").valueStream().anyMatch(Columns::isPlaceholder);
   }
 

@@ -1,5 +1,9 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.model.Cell;
+import java.util.Optional;
+import java.util.Map;
+import io.freshet.model.Lineage;
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
 import io.freshet.model.Marks;
@@ -34,21 +38,21 @@ public final class Epochs implements WriteStep {
   private final String source;
   private final boolean hasOneTable;
   private final boolean mayBegin;
+ private final Map<String, Integer> ofItsDatabase;
   private volatile long beganAt = NOT_LOADED;
 
   private Epochs(Context context, KafkaSource source, boolean mayBegin) {
     this.mayBegin = mayBegin;
+ ofItsDatabase = source.ofItsDatabase;
     this.context = context;
     this.source = source.name;
     hasOneTable = source.topics.size() == 1 && source.tables.size() <= 1;
   }
 
-  /** The context whose writes do so. */
-  static Context watch(Context context, KafkaSource source) {
-    return new Epochs(context, source, true).before(context);
-  }
+  /** The connector's own. */
+  static Epochs watch(Context context, KafkaSource source) { return new Epochs(context, source, true); }
 
-  /** The same for another reader than the connector. A write that needs a new epoch fails. */
+  /** The context of another reader than the connector. A write that needs a new epoch fails. */
   static Context follow(Context context, KafkaSource source) {
     return new Epochs(context, source, false).before(context);
   }
@@ -61,7 +65,7 @@ public final class Epochs implements WriteStep {
   @Override
   public List<WriteResult> write(Origin origin, List<? extends Change> changes)
       throws InterruptedException {
-    long epoch = beganAt != NOT_LOADED ? beganAt : load();
+    long epoch = beganAt();
     List<Change> dated = changes.stream().map(change -> dated(change, epoch)).toList();
     List<WriteResult> results = new ArrayList<>(Task.await(WriteStep.send(context, origin, dated)));
     for (int i = 0; i < results.size(); i++) {
@@ -79,10 +83,11 @@ public final class Epochs implements WriteStep {
             .toList();
     if (!moved.isEmpty()) {
       List<? extends Change> again = moved.stream().map(changes::get).toList();
-      begin(
+      Optional<Snapshot.Taken> copy = copyAfterMove(again.getFirst(), epoch);
+      if (copy.isPresent()) { beginAt(copy.get().millis()); } else { begin(
           again.getFirst().group(),
           again.stream().mapToLong(Epochs::millisOf).min().orElseThrow(),
-          epoch);
+          epoch); }
       Iterator<WriteResult> answers = write(origin, again).iterator();
       moved.forEach(i -> results.set(i, answers.next()));
     }
@@ -142,6 +147,38 @@ public final class Epochs implements WriteStep {
     return ((Change.Placed) change.lifeless()).place();
   }
 
+  long beganAt() throws InterruptedException {
+    return beganAt != NOT_LOADED ? beganAt : load();
+  }
+
+  /** The last whole snapshot that was swept: the source's own, or else one of its database. */
+  Optional<Snapshot.Taken> lastCopy() throws InterruptedException {
+    Snapshot.Taken last = Snapshot.Taken.UNKNOWN;
+    for (Map.Entry<String, Integer> each : ofItsDatabase.entrySet()) {
+      for (SnapshotLog.Table table : SnapshotLog.tablesUnder(context.metadata(), SnapshotLog.prefixOf(each.getKey(), each.getValue())).values()) {
+        Snapshot swept = table.swept();
+        boolean isDone = swept != null && table.rows() == null && (table.start() == null || !swept.last().isBefore(table.start()));
+        if (!isDone && each.getKey().equals(source)) {
+          return Optional.empty();
+        }
+        last = swept == null ? last : Snapshot.Taken.later(last, new Snapshot.Taken(swept.taken().millis(), swept.last().position()));
+      }
+    }
+    return Optional.of(last).filter(taken -> taken.position() != 0);
+  }
+
+  /** The snapshot that has made up for the move already, if only this row has yet to hear of that. */
+  private Optional<Snapshot.Taken> copyAfterMove(Change change, long epoch) throws InterruptedException {
+    Cell cell = Task.await(context.read(change.id(), change.group())).cell(change.group());
+    Lineage.Logged last = cell.marks().lineage().logged();
+    return lastCopy().filter(copy -> !cell.hasRow() && copy.millis() > Math.max(last.millis(), epoch) && copy.millis() <= millisOf(change)
+        && copy.position() < last.position() && copy.position() <= placeOf(change).sourcePosition());
+  }
+
+  synchronized void beginAt(long millis) throws InterruptedException {
+    beganAt = of(context, source).update(old -> old == null ? millis : Math.max(old, millis));
+  }
+
   private synchronized long load() throws InterruptedException {
     if (beganAt == NOT_LOADED) {
       beganAt = Objects.requireNonNullElse(of(context, source).get(), 0L);
@@ -166,6 +203,6 @@ public final class Epochs implements WriteStep {
             GAP + millis,
             "the database's log has started again, as after a move or a restore, so changes may"
                 + " have been missed. Have Debezium take a snapshot");
-    beganAt = of(context, source).update(old -> old == null ? millis : Math.max(old, millis));
+    beginAt(millis);
   }
 }

@@ -68,14 +68,27 @@ final class EventReader {
   Reading read(KafkaEvent event) {
     Decoding decoding = new Decoding(event);
     Reading reading = read(decoding);
-    return decoding.changesId
-        ? reading.after(read(event.withValue(Envelope.asDelete(requireNonNull(event.value())))))
-        : reading;
+    return decoding.changesId ? reading.after(read(asDelete(event))) : reading;
   }
 
-  /** The same for a delete whose id was found elsewhere. */
-  Reading read(KafkaEvent delete, ItemId id) {
-    Decoding decoding = new Decoding(delete);
+  /** The same for an update whose row was found to have had another id. */
+  Reading readAsChangeOfId(KafkaEvent update, ItemId former) {
+    Decoding decoding = new Decoding(update);
+    decoding.changesId = true;
+    return read(decoding).after(readAsDelete(update, former));
+  }
+
+  /** The delete of the row that the event has, as it was stored under another id. */
+  Reading readAsDelete(KafkaEvent event, ItemId former) {
+    return read(asDelete(event), former);
+  }
+
+  private static KafkaEvent asDelete(KafkaEvent event) {
+    return event.withValue(Envelope.asDelete(requireNonNull(event.value())));
+  }
+
+  /** The same for an event whose id was found elsewhere. */
+ Reading read(KafkaEvent event, ItemId id) { Decoding decoding = new Decoding(event);
     decoding.foundId = id;
     return read(decoding);
   }
@@ -115,6 +128,23 @@ final class EventReader {
         && !key.has(column.getMatchingProperty());
   }
 
+  /** Whether the event is half of an update of its row's key, and both keys have the same id. */
+  boolean keepsItsId(KafkaEvent event) {
+    if (!event.keyChanged() || format != Format.DEBEZIUM || children != null) {
+      return false;
+    }
+    ItemId id = idInKey(event.key());
+    return id != null && id.equals(idInKey(event.otherKey()));
+  }
+
+  private @Nullable ItemId idInKey(byte @Nullable [] key) {
+    return orNull(() -> mapping.idOf(asRow(key)));
+  }
+
+  private static JsonNode asRow(byte @Nullable [] key) {
+    return Json.MAPPER.createObjectNode().set("after", RecordKeys.columns(key));
+  }
+
   private static <T> @Nullable T orNull(Supplier<@Nullable T> reading) {
     try {
       return reading.get();
@@ -136,6 +166,7 @@ final class EventReader {
     private @Nullable Life life;
     private @Nullable ItemId foundId;
     private boolean changesId;
+ private String transaction = "";
 
     Decoding(KafkaEvent event) {
       this.event = event;
@@ -143,7 +174,7 @@ final class EventReader {
     }
 
     ReadEvent event() {
-      return new ReadEvent(event, place, traits, unsure, log, life);
+      return new ReadEvent(event, place, traits, unsure, log, life, transaction);
     }
 
     Rejection rejection(String reason) {
@@ -155,7 +186,7 @@ final class EventReader {
           children.noteUnfit(id, item);
         }
       } else if (id == null && !namesNoItem && format == Format.DEBEZIUM) {
-        id = orNull(() -> mapping.idOf(keyAsRow()));
+        id = idInKey(event.key());
       }
       Version version =
           id == null || traits.contains(Trait.PRECEDES_TOMBSTONE) ? null : orNull(this::version);
@@ -203,6 +234,7 @@ final class EventReader {
       document = envelope.payload;
       place = envelope.placeOf(event);
       inLog = envelope.inLog;
+ transaction = envelope.transaction();
       note(envelope);
       if (envelope.is("t")) {
         throw new InvalidInputException(
@@ -254,7 +286,7 @@ final class EventReader {
       }
       return envelope.is("d")
           ? Kind.DELETE
-          : traits.contains(Trait.CREATION) ? Kind.INSERT : Kind.UPDATE;
+          : envelope.is("c") || traits.contains(Trait.CREATION) ? Kind.INSERT : Kind.UPDATE;
     }
 
     /** A row of PostgreSQL's incremental snapshot has no position, and needs none. */
@@ -286,17 +318,19 @@ final class EventReader {
       traits.add(Trait.ORDERED);
       // An id that is not the table's key changes in an update, which ends one item and makes
       // another.
-      changesId = children == null && envelope.changes(mapping.id());
+      changesId |= children == null && envelope.changes(mapping.id());
+noteIf(Trait.MAY_CHANGE_ID, envelope.lacksOldRow() && keys.idInKey() == null && hasIdOutsideKey(event));
       noteIf(Trait.CREATION, changesId);
 
       noteIf(Trait.TRUNCATION, envelope.is("t"));
       traits.addAll(SnapshotLog.traitsOf(envelope));
       noteIf(Trait.PRECEDES_TOMBSTONE, envelope.is("d"));
-      noteIf(Trait.CREATION, envelope.is("c") || (owns && mapping.isCreation(document)));
+      noteIf(Trait.KEEPS_ITS_ID, keepsItsId(event));
+noteIf(Trait.CREATION, (envelope.is("c") && !traits.contains(Trait.KEEPS_ITS_ID)) || (owns && mapping.isCreation(document)));
       noteIf(
           Trait.LEAVES_OUT_VALUES,
           !envelope.is("d") && !traits.contains(Trait.CREATION) && envelope.leavesOutValues());
-      noteIf(Trait.ID_OUTSIDE_KEY, event.followsAHole() && hasIdOutsideKey(event));
+      noteIf(Trait.ID_OUTSIDE_KEY, (event.followsAHole() || event.keyChanged()) && hasIdOutsideKey(event));
     }
 
     private void noteIf(Trait trait, boolean holds) {
@@ -338,7 +372,7 @@ final class EventReader {
       // It stands for its delete, which an earlier reading may have staged, and which came first.
       place = place.previous();
       if (keys.idInKey() == null && children == null) {
-        document = keyAsRow();
+        document = asRow(event.key());
         if (document.path("after").size() != 1) {
           throw new InvalidInputException("its key is not just the id; name the id with paths.key");
         }
@@ -352,9 +386,7 @@ final class EventReader {
       return removal(id, Version.of(0));
     }
 
-    private JsonNode keyAsRow() {
-      return Json.MAPPER.createObjectNode().set("after", RecordKeys.columns(event.key()));
-    }
+    
 
     private Change value(ItemId id, @Nullable Version version, Fields fields) {
       return traits.contains(Trait.CREATION)

@@ -21,7 +21,7 @@ public record Floors(List<Floor> tables) {
     private boolean isOfTable(KafkaSource reader, ReadEvent event) {
       return source.equals(reader.name)
           && topic.equals(event.event().topic())
-          && (reader.tables.isEmpty() || place.table() == event.inStream().table());
+          && place.table() == event.inStream().table();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import org.apache.avro.Schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -24,9 +25,11 @@ import tools.jackson.databind.node.ObjectNode;
  * A record of a topic.
  *
  * @param epoch one more than the epoch of the leader that took it; 0 if that is not known
+ * @param sentAt the record's timestamp; 0 if that is not known
  * @param versionHeader the value of its {@code version} header, which a tombstone may have
  * @param body its value, or only the payload if that has a known schema; null in a tombstone
- * @param keyChanged whether Debezium made this insert from an update of a row's key
+ * @param otherKey if Debezium made it from an update of a row's key, the new key in the delete and
+ *     its tombstone, and the old one in the insert; else null
  * @param fromDebezium whether it has Debezium's headers, which outlast the removal of its envelope
  * @param flaw why its value could not be {@linkplain Framing turned into JSON}; null if it was, or
  *     is
@@ -34,14 +37,12 @@ import tools.jackson.databind.node.ObjectNode;
 record KafkaEvent(
     String topic,
     int partition,
-    long offset,
-    int epoch,
-    Past past,
+    long offset, int epoch, long sentAt, Past past,
     byte @Nullable [] key,
     byte @Nullable [] versionHeader,
     byte @Nullable [] body,
     KnownSchemas.@Nullable Schema schema,
-    boolean keyChanged,
+    byte @Nullable [] otherKey,
     boolean fromDebezium,
     boolean canBeReadAgain,
     @Nullable String flaw)
@@ -52,12 +53,14 @@ record KafkaEvent(
   /** What Java takes for a record, beside its key and value. */
   private static final int OVERHEAD_BYTES = 200;
 
+  private static final byte[] UNKNOWN_KEY = {};
+
   /**
    * What its partition says of it.
    *
    * @param stream names the partition in this life of the topic; 0 if that is not known
    * @param snapshot the latest time until which a snapshot's row before it may be ahead; 0 if none
-   * @param origin the log position of the event at offset 0; 0 if that is not known
+   * @param origin the log position of the event at offset 0, or of an older partition's if that is lower; 0 if that is not known
    * @param holeAt where compaction took unread events that may have been of its item
    * @param mayOvertake whether other partitions may have older events that are still unread
    * @param doubtsMarkers whether a hole that was taken for a transaction's marker may be
@@ -84,16 +87,22 @@ record KafkaEvent(
         record.topic(),
         record.partition(),
         record.offset(),
-        record.leaderEpoch().orElse(-1) + 1,
+        record.leaderEpoch().orElse(-1) + 1, Math.max(0, record.timestamp()),
         past,
         Framing.keyOf(record),
         version == null ? null : version.value(),
         Framing.valueOf(record),
         null,
-        record.headers().lastHeader("__debezium.oldkey") != null,
+        otherKeyOf(record),
         record.headers().lastHeader("__debezium.context.connectorName") != null,
         canBeReadAgain,
         null);
+  }
+
+  private static byte @Nullable [] otherKeyOf(ConsumerRecord<?, ?> record) {
+    Header old = record.headers().lastHeader("__debezium.oldkey");
+    Header other = old != null ? old : record.headers().lastHeader("__debezium.newkey");
+    return other == null ? null : Objects.requireNonNullElse(other.value(), UNKNOWN_KEY);
   }
 
   /**
@@ -117,13 +126,13 @@ record KafkaEvent(
         topic,
         partition,
         Long.parseLong(position.group(3)),
-        Objects.requireNonNullElse(letter.epoch(), 0),
+        Objects.requireNonNullElse(letter.epoch(), 0), 0,
         new Past(stream, 0, 0, content.path("compacted_from").asLong(Past.NO_HOLE), false, false),
         bytes(content, "key"),
         bytes(content, "version"),
         bytes(content, "value"),
         null,
-        content.has("key_changed"),
+        content.has("key_changed") ? Objects.requireNonNullElse(bytes(content, "key_changed"), UNKNOWN_KEY) : null,
         content.has("from_debezium"),
         canBeReadAgain,
         null);
@@ -143,7 +152,11 @@ record KafkaEvent(
     return known == null ? this : with(key, known.payloadOf(requireNonNull(body)), known, flaw);
   }
 
-  boolean isTombstone() {
+  boolean keyChanged() {
+ return otherKey != null;
+ }
+
+ boolean isTombstone() {
     return body == null;
   }
 
@@ -167,14 +180,13 @@ record KafkaEvent(
         topic,
         partition,
         offset,
-        epoch,
+        epoch, sentAt,
         past,
         key,
         versionHeader,
         other,
         schema,
-        keyChanged,
-        fromDebezium,
+        otherKey, fromDebezium,
         canBeReadAgain,
         flaw);
   }
@@ -186,14 +198,13 @@ record KafkaEvent(
         topic,
         partition,
         offset,
-        epoch,
+        epoch, sentAt,
         found,
         key,
         versionHeader,
         body,
         schema,
-        keyChanged,
-        fromDebezium,
+        otherKey, fromDebezium,
         canBeReadAgain,
         flaw);
   }
@@ -240,8 +251,7 @@ record KafkaEvent(
     put(content, "key", key);
     put(content, "version", versionHeader);
     put(content, "value", value());
-    if (keyChanged) {
-      content.put("key_changed", true);
+    if (keyChanged()) { put(content, "key_changed", otherKey);
     }
     if (fromDebezium) {
       content.put("from_debezium", true);

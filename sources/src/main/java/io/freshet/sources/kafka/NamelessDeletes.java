@@ -23,7 +23,7 @@ import org.apache.kafka.common.TopicPartition;
  * such a delete with the same key has the true one. The delete waits as a dead letter meanwhile.
  * One thread at a time uses it.
  */
-record NamelessDeletes(KafkaSource source, Context context, Activity activity, Gaps gaps) {
+record NamelessDeletes(KafkaSource source, Context context, Activity activity) {
   /** Each page costs one reading of its partitions. */
   private static final int PAGE = 5000;
 
@@ -33,7 +33,8 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity, G
         !page.isEmpty();
         page = letters.startingWith(Letter.NAMELESS_DELETE, PAGE)) {
       List<Reading> deletes = source.reread(context, page);
-      Map<String, ItemId> ids = findIds(deletes);
+      FormerIds formerIds = new FormerIds(source, context, activity);
+ Map<String, ItemId> ids = formerIds.find(deletes);
       Sink sink = new Sink(context, Origin.live(activity.name()), activity);
       for (Reading delete : deletes) {
         ItemId id = ids.get(delete.event().position());
@@ -41,48 +42,13 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity, G
           sink.take(source.reader.read(read.event(), id));
         } else if (delete.change() != null) {
           sink.take(delete);
-        } else {
-          gaps.report(
-              delete.event(),
-              "the id is not in the table's key, and the topic no longer has the row that this"
-                  + " deletes. Delete its item by hand, give the table REPLICA IDENTITY FULL, and"
-                  + " discard this letter");
-        }
-      }
+} else if (delete.event() instanceof ReadEvent read) {
+ formerIds.reportLoss(read.event());
+ }
+ }
       sink.flush();
       letters.remove(page);
     }
   }
 
-  /** By the deletes' positions. */
-  private Map<String, ItemId> findIds(List<Reading> deletes) throws InterruptedException {
-    Map<ByteBuffer, List<ReadEvent>> byKey = new HashMap<>();
-    Set<TopicPartition> partitions = new HashSet<>();
-    for (Reading delete : deletes) {
-      if (delete.event() instanceof ReadEvent read && read.is(ReadEvent.Trait.NAMELESS)) {
-        byKey.computeIfAbsent(keyOf(read.event()), _ -> new ArrayList<>()).add(read);
-        partitions.add(new TopicPartition(read.event().topic(), read.event().partition()));
-      }
-    }
-    Map<String, ItemId> ids = new HashMap<>();
-    try (TopicScan topics = new TopicScan(source, activity.secrets())) {
-      topics.read(
-          topics.oldest(topics.partitions().stream().filter(partitions::contains).toList()),
-          event -> {
-            for (ReadEvent delete : byKey.getOrDefault(keyOf(event), List.of())) {
-              if (delete.follows(event.position())) {
-                Target target = source.reader.read(event).target();
-                if (target != null) {
-                  ids.put(delete.position(), target.id());
-                }
-              }
-            }
-          });
-    }
-    return ids;
-  }
-
-  private static ByteBuffer keyOf(KafkaEvent event) {
-    return ByteBuffer.wrap(event.key() == null ? new byte[0] : event.key());
-  }
 }

@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.staging.rules.Holds;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -81,7 +82,8 @@ final class NullCheck {
           Cell cell = row.cell(group.id());
           if (!row.isDeleted() || group.id() != context.configuration().owner()) {
             stored.put(target.id(), cell);
-            items.put(target.id(), new Known(cell.fields(), cell.sourceVersion(), cell.latest()));
+            Version latest = Holds.owesOnlyADoubt(cell) ? cell.sourceVersion() : cell.latest();
+items.put(target.id(), new Known(cell.fields(), cell.sourceVersion(), latest));
           }
         });
     List<Reading> passed = new ArrayList<>(readings.size());

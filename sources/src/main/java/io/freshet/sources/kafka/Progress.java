@@ -35,6 +35,7 @@ final class Progress {
   private long holeUntil;
   private boolean hasMetAHole;
   private boolean hasMarkers;
+ private Gtids gtids;
   private boolean mayHaveLostAnId;
   private long lastEnd;
   private boolean wasRead;
@@ -53,13 +54,23 @@ final class Progress {
     holeAt = start.trail().holeAt();
     holeUntil = start.trail().holeUntil();
     hasMarkers = start.trail().hasMarkers();
+ gtids = start.trail().gtids();
   }
 
   boolean beganOwingASweep() {
     return start.sweepOwed();
   }
 
-  long next() {
+  /** A partition that was added may begin with a snapshot which is not its topic's first. */
+  void beginBeside(Progress older) {
+    if (next == 0 && older.origin != 0) {
+      origin = origin == 0 ? older.origin : Math.min(origin, older.origin);
+    }
+  }
+
+  Gtids gtids() { return gtids; }
+
+ long next() {
     return next;
   }
 
@@ -100,6 +111,7 @@ final class Progress {
     deletedKey = trail.deletedKey();
     snapshot = trail.snapshot();
     origin = trail.origin();
+ gtids = trail.gtids();
   }
 
   /**
@@ -204,10 +216,12 @@ final class Progress {
     deletedKey = 0;
     if (event instanceof ReadEvent read) {
       deletedKey = read.is(ReadEvent.Trait.PRECEDES_TOMBSTONE) ? hash(key) : 0;
-      mayHaveLostAnId |= read.is(ReadEvent.Trait.ID_OUTSIDE_KEY);
-      if (read.log() != null) {
+      mayHaveLostAnId |= read.is(ReadEvent.Trait.ID_OUTSIDE_KEY) && read.event().followsAHole();
+      gtids = read.gtid() instanceof Gtids.Gtid gtid ? gtids.after(gtid, read.inStream()) : gtids;
+ if (read.log() != null) {
         snapshot = Math.max(snapshot, read.log().aheadUntil());
-        origin = read.event().offset() == 0 ? read.log().position() : origin;
+        boolean isLowest = read.event().offset() == 0 && (origin == 0 || read.log().position() < origin);
+ origin = isLowest ? read.log().position() : origin;
       }
     }
   }
@@ -237,7 +251,7 @@ final class Progress {
   OffsetAndMetadata offset(boolean isSweepOwed) {
     Bookmark.Trail trail =
         new Bookmark.Trail(
-            beganAt, eventAt, deletedKey, snapshot, origin, holeAt, holeUntil, hasMarkers);
+            beganAt, eventAt, deletedKey, snapshot, origin, holeAt, holeUntil, hasMarkers, gtids);
     Bookmark bookmark =
         new Bookmark(
             start.life(), start.reader(), start.filling(), trail, isSweepOwed || mayHaveLostAnId);

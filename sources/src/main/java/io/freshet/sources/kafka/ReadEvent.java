@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import io.freshet.model.Change;
 import io.freshet.model.Life;
@@ -11,14 +12,18 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A record, with what reading it has shown. */
+/**
+ * A record, with what reading it has shown.
+ *
+ * @param transaction as {@link Envelope#transaction} names it; empty in any other format
+ */
 record ReadEvent(
     KafkaEvent event,
     Change.Place inStream,
     Set<Trait> traits,
     UnsureNulls unsure,
     @Nullable LogEvent log,
-    @Nullable Life life)
+    @Nullable Life life, String transaction)
     implements Event {
   enum Trait {
     /** A creation, or any event of Debezium's. Neither comes late, so it may be a new row's. */
@@ -26,6 +31,8 @@ record ReadEvent(
     CREATION,
     /** Debezium's delete, which its tombstone only repeats. */
     PRECEDES_TOMBSTONE,
+    /** Half of an update of a row's key, whose old and new key have the same id. */
+    KEEPS_ITS_ID,
     /** A tombstone of Debezium's, whose delete compaction has taken. */
     LONE_TOMBSTONE,
     /** A delete whose version may be made up, as Debezium fills a partial old row with defaults. */
@@ -36,8 +43,10 @@ record ReadEvent(
     LEAVES_OUT_VALUES,
     /** Compaction may have taken the event that had the values which it leaves out. */
     LACKS_ITS_BASE,
-    /** It follows a hole, and its key may have had another id in what compaction took. */
+    /** Its key lacks the id. That is looked at only after a hole, and if the key has changed. */
     ID_OUTSIDE_KEY,
+    /** An update that shows no old row, of a table whose key lacks the id. */
+    MAY_CHANGE_ID,
     /** It is a letter's, whose row has ended since. */
     ROW_IS_GONE,
     TRUNCATION,
@@ -58,12 +67,30 @@ record ReadEvent(
     return traits.contains(trait);
   }
 
+  /** Null unless it is a change in a log of MySQL or MariaDB that has them. */
+  Gtids.@Nullable Gtid gtid() { return log == null || log.images() == null ? null : Gtids.Gtid.parse(transaction); }
+
   ReadEvent with(Trait trait) {
-    return new ReadEvent(event, inStream, Sets.union(traits, Set.of(trait)), unsure, log, life);
+    return new ReadEvent(event, inStream, Sets.union(traits, Set.of(trait)), unsure, log, life, transaction);
   }
 
   ReadEvent afterHoleAt(long offset) {
-    return new ReadEvent(event.afterHoleAt(offset), inStream, traits, unsure, log, life);
+    return new ReadEvent(event.afterHoleAt(offset), inStream, traits, unsure, log, life, transaction);
+  }
+
+  /** This insert as the update that began with a delete. */
+  ReadEvent continuing(ReadEvent delete) {
+    if (log == null || log.images() == null || delete.log == null || delete.log.images() == null) {
+      return this;
+    }
+    LogEvent.Images both = new LogEvent.Images(delete.log.images().before(), log.images().after(), log.images().followsAHole());
+    return new ReadEvent(event, inStream, traits, unsure, log.with(both), life, transaction);
+  }
+
+  /** This change, so placed that a later one loses to it, and so does each copy of that. */
+  ReadEvent justAfter(ReadEvent later) {
+    long position = later.inStream.sourcePosition() + 1;
+    return new ReadEvent(event, later.inStream.madeAt(later.inStream.sourceMillis(), position), traits, unsure, requireNonNull(log).at(position), life, transaction);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */

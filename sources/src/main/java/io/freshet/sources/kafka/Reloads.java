@@ -1,6 +1,8 @@
 package io.freshet.sources.kafka;
 
 import io.freshet.model.Change;
+import java.io.IOException;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.Doubt;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
@@ -83,7 +85,8 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
 
   void fromCompactedTopics(boolean approved) throws InterruptedException {
     if (!isWholeInTopics()) {
-      questions
+ if (openGaps(COMPACTION_GAP).isEmpty() && hasEveryValuesEvent()) { return; }
+ questions
           .gaps()
           .report(
               "compacted-" + source.group.name(),
@@ -102,6 +105,26 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
               approved ? Trust.APPROVED : Trust.UNLESS_MANY_AND_MOST_ARE_GONE,
               source.group.name(),
               "the topics"));
+    }
+  }
+
+  /** Compaction takes a key's events before its tombstone, so no delete is missing then. */
+  private boolean hasEveryValuesEvent() throws InterruptedException {
+    try (TopicReload topics = new TopicReload(source, context, activity)) {
+      return sweep(topics.ofStoredValues()).run(Sweep.Scope.NOTHING).missing() == 0;
+    }
+  }
+
+  /**
+   * Until PostgreSQL's connector has streamed a commit, the rows that a signal asks for look like
+   * those of its start. One that copies no rows at its start can have sent only the former.
+   */
+  private boolean mayBeOnDemand(Snapshot snapshot) {
+    try {
+      return source.connectCheck != null
+          && source.connectCheck.writersOf(activity.secrets(), snapshot.topic()).stream().noneMatch(CapturedTables::copiesRows);
+    } catch (IOException | InvalidInputException _) {
+      return false;
     }
   }
 
@@ -159,7 +182,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
           && (tally.missing() > 0 || mayLackTakedowns)) {
         return false;
       }
-      if (tally != null && tally.gone() > 0 && log.mayBeATail(snapshot)) {
+      if (tally != null && tally.gone() > 0 && (log.mayBeATail(snapshot) || mayBeOnDemand(snapshot))) {
         trust = Trust.NONE;
       }
       Result result = settle(sweep, tally, trust, snapshot.name(), "Debezium's snapshot");

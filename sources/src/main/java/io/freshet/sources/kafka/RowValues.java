@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.util.List;
 import static io.freshet.sources.kafka.Columns.text;
 
 import com.google.common.base.Splitter;
@@ -190,6 +191,15 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
   private boolean isLink(FieldSpec field) {
     FieldRef link = new FieldRef(mapping.group().id(), field.id());
     return configuration.groups().stream().anyMatch(group -> link.equals(group.link()));
+  }
+
+  /** Whether a stored keyword would be read as a takedown if its column came again. */
+  static boolean spellsATakedown(@Nullable Object stored, Takedowns takedowns) {
+    return switch (stored) {
+      case List<?> many -> many.stream().anyMatch(one -> spellsATakedown(one, takedowns));
+      case String text -> !takedowns.listed().isEmpty() && (takedowns.include(text) || readingThatHides(text, takedowns) != null);
+      case null, default -> false;
+    };
   }
 
   /** A string of unknown type may be JSON or a {@code SET}. It is, if that makes it a takedown. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A source's {@link SnapshotLog} in a backup. It names only places in topics, so a restored cluster
+ * A source's {@link SnapshotLog}, {@link ChildTables} and vouched settings in a backup. It names only places in topics, so a restored cluster
  * of any shape goes on with it as after a restart.
  */
 public final class SavedSnapshots {
@@ -18,7 +18,7 @@ public final class SavedSnapshots {
    * @param group its name, as ids may change
    */
   private record Saved(
-      String group, Map<String, SnapshotLog.Table> tables, @Nullable Long givenUp) {}
+      String group, Map<String, SnapshotLog.Table> tables, @Nullable Long givenUp, @Nullable ChildTables children, @Nullable String vouched) {}
 
   private SavedSnapshots() {}
 
@@ -26,11 +26,13 @@ public final class SavedSnapshots {
       throws InterruptedException {
     Map<String, SnapshotLog.Table> tables =
         SnapshotLog.tablesUnder(context.metadata(), SnapshotLog.prefixOf(source, group.id()));
-    if (tables.isEmpty()) {
+    ChildTables children = ChildTables.stored(context, group.id()).get();
+ String vouched = ConnectWatch.vouched(context, source).get();
+ if (tables.isEmpty() && children == null && vouched == null) {
       return Optional.empty();
     }
     Long givenUp = UnendedSnapshot.givenUp(context, source, group.id()).get();
-    return Optional.of(Json.MAPPER.valueToTree(new Saved(group.name(), tables, givenUp)));
+    return Optional.of(Json.MAPPER.valueToTree(new Saved(group.name(), tables, givenUp, children, vouched)));
   }
 
   public static void restore(Context context, String source, GroupSpec group, JsonNode value)
@@ -40,6 +42,10 @@ public final class SavedSnapshots {
       String key = SnapshotLog.prefixOf(source, group.id()) + table.getKey();
       new Stored<>(context.metadata(), key, SnapshotLog.Table.class).update(_ -> table.getValue());
     }
+    ChildTables children = saved.children();
+    if (children != null) { ChildTables.stored(context, group.id()).update(now -> now != null && now.tables().size() > children.tables().size() ? now : children); }
+    String vouched = saved.vouched();
+    if (vouched != null) { ConnectWatch.vouched(context, source).update(_ -> vouched); }
     Long givenUp = saved.givenUp();
     if (givenUp != null) {
       UnendedSnapshot.givenUp(context, source, group.id()).update(_ -> givenUp);

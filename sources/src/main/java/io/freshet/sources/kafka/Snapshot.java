@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.model.LogEvent;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.freshet.model.Change;
 import io.freshet.model.Gap;
@@ -37,12 +39,40 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
    * @param readAt when the connector read it
    * @param onDemand whether a signal has asked for the snapshot, and so may have filtered it
    * @param position the snapshot's in the log
+   * @param transaction as {@link Envelope#transaction} names it; null if release 0.5.0 read the row
    */
-  record Marker(Change.Place place, long sentAt, long readAt, boolean onDemand, long position) {
+  record Marker(Change.Place place, long sentAt, long readAt, boolean onDemand, long position, @Nullable String transaction) {
+    /**
+     * Each snapshot with which a connector starts takes a new position and transaction from
+     * PostgreSQL. One that a signal asks for repeats the stream's, which are the last snapshot's
+     * until a commit has been streamed.
+     */
+    boolean repeatsOffsetOf(Marker earlier) {
+      return position != 0
+          && position == earlier.position
+          && place.sourceMillis() > earlier.place.sourceMillis()
+          && (earlier.transaction == null || earlier.transaction.equals(transaction));
+    }
+
+    /** The last row of a snapshot that has ended. It differs from this one, or it would be a tail. */
+    Marker asEnd() {
+      return new Marker(place, sentAt, readAt + 1, onDemand, position, transaction);
+    }
+
+    Marker in(long stream) {
+      Change.Place known = new Change.Place(stream, place.offset(), place.epoch(), place.sourceMillis(), place.sourcePosition(), place.table());
+      return new Marker(known, sentAt, readAt, onDemand, position, transaction);
+    }
+
+    Marker asOnDemand() {
+      return new Marker(place, sentAt, readAt, true, position, transaction);
+    }
+
     boolean isBefore(Marker other) {
       if (place.stream() == other.place.stream()) {
-        return place.offset() < other.place.offset();
-      }
+        // A partition that has lost its end uses offsets again, in a later epoch.
+        boolean epochsDiffer = place.epoch() != 0 && other.place.epoch() != 0 && place.epoch() != other.place.epoch();
+        return epochsDiffer ? place.epoch() < other.place.epoch() : place.offset() < other.place.offset(); }
       return sentAt != other.sentAt
           ? sentAt < other.sentAt
           : place.sourceMillis() < other.place.sourceMillis();
@@ -70,6 +100,13 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
 
   Taken taken() {
     return new Taken(last.place().sourceMillis(), isOnDemand() ? 0 : last.position());
+  }
+
+  /** Whether the event is a change that its connector has streamed since. */
+  boolean isFollowedBy(ReadEvent event, KafkaSource source) {
+    LogEvent log = event.log();
+    return log != null && !log.isOfSnapshot() && (source.tables.isEmpty() || event.inStream().table() == table())
+        && wasTakenBefore(event.inStream(), log.images() != null);
   }
 
   boolean wasTakenBefore(Change.Place change, boolean isInBinaryLog) {

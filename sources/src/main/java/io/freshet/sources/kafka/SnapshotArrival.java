@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.util.List;
 import io.freshet.model.LogEvent;
 import io.freshet.sources.support.Activity;
 import java.io.IOException;
@@ -77,9 +78,7 @@ final class SnapshotArrival {
   private void readTails() throws InterruptedException {
     Map<TopicPartition, Long> before = Map.copyOf(newestRows);
     try (TopicScan scan = new TopicScan(source, activity.secrets())) {
-      Map<TopicPartition, Long> from = new HashMap<>(scan.oldest(unproven));
-      scan.ends(unproven).forEach((partition, end) -> from.merge(partition, end - TAIL, Math::max));
-      scan.read(from, event -> note((ReadEvent) source.reader.read(event).event()));
+      scan.readTails(List.copyOf(unproven), TAIL, event -> note((ReadEvent) source.reader.read(event).event()));
     }
     long now = System.nanoTime();
     if (!newestRows.equals(before) || now - lookedAt > OUTAGE_NANOS) {
@@ -90,14 +89,11 @@ final class SnapshotArrival {
 
   /** A later snapshot's row proves nothing: a crash may have lost the rest of this one. */
   private void note(ReadEvent read) {
-    LogEvent log = read.log();
+    
     TopicPartition partition = new TopicPartition(snapshot.topic(), read.event().partition());
     if (read.is(ReadEvent.Trait.OF_SNAPSHOT)) {
       newestRows.merge(partition, read.event().offset(), Math::max);
-    } else if (log != null
-        && !log.isOfSnapshot()
-        && (source.tables.isEmpty() || read.inStream().table() == snapshot.table())
-        && snapshot.wasTakenBefore(read.inStream(), log.images() != null)) {
+    } else if (snapshot.isFollowedBy(read, source)) {
       unproven.remove(partition);
     }
   }

@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import java.util.Objects;
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.Metadata;
@@ -37,50 +39,87 @@ final class SnapshotLog {
    *
    * @param oldest as in {@link Snapshot}
    * @param hasOthers whether any row was not a last one
+   * @param earliest the earliest row of the newest snapshot; null if rows name no position
+   * @param hasUnmarked whether any row was neither a first nor a last one; null if that is unknown
    */
   record Rows(
       long oldest,
       Snapshot.@Nullable Marker first,
       Snapshot.@Nullable Marker last,
-      boolean hasOthers) {
-    Rows with(ReadEvent row, Snapshot.Marker marker, LongSupplier oldestNow) {
+      boolean hasOthers,
+      Snapshot.@Nullable Marker earliest,
+      @Nullable Boolean hasUnmarked) {
+    static Rows with(@Nullable Rows known, ReadEvent row, Snapshot.Marker marker, LongSupplier oldestNow) {
+      Rows rows = known != null ? known : new Rows(oldestNow.getAsLong(), null, null, false, null, false);
+      boolean isFirst = row.is(Trait.FIRST_OF_SNAPSHOT);
+      boolean isLast = row.is(Trait.LAST_OF_SNAPSHOT);
       // No row of a snapshot that has just begun is dropped yet, whatever became of an aborted one.
-      boolean hasJustBegun =
-          row.is(Trait.FIRST_OF_SNAPSHOT) && marker.readAt() - marker.sentAt() < JUST_NOW_MILLIS;
+      boolean hasJustBegun = isFirst && marker.readAt() - marker.sentAt() < JUST_NOW_MILLIS;
       return new Rows(
-          hasJustBegun ? oldestNow.getAsLong() : oldest,
-          row.is(Trait.FIRST_OF_SNAPSHOT) ? later(first, marker) : first,
-          row.is(Trait.LAST_OF_SNAPSHOT) ? later(last, marker) : last,
-          hasOthers || !row.is(Trait.LAST_OF_SNAPSHOT));
+          hasJustBegun ? oldestNow.getAsLong() : rows.oldest,
+          isFirst ? later(rows.first, marker) : rows.first,
+          isLast ? later(rows.last, marker) : rows.last,
+          rows.hasOthers || !isLast,
+          rows.earliestWith(marker),
+          isFirst || isLast ? rows.hasUnmarked : Boolean.TRUE);
     }
 
     private static Snapshot.Marker later(Snapshot.@Nullable Marker known, Snapshot.Marker read) {
       return known == null || known.isBefore(read) ? read : known;
     }
 
-    /** Null unless both its ends were read. The only row of a table is marked as its last. */
+    private Snapshot.@Nullable Marker earliestWith(Snapshot.Marker row) {
+      if (row.position() == 0 || row.onDemand()) {
+        return earliest;
+      }
+      if (earliest == null || earliest.position() != row.position()) {
+        return later(earliest, row);
+      }
+      return row.isBefore(earliest) ? row : earliest;
+    }
+
+    Rows between(Snapshot.@Nullable Marker start, Snapshot.@Nullable Marker end) {
+      return new Rows(oldest, start, end, hasOthers, earliest, hasUnmarked);
+    }
+
+    /** Whether the newest snapshot has shown rows, but not its first. An older one may have. */
+    boolean lacksFirst() {
+      return earliest != null
+          && hasOthers
+          && (first == null
+              || (last != null && first.position() != last.position() && earliest.position() == last.position() && earliest.isBefore(last) && first.isBefore(earliest)));
+    }
+
+    boolean lacksLast() {
+      return earliest != null && first != null && (last == null || last.isBefore(first));
+    }
+
+    /** Null unless both its ends are known. The only row of a table is mostly marked as its last. */
     @Nullable Snapshot snapshot(String topic) {
       Snapshot.Marker start = hasOthers ? first : last;
-      return start == null || last == null || last.isBefore(start)
+      return start == null || last == null || last.isBefore(start) || lacksFirst()
           ? null
           : new Snapshot(topic, start, last, oldest);
     }
   }
 
   /**
-   * @param judged its last snapshot that was swept, asked about or found to be of no use
+   * @param rows those of the snapshots with which its connector starts
+   * @param demanded those of the snapshots that signals ask for
+   * @param judged its last snapshot that was swept, asked about or found to lack rows
    * @param start the first row of the last snapshot with which its connector started
    * @param settled the first row of its last snapshot that was swept or left to an operator
    */
   record Table(
       String topic,
       @Nullable Rows rows,
+      @Nullable Rows demanded,
       @Nullable Snapshot judged,
       @Nullable Snapshot swept,
       Snapshot.@Nullable Marker start,
       Snapshot.@Nullable Marker settled) {
     static Table unread(String topic) {
-      return new Table(topic, null, null, null, null, null);
+      return new Table(topic, null, null, null, null, null, null);
     }
 
     boolean hasJudged(Snapshot.Marker row) {
@@ -91,28 +130,56 @@ final class SnapshotLog {
       if (hasJudged(marker)) {
         return this;
       }
-      Rows before = rows != null ? rows : new Rows(oldest.getAsLong(), null, null, false);
-      boolean starts = row.is(Trait.FIRST_OF_SNAPSHOT) && !marker.onDemand();
-      return new Table(
-          topic,
-          before.with(row, marker, oldest),
-          judged,
-          swept,
-          starts ? Rows.later(start, marker) : start,
-          settled);
+      if (marker.onDemand() || repeatsAnOffset(row, marker)) {
+        return new Table(topic, rows, Rows.with(demanded, row, marker.asOnDemand(), oldest), judged, swept, start, settled);
+      }
+      // A shared topic's second table follows other rows, in the connector's very first snapshot too.
+      boolean followsItsOwn = marker.position() != 0 && row.event().offset() != 0 && row.event().past().origin() == marker.position() && judged == null;
+      return with(Rows.with(rows, row, marker, oldest), row.is(Trait.FIRST_OF_SNAPSHOT) && !followsItsOwn ? marker : null);
     }
 
+    /**
+     * @param first the row with which its connector has started; null if that is as it was
+     */
+    Table with(Rows other, Snapshot.@Nullable Marker first) {
+ return new Table(topic, other, demanded, judged, swept, first == null ? start : Rows.later(start, first), settled);
+    }
+
+    private boolean repeatsAnOffset(ReadEvent row, Snapshot.Marker marker) {
+      return row.log() != null
+          && row.log().opensStream()
+          && Stream.of(rows == null ? null : rows.last(), judged == null ? null : judged.last())
+              .anyMatch(end -> end != null && end.isBefore(marker) && marker.repeatsOffsetOf(end));
+    }
+
+    /** One on demand that was of no use leaves an earlier one's question to that one. */
     Table withJudged(Snapshot snapshot) {
-      boolean hasNext = rows != null && !snapshot.equals(rows.snapshot(topic));
-      return new Table(topic, hasNext ? rows : null, snapshot, swept, start, settled);
+      boolean counts = !snapshot.isOnDemand() || judged == null || snapshot.first().equals(settled);
+      return new Table(topic, without(snapshot, rows), without(snapshot, demanded), counts ? snapshot : judged, swept, start, settled);
+    }
+
+    private @Nullable Rows without(Snapshot snapshot, @Nullable Rows read) {
+      return read == null || snapshot.equals(read.snapshot(topic)) ? null : read;
     }
 
     Table withSwept(Snapshot snapshot) {
-      return new Table(topic, rows, judged, snapshot, start, settled);
+      return new Table(topic, rows, demanded, judged, snapshot, start, settled);
     }
 
     Table withSettled(Snapshot snapshot) {
-      return new Table(topic, rows, judged, swept, start, Rows.later(settled, snapshot.first()));
+      return new Table(topic, rows, demanded, judged, swept, start, Rows.later(settled, snapshot.first()));
+    }
+
+    Stream<Rows> unjudged() {
+      return Stream.concat(Stream.ofNullable(rows), Stream.ofNullable(demanded));
+    }
+
+    Stream<Snapshot.Marker> unjudgedEnds() {
+      return unjudged().flatMap(each -> Stream.ofNullable(each.last()));
+    }
+
+    Stream<Snapshot> unjudgedSnapshots() {
+      return unjudged().flatMap(each -> Stream.ofNullable(each.snapshot(topic)));
     }
 
     /** The last of which both ends were read. */
@@ -136,7 +203,7 @@ final class SnapshotLog {
 
     /** Whether a whole snapshot waits for the {@link Sweeper}, whose work names the source. */
     boolean awaitsJudgement() {
-      return rows != null && rows.snapshot(topic) != null;
+      return unjudgedSnapshots().findAny().isPresent();
     }
 
     /** The row with which its connector has started over, until a snapshot has made up for that. */
@@ -199,10 +266,8 @@ final class SnapshotLog {
     UnaryOperator<Table> noting = table -> table.with(row, marker, oldest);
     Table before = known.get(key);
     if (before == null || !noting.apply(before).equals(before)) {
-      Rows rows = update(topic, key, noting).rows();
-      if (rows != null && (rows.first() != null || rows.last() != null)) {
-        onMarker.run();
-      }
+      var _ = update(topic, key, noting);
+ onMarker.run();
     }
   }
 
@@ -217,17 +282,16 @@ final class SnapshotLog {
       known.put(key, stored != null ? stored : Table.unread(row.event().topic()));
     }
     Table table = requireNonNull(known.get(key));
-    return table.hasJudged(markerOf(row, sentAt))
-        || (table.rows() != null && table.rows().hasOthers());
+    return table.with(row, markerOf(row, sentAt), () -> 0).equals(table);
   }
 
-  private static Snapshot.Marker markerOf(ReadEvent row, long sentAt) {
+  static Snapshot.Marker markerOf(ReadEvent row, long sentAt) {
     return new Snapshot.Marker(
         row.inStream(),
         sentAt,
         System.currentTimeMillis(),
         row.is(Trait.ON_DEMAND),
-        row.log() == null ? 0 : row.log().position());
+        row.log() == null ? 0 : row.log().position(), row.transaction());
   }
 
   /** The first row of the newest repeated snapshot that nothing has made up for; null if none. */
@@ -245,8 +309,7 @@ final class SnapshotLog {
   boolean isSettledSince(long millis) throws InterruptedException {
     boolean any = false;
     for (Table table : tables()) {
-      Snapshot.Marker end = table.rows() == null ? null : table.rows().last();
-      if (table.awaitsJudgement() || (end != null && end.readAt() >= millis)) {
+      if (table.awaitsJudgement() || table.unjudgedEnds().anyMatch(end -> end.readAt() >= millis)) {
         return false;
       }
       any |= table.settled() != null && table.settled().readAt() >= millis;
@@ -266,20 +329,24 @@ final class SnapshotLog {
   }
 
   Set<Snapshot.Marker> unjudgedEnds() throws InterruptedException {
-    Set<Snapshot.Marker> ends = new HashSet<>();
-    for (Table table : tables()) {
-      if (table.rows() != null && table.rows().last() != null) {
-        ends.add(table.rows().last());
-      }
-    }
-    return ends;
+    return tables().stream().flatMap(Table::unjudgedEnds).collect(Collectors.toSet());
+  }
+
+  /** The tables whose newest snapshot has not shown both its ends. */
+  List<Table> lackingAnEnd() throws InterruptedException {
+    return tables().stream().filter(table -> table.rows() != null && (table.rows().lacksFirst() || table.rows().lacksLast())).toList();
+  }
+
+  /** Takes the ends that were found for a table's rows, unless more of those were noted since. */
+  void noteEnds(Table seen, Rows completed) throws InterruptedException {
+    String key = keyOf(seen.topic(), requireNonNull(completed.earliest()).place().table());
+    var _ = update(seen.topic(), key, now -> Objects.equals(now.rows(), seen.rows()) ? now.with(completed, requireNonNull(seen.rows()).lacksFirst() ? completed.first() : null) : now);
+    onMarker.run();
   }
 
   /** Call it once every partition is read past those ends, since their first rows may come late. */
   List<Snapshot> endingAt(Set<Snapshot.Marker> ends) throws InterruptedException {
-    return each(table -> table.rows() == null ? null : table.rows().snapshot(table.topic()))
-        .stream()
-        .filter(snapshot -> ends.contains(snapshot.last()))
+    return tables().stream().flatMap(Table::unjudgedSnapshots).filter(snapshot -> ends.contains(snapshot.last())).sorted(Comparator.comparingLong(snapshot -> snapshot.last().sentAt()))
         .toList();
   }
 

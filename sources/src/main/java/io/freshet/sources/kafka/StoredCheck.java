@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.sources.audit.Place;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +30,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sweep called for a delete whose order is not known
  * @param bases null in a replay, whose letters say what was found
+ * @param topics null in a replay too
  */
-record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable Bases bases) {
+record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable Bases bases, @Nullable Topics topics) {
   static boolean isNeeded(Reading reading) {
     return needsCell(reading) || NullCheck.isNeeded(reading);
   }
 
   private static boolean needsCell(Reading reading) {
-    return isVersionless(reading)
-        || isOfAGoneRow(reading)
+    return isVersionless(reading) || endsAnItemUndated(reading) || isOfAGoneRow(reading)
         || (reading.event() instanceof ReadEvent read
             && read.leavesOutValues()
             && (read.event().followsAHole()
@@ -47,6 +49,10 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable B
 
   private static boolean isOfAGoneRow(Reading reading) {
     return reading.event() instanceof ReadEvent read && read.is(Trait.ROW_IS_GONE);
+  }
+
+  private static boolean endsAnItemUndated(Reading reading) {
+    return reading.event() instanceof ReadEvent read && read.is(Trait.LONE_TOMBSTONE) && reading.change() instanceof Change.DeleteLatest;
   }
 
   private static boolean isVersionless(Reading reading) {
@@ -103,17 +109,35 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable B
     if (isOfAGoneRow(reading)) {
       return OutdatedLetters.completed(reading, cell, Sweep.mayHide(context, group));
     }
+    if (endsAnItemUndated(reading)) {
+      return wasSentBefore(event, cell.marks().valueAt()) ? Reading.skipped(event) : reading;
+    }
     if (!isVersionless(reading)) {
       return row.isDeleted() ? reading : withBase(reading, event, cell, uncompacted);
     }
-    return removal(reading, cell, sweep);
+    Set<Long> ofTopic = topics == null ? Set.of() : topics.streams(event.event().topic()::equals).keySet();
+    // Its row may be unread in the partition that its key had before.
+    if (cell.latest() == null && ofTopic.size() > 1 && requireNonNull(topics).keepEveryKey() && context.configuration().sourcesOf(group).size() == 1) {
+      sweep.run();
+    }
+    return removal(reading, cell, ofTopic::contains, sweep);
   }
 
-  /** A lone tombstone ends the value before it in its partition. */
-  static Reading removal(Reading reading, Cell cell, Runnable sweep) {
+  /** Whether the value is a later one of another partition, which a key gets when its topic grows. */
+  private static boolean wasSentBefore(ReadEvent tombstone, Change.@Nullable Place value) {
+    long sentAt = tombstone.event().sentAt();
+    return value != null && value.stream() != tombstone.inStream().stream() && sentAt != 0 && sentAt < value.sourceMillis();
+  }
+
+  /**
+   * A lone tombstone ends the value before it in its topic.
+   *
+   * @param ofTopic whether a stream is a partition of that topic
+   */
+  static Reading removal(Reading reading, Cell cell, LongPredicate ofTopic, Runnable sweep) {
     ReadEvent event = (ReadEvent) reading.event();
     Change.Place valueAt = cell.marks().valueAt();
-    if (event.inStream().liesBefore(valueAt)) {
+    if (event.inStream().liesBefore(valueAt) || wasSentBefore(event, valueAt)) {
       return Reading.skipped(event);
     }
     Change.Valued change = (Change.Valued) requireNonNull(reading.change());
@@ -122,7 +146,7 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable B
     if (latest == null || cell.marks().gone() || cell.isWithdrawn()) {
       return Reading.skipped(event);
     }
-    if (valueAt == null || valueAt.stream() != event.inStream().stream()) {
+    if (valueAt == null || (valueAt.stream() != event.inStream().stream() && (valueAt.sourceMillis() == 0 || !ofTopic.test(valueAt.stream())))) {
       if (!cell.bulk()) {
         sweep.run();
       }

@@ -43,6 +43,7 @@ final class Sweeper {
   private final Questions questions;
   private final Reloads reloads;
   private final UnendedSnapshot unended;
+ private final SnapshotEnds missingEnds;
   private final DeadLetters letters;
   private final StartOvers startOvers;
   private final Stored<Questions.Approval> approval;
@@ -55,7 +56,8 @@ final class Sweeper {
   /** The first of the postponed snapshots, once an operator has been asked whether it is whole. */
   private @Nullable SnapshotArrival inQuestion;
 
-  private volatile long answered;
+  private boolean mayFindAnEnd;
+ private volatile long answered;
   private volatile long choresSettled;
   private volatile long namelessSettled;
   private volatile long lastNameless = choresRead.get();
@@ -73,6 +75,7 @@ final class Sweeper {
     startOvers = new StartOvers(reloads, snapshots);
     approval = Questions.approval(context, source.name);
     unended = new UnendedSnapshot(source, context, snapshots);
+    missingEnds = new SnapshotEnds(source, activity, snapshots);
   }
 
   /** Asks for a reload of the compacted topics that begins after this call. */
@@ -115,7 +118,7 @@ final class Sweeper {
     try {
       long read = choresRead.get();
       if (read > namelessSettled) {
-        new NamelessDeletes(source, context, activity, gaps).settle();
+        new NamelessDeletes(source, context, activity).settle();
         namelessSettled = read;
       }
     } finally {
@@ -165,7 +168,8 @@ final class Sweeper {
       }
       mayBeAsking |= doChores();
       if (looks) {
-        mayBeAsking |= settlePostponed();
+        mayFindAnEnd = mayFindAnEnd && missingEnds.look(this::awaitOtherPartitions);
+ mayBeAsking |= settlePostponed();
         mayBeAsking |= reloads.fromLookup();
         mayBeAsking |= source.isDebezium && startOvers.review(this);
         lookAt = System.nanoTime() + LOOK_GAP_NANOS;
@@ -187,6 +191,7 @@ final class Sweeper {
       return true;
     }
     if (answer != null) {
+ if (source.isDebezium) { new RowsOfOtherNames(source, context, activity).release(); }
       approval.delete();
     }
     reloads.endUndecidedGap();
@@ -218,12 +223,14 @@ final class Sweeper {
     if (read > choresSettled) {
       settleNamelessDeletes();
       settleTruncations(false);
+ mayFindAnEnd = missingEnds.look(this::awaitOtherPartitions);
       settleSnapshots();
       unended.review(questions, startOvers);
       choresSettled = read;
     }
     if (call > answered) {
-      reloads.fromCompactedTopics(false);
+      if (source.isDebezium) { awaitOtherPartitions(); }
+ reloads.fromCompactedTopics(false);
       answered = call;
     }
     return hasWork;
@@ -311,6 +318,7 @@ final class Sweeper {
         reloads.sweep(truncation).run(approved ? Sweep.Scope.GONE_AND_UNSURE : Sweep.Scope.GONE);
     if (!approved && tally.unsure() > 0) {
       questions.askAboutTruncation(event);
+ new RowsOfOtherNames(source, context, activity).withhold(truncation);
     }
     if (!approved && truncation.isOfUnlistedTable()) {
       gaps.report(

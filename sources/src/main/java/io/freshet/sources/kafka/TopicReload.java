@@ -1,5 +1,11 @@
 package io.freshet.sources.kafka;
 
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import com.google.common.hash.Hashing;
+import io.freshet.model.Cell;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Change;
@@ -29,7 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicReload implements AutoCloseable {
   private static final int MARKS_AT_ONCE = 4000;
+ private static final int BYTES_AT_ONCE = 4 << 20;
   private static final int MAX_SUSPECTS = 100_000;
+ private static final int MAX_TOMBSTONES = 250_000;
+
+  /** Debezium dates a snapshot a moment after it has taken its position. */
+ private static final long TAKING_MILLIS = 500;
 
   /** Brokers that stamp the records themselves may do so out of order, by so much. */
   private static final long SKEW_MILLIS = Duration.ofMinutes(1).toMillis();
@@ -72,12 +83,38 @@ final class TopicReload implements AutoCloseable {
     if (source.topics.stream().anyMatch(topics::isMissing)) {
       throw new UnavailableException("a topic is missing");
     }
-    mark(
-        scan.oldest(topics.partitions()),
-        letters.keys(before(scan.ends(topics.partitions()))),
-        _ -> true,
-        _ -> true);
+    Predicate<ReadEvent> isLive = source.isDebezium ? deletedElsewhere().negate() : _ -> true;
+    mark(scan.oldest(topics.partitions()), letters.keys(before(scan.ends(topics.partitions()))), isLive, _ -> true);
     return reload;
+  }
+
+  /** The same for topics that may have dropped keys, and so show no letter to be outdated. */
+  Evidence ofStoredValues() throws InterruptedException {
+    mark(scan.oldest(topics.partitions()), letters.keys(_ -> false), deletedElsewhere().negate(), _ -> true);
+    return reload;
+  }
+
+  /** When a topic grows, a key's old partition keeps its last row there for ever. */
+  private Predicate<ReadEvent> deletedElsewhere() throws InterruptedException {
+    record Key(String topic, long hash) {
+      static Key of(KafkaEvent event) {
+        byte[] key = event.key();
+        return new Key(event.topic(), key == null ? 0 : Hashing.farmHashFingerprint64().hashBytes(key).asLong());
+      }
+    }
+    record Tombstone(int partition, long sentAt) {}
+    Map<Key, Tombstone> newest = new HashMap<>();
+    if (topics.partitions().size() > source.topics.size()) {
+      scan.readAll(scan.oldest(topics.partitions()), () -> true, event -> {
+        if (event.isTombstone() && newest.size() < MAX_TOMBSTONES) {
+          newest.merge(Key.of(event), new Tombstone(event.partition(), event.sentAt()), (one, other) -> one.sentAt() > other.sentAt() ? one : other);
+        }
+      });
+    }
+    return row -> {
+      Tombstone end = newest.get(Key.of(row.event()));
+      return end != null && end.partition() != row.event().partition() && end.sentAt() > row.event().sentAt();
+    };
   }
 
   /**
@@ -118,6 +155,9 @@ final class TopicReload implements AutoCloseable {
       throws InterruptedException {
     Map<Long, TopicPartition> own = topics.streams(snapshot.topic()::equals);
     Set<Long> ofSource = topics.streams(_ -> true).keySet();
+ // A higher offset of an earlier epoch is from an end that the partition has lost.
+ Map<TopicPartition, Integer> epochs = Maps.toMap(own.values(), partition -> topics.epochSince(partition, snapshot.first().sentAt()));
+ Map<TopicPartition, Long> sentSince = scan.offsetsAt(own.values(), snapshot.first().place().sourceMillis());
     Evidence evidence =
         (id, cell, shard) -> {
           Change.Place value = cell.marks().valueAt();
@@ -135,8 +175,9 @@ final class TopicReload implements AutoCloseable {
           boolean isLaterOrElsewhere =
               partition == null
                   ? ofSource.contains(value.stream())
-                  : value.offset() >= requireNonNull(extent.starts().get(partition));
-          if (isLaterOrElsewhere) {
+                  : value.offset() >= requireNonNull(extent.starts().get(partition))
+ && (value.epoch() == 0 || value.epoch() >= requireNonNull(epochs.get(partition)));
+          if (isLaterOrElsewhere || (partition != null && isNewer(cell, snapshot, requireNonNull(sentSince.get(partition))))) {
             return Verdict.KEPT;
           }
           boolean isOfSource = partition != null || source.isOnlyWriter;
@@ -167,6 +208,23 @@ final class TopicReload implements AutoCloseable {
     return evidence;
   }
 
+  /**
+   * Whether a change was made after the snapshot was taken, though it lies before its rows, as when
+   * another connector streams on. The database's time may be by another clock than the snapshot's,
+   * so the position or the time of sending must agree.
+   */
+  private static boolean isNewer(Cell cell, Snapshot snapshot, long firstSentSince) {
+    Change.Place change = requireNonNull(cell.marks().valueAt());
+    Snapshot.Marker taken = snapshot.first();
+    long reached = Math.max(change.sourcePosition(), cell.marks().lineage().logged().commit());
+    boolean isHigher = taken.position() != 0 && reached >= taken.position();
+    return change.sourcePosition() != 0
+        && !snapshot.isOnDemand()
+        && (isHigher
+            ? change.latestMillis() >= taken.place().sourceMillis() - TAKING_MILLIS
+            : change.sourceMillis() > taken.place().latestMillis() && change.offset() >= firstSentSince);
+  }
+
   /** The first of the ids that a sweep would not keep. */
   private Set<ItemId> suspectsOf(Evidence evidence) throws InterruptedException {
     Set<ItemId> suspects = new HashSet<>();
@@ -189,25 +247,46 @@ final class TopicReload implements AutoCloseable {
       Predicate<ReadEvent> counts,
       Predicate<ItemId> needsMark)
       throws InterruptedException {
-    Set<ItemId> seen = new HashSet<>();
-    scan.read(
-        from,
-        event -> {
-          Reading reading = source.reader.read(event);
-          Target target = reading.target();
-          if (counts.test((ReadEvent) reading.event())) {
-            keys.note(event);
-            if (target != null
-                && needsMark.test(target.id())
-                && seen.add(target.id())
-                && seen.size() == MARKS_AT_ONCE) {
-              reload.markSeen(seen, activity);
-              seen.clear();
-            }
-          }
-        });
-    reload.markSeen(seen, activity);
+    Marking marking = new Marking(needsMark);
+    scan.read(from, event -> {
+      Reading reading = source.reader.read(event);
+      if (counts.test((ReadEvent) reading.event())) {
+        keys.note(event);
+        marking.add(reading);
+      }
+    });
+    marking.flush();
     keys.markThoseNotFound();
+  }
+
+  /** Marks the rows of events, some at a time. */
+  private final class Marking {
+    private final @Nullable ChildKeys childKeys = ChildKeys.of(source, context, activity.secrets());
+    private final List<Reading> seen = new ArrayList<>();
+    private final Predicate<ItemId> needsMark;
+    private long bytes;
+
+    Marking(Predicate<ItemId> needsMark) {
+      this.needsMark = needsMark;
+    }
+
+    void add(Reading reading) throws InterruptedException {
+      seen.add(reading);
+      bytes += reading.event().bytes();
+      if (seen.size() == MARKS_AT_ONCE || bytes >= BYTES_AT_ONCE) {
+        flush();
+      }
+    }
+
+    void flush() throws InterruptedException {
+      reload.markSeen(
+          (childKeys == null ? seen : childKeys.found(seen)).stream()
+              .flatMap(reading -> Stream.ofNullable(reading.target()))
+              .map(Target::id).filter(needsMark).distinct().toList(),
+          activity);
+      seen.clear();
+      bytes = 0;
+    }
   }
 
   private static Predicate<ReadEvent> before(Map<TopicPartition, Long> offsets) {

@@ -24,7 +24,9 @@ final class TopicScan implements AutoCloseable {
     consumer = source.connectAlone(secrets, Map.of());
   }
 
-  interface Visitor {
+  
+
+ interface Visitor {
     void visit(KafkaEvent event) throws InterruptedException;
   }
 
@@ -56,6 +58,13 @@ final class TopicScan implements AutoCloseable {
 
   List<TopicPartition> partitionsOf(String topic) {
     return partitions().stream().filter(partition -> partition.topic().equals(topic)).toList();
+}
+
+  /** As {@link #read}, for the last so many offsets of each partition. */
+  void readTails(Collection<TopicPartition> partitions, int offsets, Visitor visitor) throws InterruptedException {
+    Map<TopicPartition, Long> from = new HashMap<>(oldest(partitions));
+    ends(partitions).forEach((partition, end) -> from.merge(partition, end - offsets, Math::max));
+    read(from, visitor);
   }
 
   /** Visits each event that is no tombstone, from these offsets up to the present ends. */
@@ -65,6 +74,11 @@ final class TopicScan implements AutoCloseable {
 
   void readWhile(Map<TopicPartition, Long> from, BooleanSupplier goesOn, Visitor visitor)
       throws InterruptedException {
+readAll(from, goesOn, event -> { if (!event.isTombstone()) { visitor.visit(event); } });
+  }
+
+  /** The same, with the tombstones. */
+  void readAll(Map<TopicPartition, Long> from, BooleanSupplier goesOn, Visitor visitor) throws InterruptedException {
     consumer.assign(from.keySet());
     from.forEach(consumer::seek);
     Map<TopicPartition, Long> left = new HashMap<>(ends(from.keySet()));
@@ -74,10 +88,7 @@ final class TopicScan implements AutoCloseable {
         return;
       }
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
-        KafkaEvent event = source.eventOf(record, secrets);
-        if (!event.isTombstone()) {
-          visitor.visit(event);
-        }
+        visitor.visit(source.eventOf(record, secrets));
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import java.util.Optional;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
@@ -132,6 +134,21 @@ final class Topics implements AutoCloseable {
    */
   Map<TopicPartition, OffsetAndMetadata> committed(String group) {
     return await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+  }
+
+  /** Whether the partition no longer starts with its first event. */
+  boolean hasDropped(TopicPartition partition) {
+    return await(admin.listOffsets(Map.of(partition, OffsetSpec.earliest())).partitionResult(partition)).offset() > 0;
+  }
+
+  /** The epoch, as places count it, of the partition's first event from this time on; 0 if unknown. */
+  int epochSince(TopicPartition partition, long millis) {
+    Optional<Integer> epoch = Optional.empty();
+    for (OffsetSpec which : List.of(OffsetSpec.latest(), OffsetSpec.forTimestamp(Math.max(0, millis)))) {
+      var found = await(admin.listOffsets(Map.of(partition, which)).partitionResult(partition));
+      epoch = found.offset() < 0 ? epoch : found.leaderEpoch();
+    }
+    return epoch.orElse(-1) + 1;
   }
 
   boolean isCompacted(String topic) {

@@ -16,6 +16,10 @@ public record Reading(
     return new Reading(event, change, rejection, other);
   }
 
+  public Reading with(Event other) {
+    return new Reading(other, change, rejection, first);
+  }
+
   /** One reading for each change, in their order. */
   public List<Reading> parts() {
     return first == null

@@ -40,6 +40,14 @@ public interface Source {
   default void requireSoundAfter(JsonNode earlier) {}
 
   /**
+   * The part of that which refuses a cluster's first configuration too: a source whose events can
+   * never show what is right.
+   *
+   * @param mayAsk whether it may contact a server
+   */
+  default void requireDecidable(boolean mayAsk) {}
+
+  /**
    * What would close searches under this release's defaults though no gap is open for it yet, each
    * with a remedy that is possible before the upgrade is finished. It may contact the server.
    */

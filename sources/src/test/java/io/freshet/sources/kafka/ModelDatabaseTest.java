@@ -376,7 +376,7 @@ class ModelDatabaseTest {
         Row row = row(read.change().id().toString());
         Reading reading =
             ((ReadEvent) read.event()).is(ReadEvent.Trait.VERSIONLESS)
-                ? StoredCheck.removal(read, row.cell(read.change().group()), () -> {})
+                ? StoredCheck.removal(read, row.cell(read.change().group()), _ -> false, () -> {})
                 : read;
         if (reading.change() == null) {
           return;

@@ -40,6 +40,12 @@ public final class Holds {
     return cell.owed() == null ? null : unstamped(cell.owed());
   }
 
+  /** Whether the cell {@linkplain Cell#isInDoubt is in doubt}, and has its source's last value. */
+  public static boolean owesOnlyADoubt(Cell cell) {
+    Version announced = announcedIn(cell);
+    return (cell.isInDoubt() || cell.mayBeTruncated()) && (announced == null || !announced.isAfter(cell.sourceVersion()));
+  }
+
   Decision withhold(Change.Withhold withhold) {
     if (withhold.stamp() <= 0) {
       return Decision.invalid("a hold needs a positive stamp");

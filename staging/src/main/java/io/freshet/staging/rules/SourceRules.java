@@ -239,13 +239,25 @@ record SourceRules(Step step, Cell cell) {
 
   Decision amend(Change.Amend amend) {
     boolean emptied = cell.isWithdrawn() && cell.group() != step.configuration().owner();
-    boolean lacksBase = cell.version() == null || cell.owed() != null || emptied;
+    // A connector's own hold stands for this very change, and not for one that is missing.
+    boolean isOnlyHeld = step.edition().isSince06() && Holds.owesOnlyADoubt(cell);
+    boolean lacksBase = cell.version() == null || (cell.owed() != null && !isOnlyHeld) || emptied;
     boolean isNewer = amend.version().isAfter(bar());
     if (isNewer && (lacksBase || cell.marks().gone())) {
       return step.conflict(cell, "the group has no current value to keep unchanged fields from");
     }
+    if (isNewer && step.edition().isSince06() && keepsAFieldThatWasNeverSent(amend.fields())) {
+      return step.conflict(cell, "an unchanged field was added after the stored value was written");
+    }
     Fields merged = FieldEdits.amend(step.valueOf(cell), amend.fields());
     return put(amend.version(), isNewer ? step.withinLimit(cell, merged) : merged);
+  }
+
+  private boolean keepsAFieldThatWasNeverSent(Fields amendment) {
+    Fields stored = step.valueOf(cell);
+    KnownFields known = knownToValue();
+    return step.groupOf(cell).fields().stream()
+        .anyMatch(field -> known.lacks(field.id()) && amendment.get(field.id()) == Fields.Marker.KEEP && stored.get(field.id()) == null);
   }
 
   Decision announce(Version version) {

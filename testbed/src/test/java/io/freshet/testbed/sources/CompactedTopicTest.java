@@ -281,6 +281,26 @@ class CompactedTopicTest extends KafkaFixture {
   }
 
   @Test
+  void markersAfterAnOutageRaiseNoAlarm() throws Exception {
+    set("cleanup.policy", "compact,delete");
+    set("delete.retention.ms", "0");
+    set("min.compaction.lag.ms", "86400000");
+    start("group: catalog, format: debezium, reuses_ids: false");
+    Map<String, Object> settings = Map.of("bootstrap.servers", broker.address(), "transactional.id", topic);
+    try (KafkaProducer<String, String> writer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      writer.initTransactions();
+      commit(writer, 10, "a", "'body':'one'");
+      settle();
+      rig.stop();
+      commit(writer, 20, "b", "'body':'two'");
+    }
+    rig.start();
+    settle();
+
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @Test
   void holeOfOneOffsetIsNoMarkerIfCompactionHasTakenTheStoredValuesEvent() throws Exception {
     set("delete.retention.ms", "86400000");
     set("min.compaction.lag.ms", "86400000");

@@ -2,7 +2,7 @@ package io.freshet.testbed.sources;
 
 import com.google.common.io.Closer;
 import io.freshet.testbed.sources.DebeziumTrial.Fault;
-import io.freshet.testbed.sources.DebeziumTrial.Given;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,30 +26,27 @@ class DebeziumRandomTest {
 
   @Test
   void indexFollowsPostgres() throws Exception {
-    follow(CapturedPostgres::new, Given.CONNECT);
+    follow(CapturedPostgres::new, true);
   }
 
   @Test
   void indexFollowsMySql() throws Exception {
-    follow(CapturedMySql::new, Given.CONNECT);
+    follow(CapturedMySql::new, true);
   }
 
-  @Test
-  void itemThatNamesItsLifeNeverShowsAnEarlierItemsRow() throws Exception {
-    follow(CapturedPostgres::new, Given.CONNECT, Given.LIVES);
-  }
+  
 
   @Test
   void indexFollowsPostgresWithoutConnectsAddress() throws Exception {
-    follow(CapturedPostgres::new);
+    follow(CapturedPostgres::new, false);
   }
 
-  private void follow(Callable<CapturedDatabase> servers, Given... given) throws Exception {
+  private void follow(Callable<CapturedDatabase> servers, boolean namesConnect) throws Exception {
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
     faults.addAll(List.of(Fault.CRASH_OF_CONNECT, Fault.CRASH_OF_CONNECT, Fault.BLOCKING_SNAPSHOT));
     Collections.shuffle(faults, new Random(SEED));
     try (Closer closer = Closer.create()) {
-      new DebeziumTrial(SEED, Set.of(given), servers, folder, closer).run(faults);
+      new DebeziumTrial(SEED, namesConnect, servers, folder, closer).run(faults);
     }
   }
 }

@@ -45,11 +45,7 @@ final class DebeziumTrial {
     MOVE_TO_HIGHER_POSITIONS
   }
 
-  /** What the sources' settings name. */
-  enum Given {
-    CONNECT,
-    LIVES
-  }
+  
 
   private interface Step {
     void run() throws Exception;
@@ -64,9 +60,15 @@ final class DebeziumTrial {
   private final SplittableRandom random;
   private final RandomTables tables;
   private final Callable<CapturedDatabase> servers;
-  private final boolean namesLives;
+  
   private final boolean namesConnect;
-  private final Set<String> unmarkedOldStats = ConcurrentHashMap.newKeySet();
+  
+  /** How many states each id's rows had had when the index last equalled the database. */
+  private final Map<String, Integer> statesWhenEqual = new ConcurrentHashMap<>();
+
+  /** Only a change beside a snapshot may withhold its row. */
+  private volatile boolean hasSnapshotSince;
+
   private final Closer closer;
   private final KafkaBroker broker;
   private final KafkaConnect connect;
@@ -87,14 +89,13 @@ final class DebeziumTrial {
    * @param closer takes every process that the trial starts
    */
   DebeziumTrial(
-      long seed, Set<Given> given, Callable<CapturedDatabase> servers, Path folder, Closer closer)
+      long seed, boolean namesConnect, Callable<CapturedDatabase> servers, Path folder, Closer closer)
       throws Exception {
-    namesLives = given.contains(Given.LIVES);
-    namesConnect = given.contains(Given.CONNECT);
+    this.namesConnect = namesConnect;
     this.servers = servers;
     this.closer = closer;
-    searches = new JudgedReads(histories, namesLives);
-    steps = new JudgedReads(histories, namesLives);
+    searches = new JudgedReads(histories, true);
+    steps = new JudgedReads(histories, true);
     random = new SplittableRandom(seed);
     tables = new RandomTables(seed, histories);
     broker = new KafkaBroker();
@@ -135,32 +136,27 @@ final class DebeziumTrial {
           });
     }
     for (JudgedReads reads : List.of(searches, steps)) {
-      System.out.println("Showed an earlier item's stats: " + reads.idsThatShowedOldStats());
+      
       assertThat(reads.wrongById().values()).isEmpty();
-      if (namesLives) {
-        assertThat(reads.idsThatShowedOldStats()).isEmpty();
-      }
+      assertThat(reads.idsThatShowedOldStats()).isEmpty();
     }
-    assertThat(unmarkedOldStats).isEmpty();
-    if (!steps.idsThatShowedOldStats().isEmpty()) {
-      assertThat(rig.gaps()).anyMatch(gap -> gap.kind() == Doubt.REUSED_IDS);
-    }
+    
     Rig.eventually(() -> {
-      assertThat(searches.idsThatShowedOldStats().isEmpty() || onlyAsksForALife()).isTrue();
+      
       for (JsonNode source : http.get(0, "/v1/sources").require("list sources").path("sources")) {
         String letters = "/v1/sources/" + source.path("name").asString() + "/dead-letters";
         assertThat(http.get(0, letters).json().findValuesAsString("reason")).isEmpty();
-        // A gap's reason is the detail only of a source that would otherwise be running.
-        boolean asks = !namesLives && source.path("detail").asString().contains("paths.life");
+        
         assertThat(source.path("state").asString())
             .as("%s", source)
-            .isEqualTo(asks ? "paused" : "running");
+            .isEqualTo("running");
       }
     });
   }
 
   private void cause(Fault fault) throws Exception {
     String[] all = TABLES.toArray(String[]::new);
+ hasSnapshotSince |= fault == Fault.BLOCKING_SNAPSHOT;
     switch (fault) {
       case CRASH_OF_CONNECT ->
           writingDuring(() -> {
@@ -223,6 +219,7 @@ final class DebeziumTrial {
    * sends the changes between the two.
    */
   private void capture() throws Exception {
+ hasSnapshotSince = true;
     Map<String, String> settings = new HashMap<>(KafkaConnect.LOSSLESS);
     settings.put("topic.prefix", "shop");
     settings.put("incremental.snapshot.chunk.size", "100");
@@ -278,12 +275,9 @@ final class DebeziumTrial {
           .json()
           .path("hits")
           .forEach(hit -> served.put(hit.path("id").asString(), stampsOf(hit)));
-      boolean isMarked = reply.json().path("stale_sources").toString().contains(ITEMS);
       served.forEach((id, stamps) -> {
-        searches.add(id, stamps);
-        if (!isMarked && searches.idsThatShowedOldStats().contains(id)) {
-          unmarkedOldStats.add(id);
-        }
+ boolean mayBeInDoubt = hasSnapshotSince && statesOf(id) != statesWhenEqual.getOrDefault(id, 0);
+ if (mayBeInDoubt && (stamps.isEmpty() || stamps.containsValue(JudgedReads.PENDING))) { searches.addWithheld(id, stamps); } else { searches.add(id, stamps); }
       });
     } else {
       assertThat(maySearchesFail).as("a search may fail: %s", reply).isTrue();
@@ -314,8 +308,10 @@ final class DebeziumTrial {
     }
     boolean isServed =
         stamps.containsKey(ITEMS) && !rig.shown(id, VERDICTS).matches("pending|.*taken_down.*");
-    steps.add(id, isServed ? stamps : Map.of());
-  }
+    if (TABLES.stream().anyMatch(table -> rig.cell(id, table).isInDoubt())) { steps.addWithheld(id, stamps); } else { steps.add(id, isServed ? stamps : Map.of()); }
+ }
+
+ private int statesOf(String id) { return TABLES.stream().mapToInt(table -> histories.of(table, id).size()).sum(); }
 
   private void awaitEqual() {
     Rig.eventually(() -> {
@@ -329,8 +325,9 @@ final class DebeziumTrial {
       assertThat(steps.differences()).as(() -> rig.sources.status().join().toString()).isEmpty();
       sayYesTo("once Debezium's snapshot is done");
       assertThat(reply.json().path("stale_sources").valueStream().map(JsonNode::asString))
-          .isEqualTo(!namesLives && onlyAsksForALife() ? List.of(ITEMS) : List.of());
-    });
+          .isEmpty(); });
+ hasSnapshotSince = false;
+ histories.ids().forEach(id -> statesWhenEqual.put(id, statesOf(id)));
     maySearchesFail = false;
   }
 
@@ -351,19 +348,6 @@ final class DebeziumTrial {
         rig.sources.resume(table).exceptionally(_ -> null).join();
       }
     }
-  }
-
-  /** Whether the owner's source is current, but for a gap that a life would end. */
-  private boolean onlyAsksForALife() {
-    return http.get(0, "/v1/sources")
-        .json()
-        .path("sources")
-        .valueStream()
-        .anyMatch(source ->
-            source.path("name").asString().equals(ITEMS)
-                && source.path("lag_ms").asLong(Long.MAX_VALUE) <= 5000
-                && source.path("gaps").size() == 1
-                && source.path("gaps").toString().contains("paths.life"));
   }
 
   private String connector() {
@@ -389,13 +373,12 @@ final class DebeziumTrial {
             """);
     for (String table : TABLES) {
       yaml.append(
-          "  %s: {type: kafka, brokers: \"%s\", topic: %s, group: %1$s, format: debezium%s%s}\n"
+          "  %s: {type: kafka, brokers: \"%s\", topic: %s, group: %1$s, format: debezium, paths: {life: after.born}%s}\n"
               .formatted(
                   table,
                   broker.address(),
                   topicOf(table),
-                  namesConnect ? ", connect: {url: '" + connect.url() + "'}" : "",
-                  namesLives ? ", paths: {life: after.born}" : ""));
+                  namesConnect ? ", connect: {url: '" + connect.url() + "'}" : ""));
     }
     return yaml.toString();
   }

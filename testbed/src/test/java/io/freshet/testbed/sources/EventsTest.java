@@ -47,7 +47,7 @@ class EventsTest extends KafkaFixture {
   }
 
   @Test
-  void deleteWithAMadeUpIdFindsItsItemByItsKeyOrPausesTheSource() {
+  void deleteWithAMadeUpIdFindsItsItemByItsKeyOrIsAGap() throws InterruptedException {
     start(BY_REVISION.replace("{", "{id: after.no, "));
     send(0, "{'pk':1}", "{'op':'c','after':{'pk':1,'no':4711,'rev':3,'title':null}}");
     send(0, "{'pk':1}", "{'op':'d','before':{'pk':1,'no':0,'rev':0}}");
@@ -57,7 +57,7 @@ class EventsTest extends KafkaFixture {
 
     assertThat(rig.shown("0", "catalog")).isEqualTo("absent");
     rig.expect("4711", "catalog", "deleted");
-    rig.expectState("events", "paused", "REPLICA IDENTITY FULL");
+ assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration()) && gap.reason().contains("REPLICA IDENTITY FULL"));
     assertThat(rig.shown("4712", "catalog")).isEqualTo("{}");
   }
 

@@ -56,6 +56,11 @@ final class JudgedReads {
     }
   }
 
+  /** A read that shows the item or a group as withheld, while its row is in doubt. It must not last. */
+  synchronized void addWithheld(String id, Map<String, Long> stamps) {
+    lastReads.put(id, stamps);
+  }
+
   private Optional<Long> bornOf(String table, String id, Map<String, Long> stamps) {
     return histories.of(table, id).reversed().stream()
         .flatMap(Optional::stream)

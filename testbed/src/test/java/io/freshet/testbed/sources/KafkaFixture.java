@@ -1,5 +1,8 @@
 package io.freshet.testbed.sources;
 
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.sources.DeadLetter;
@@ -158,6 +161,13 @@ abstract class KafkaFixture {
   /** Sends an event of a database whose log gives no order. */
   void undatedChange(String op, String id, String columns) {
     send(0, "{'id':'" + id + "'}", "{'op':'%s','after':{'id':'%s',%s}}".formatted(op, id, columns));
+  }
+
+  void compact() throws Exception {
+    try (Admin admin = broker.admin()) {
+      var compact = new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+      admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(compact))).all().get();
+    }
   }
 
   void discard(DeadLetter letter) {

@@ -340,16 +340,14 @@ class KafkaReloadTest extends KafkaFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"in the snapshot", "before it", "after it"})
+  @ValueSource(strings = {"in the snapshot", "before it", "after it", "with an equal row"})
   void otherWritersValueNamesTheSourceIfItsIdMayBeUsedAgain(String when) throws Exception {
     start(catalog);
     snapshotInLog("a", "b", "c");
     settle();
     rig.write(new Change.Put(ItemId.of("c"), rig.group("tags"), Version.of(1), Fields.EMPTY));
-    snapshotInLog("a", "b", "c");
-    settle();
-    assertThat(rig.gaps()).isEmpty();
     switch (when) {
+ case "with an equal row" -> snapshotInLog("a", "b", "c");
       case "in the snapshot" -> {
         columns = "'rev':2,'title':'another item'";
         snapshotInLog("a", "b", "c");

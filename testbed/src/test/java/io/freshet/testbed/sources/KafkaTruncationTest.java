@@ -131,8 +131,9 @@ class KafkaTruncationTest extends KafkaFixture {
     assertThat(rig.letters("events")).isEmpty();
   }
 
-  @Test
-  void truncationEndsTheTopicsEarlierRowsUnderAnyName() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+ void truncationWithholdsTheRowsOfOtherNamesUntilItIsTold(boolean areOneTable) {
     start(CATALOG);
     event("c", "videos", "first");
     event("c", "films", "renamed");
@@ -145,10 +146,12 @@ class KafkaTruncationTest extends KafkaFixture {
         "{'op':'t','source':{'table':'videos','lsn':%d,'ts_ms':%1$d}}".formatted(truncated));
     settle();
 
-    assertThat(shown("first", "renamed", "copy", "later"))
-        .containsExactly("withdrawn", "withdrawn", "withdrawn", "{}");
-    assertThat(rig.letters("events")).isEmpty();
+    assertThat(shown("first", "renamed", "copy", "later")).containsExactly("withdrawn", "pending", "pending", "{}");
+    assertThat(rig.isServed("renamed")).isFalse();
+    if (areOneTable) { rig.sources.resume("events").join(); } else { discard(rig.letters("events").getFirst()); }
+    Stream.of("renamed", "copy").forEach(id -> rig.expect(id, "catalog", areOneTable ? "withdrawn" : "{}"));
     rig.expectState("events", "running", "");
+    assertThat(rig.letters("events")).isEmpty();
   }
 
   @Test

@@ -46,7 +46,9 @@ class RealDebeziumTest {
       String address = ", connect: {url: \"%s/\"}".formatted(connect.url());
       broker.createTopic(topic, 1);
       broker.createTopic("routed", 1);
-      assertThat(check(topic, "").succeeded().out())
+      Run unchecked = check(topic, "");
+ assertThat(unchecked.exit()).isOne();
+ assertThat(unchecked.out())
           .contains("unchecked", "skipped.operations=none", "replace.null.with.default=false");
       assertThat(check(topic, address).out()).contains("no Debezium connector that writes");
       assertThat(check(topic, address.replace("/\"", "/elsewhere\"")).out())

@@ -192,6 +192,11 @@ final class Rig implements AutoCloseable {
         .replace('"', '\'');
   }
 
+  boolean isServed(String id) {
+    Row row = staging.row(ItemId.of(id));
+    return !row.isDeleted() && new RecordBuilder(node.configuration()).whyHidden(row) == null;
+  }
+
   void expect(String id, String group, String shown) {
     eventually(() ->
         assertThat(shown(id, group)).as("%s; %s", id, sources.status().join()).isEqualTo(shown));

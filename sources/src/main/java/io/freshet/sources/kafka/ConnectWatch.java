@@ -1,0 +1,89 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.sources.support.Stored;
+import com.google.common.hash.Hashing;
+import java.time.Duration;
+import java.util.List;
+import io.freshet.model.Gap;
+import java.io.IOException;
+import io.freshet.model.InvalidInputException;
+import io.freshet.sources.support.Context;
+import io.freshet.model.Doubt;
+import java.util.Optional;
+import java.util.Set;
+import io.freshet.sources.stream.Source.Problem;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.freshet.model.Proof;
+import io.freshet.sources.support.Secrets;
+/**
+ * Keeps asking Kafka Connect what no event shows: whether a connector's settings lose changes, and
+ * whether a {@linkplain Failovers failover} did. A Connect that is away is no finding.
+ */
+record ConnectWatch(KafkaSource source, Context context) {
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+
+  /** The settings are read in one of so many periods. */
+  private static final int PERIODS_A_CHECK = 10;
+
+  void run(Failovers failovers, Secrets secrets) throws InterruptedException {
+    ConnectCheck connect = source.connectCheck;
+    for (int due = 0; connect != null && source.isDebezium; due--, Thread.sleep(PERIOD)) {
+      try {
+        failovers.review(connect, secrets);
+        if (due <= 0) {
+          review(connect.losses(secrets, source.topics));
+          due = PERIODS_A_CHECK;
+        }
+      } catch (IOException | InvalidInputException _) {
+        // Each doubt says what it waits for, and `sources check` why Connect does not answer.
+      }
+    }
+  }
+
+  private void review(List<Problem> losses) throws InterruptedException {
+    List<Gap> found = unvouched(losses).stream().map(this::gapOf).toList();
+    for (Gap gap : found) {
+      context.gaps().add(gap);
+    }
+    List<Gap> open = context.gaps().of(source.name, Doubt.LOSSY_SETTINGS);
+    if (found.isEmpty() && !open.isEmpty()) {
+      Gap left = Gap.of(Doubt.LOST_BY_SETTINGS, source.name, source.group.id(), "",
+          "Debezium's former settings may have lost changes. Have it take a snapshot or, if they lost none, run `freshet sources resume %s`".formatted(source.name));
+      context.gaps().replace(Proof.CLEAN_SCAN, open, left.withAccepted(open.stream().allMatch(Gap::accepted)));
+    }
+  }
+
+  /** The findings as one, unless there are none or an operator has vouched for just these. */
+  Optional<Problem> unvouched(List<Problem> losses) throws InterruptedException {
+    String vouched = losses.isEmpty() ? null : vouched(context, source.name).get();
+    return asOne(losses).filter(problem -> !gapOf(problem).cause().equals(vouched));
+  }
+
+  static Optional<Problem> asOne(List<Problem> losses) {
+    return losses.stream().reduce((one, other) -> new Problem(one.what(), one.fix() + ", " + other.fix()));
+  }
+
+  private Gap gapOf(Problem loss) {
+    String text = loss.what() + "; " + loss.fix();
+    return Gap.of(Doubt.LOSSY_SETTINGS, source.name, source.group.id(), Hashing.farmHashFingerprint64().hashString(text, UTF_8).toString(),
+        "%s. If that is deliberate, run `freshet sources resume %s`".formatted(text, source.name));
+  }
+
+  /** Takes an operator's word for the doubts that Connect leaves, and says whether there were any. */
+  boolean vouch() throws InterruptedException {
+    List<Gap> open = context.gaps().ofSource(source.name).stream()
+        .filter(gap -> Set.of(Doubt.LOSSY_SETTINGS, Doubt.LOST_BY_SETTINGS, Doubt.FAILOVER).contains(gap.kind())).toList();
+    for (Gap gap : open) {
+      if (gap.kind() == Doubt.LOSSY_SETTINGS) {
+        vouched(context, source.name).update(_ -> gap.cause());
+      }
+      context.gaps().end(Proof.OPERATORS_WORD, gap.group(), List.of(gap));
+    }
+    return !open.isEmpty();
+  }
+
+  /** The cause of the gap whose settings are deliberate. */
+  static Stored<String> vouched(Context context, String source) {
+    return new Stored<>(context.metadata(), "sources/vouched-settings/" + source, String.class);
+  }
+}

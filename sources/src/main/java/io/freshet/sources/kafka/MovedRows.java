@@ -1,0 +1,181 @@
+package io.freshet.sources.kafka;
+
+import static java.util.Objects.requireNonNull;
+import io.freshet.sources.stream.Reading;
+import io.freshet.sources.kafka.ReadEvent.Trait;
+import java.util.List;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.HashMap;
+import io.freshet.model.LogEvent;
+import java.util.Map;
+import io.freshet.model.Life;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import io.freshet.model.Row;
+import java.util.LinkedHashMap;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.sources.stream.Target;
+/**
+ * A database logs some updates as a delete and an insert: one of a key column, a move between the
+ * partitions of a table, or MySQL's {@code REPLACE}. To stage that delete would end the item's
+ * other groups. So a delete that may be such a half waits for its insert, {@linkplain WithheldRows
+ * with its item hidden}, and is dropped if that comes. The two may be read in either order.
+ *
+ * <p>They are one update if Debezium's headers pair them, if they name one life, or if they are of
+ * one transaction and no id is ever used again. One thread uses it.
+ */
+final class MovedRows {
+  /** The insert has so long to reach its topic, from the last sign of its transaction. */
+  static final Duration GRACE = Duration.ofSeconds(2);
+
+  /**
+   * @param life that of the item which it would end
+   */
+  private record Waiting(Reading delete, @Nullable Life life) {
+    ReadEvent event() {
+      return (ReadEvent) delete.event();
+    }
+  }
+
+  private final boolean namesLives;
+  private final boolean neverReusesIds;
+  private final long maxBytes;
+  private final Map<Target, Waiting> deletes = new LinkedHashMap<>();
+
+  /** For the transactions of those deletes, when their last event was read. */
+  private final Map<String, Long> heardAt = new HashMap<>();
+
+  private long bytes;
+
+  MovedRows(KafkaSource source, long maxBytes) {
+    namesLives = source.namesLives;
+    neverReusesIds = source.neverReusesIds;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Whether it is a delete that an insert may yet show to be half of an update. */
+  boolean mayBeHalf(Reading reading) {
+    Change change = reading.change();
+    return change != null
+        && reading.event() instanceof ReadEvent read
+        && read.is(Trait.PRECEDES_TOMBSTONE)
+        && (read.is(Trait.KEEPS_ITS_ID)
+ || (read.event().keyChanged() && read.is(Trait.ID_OUTSIDE_KEY)) || (change.deletes() && (namesLives || neverReusesIds)));
+  }
+
+  /** Those whose rows {@link #passed} needs. Staging must have all that has passed before. */
+  List<Target> toRead(List<Reading> readings) {
+    return readings.stream().filter(this::mayBeHalf).map(each -> requireNonNull(each.target())).toList();
+  }
+
+  /** The readings to stage now, of these and of earlier ones. */
+  List<Reading> passed(List<Reading> readings, Map<Target, Row> stored, long nowNanos) {
+    if (deletes.isEmpty() && stored.isEmpty()) {
+      return readings;
+    }
+    List<Reading> passed = new ArrayList<>(readings.size());
+    Map<Target, Life> lives = new HashMap<>();
+    for (Reading reading : readings) {
+      ReadEvent event = (ReadEvent) reading.event();
+      Target target = reading.target();
+      heardAt.replace(event.transaction(), nowNanos);
+      Waiting before = target == null ? null : remove(target);
+      if (target != null && event.life() != null) {
+        lives.put(target, event.life());
+      }
+      if (before != null && areOneUpdate(before, event)) {
+        passed.add(reading.with(event.continuing(before.event())));
+        continue;
+      }
+      if (before != null && !before.event().is(Trait.KEEPS_ITS_ID)) {
+        passed.add(before.delete());
+      }
+      if (target == null || !mayBeHalf(reading)) {
+        passed.add(reading);
+        continue;
+      }
+      Cell cell = requireNonNull(stored.get(target)).cell(target.group());
+      if (!followsItsInsert(event, cell)) {
+        deletes.put(target, new Waiting(reading, lives.containsKey(target) ? lives.get(target) : cell.life()));
+        heardAt.put(event.transaction(), nowNanos);
+        bytes += event.bytes();
+      }
+    }
+    return passed;
+  }
+
+  private boolean areOneUpdate(Waiting delete, ReadEvent insert) {
+    ReadEvent first = delete.event();
+    if (insert.log() == null || insert.log().kind() != LogEvent.Kind.INSERT
+        || first.inStream().wasMadeAfter(insert.inStream())) {
+      return false;
+    }
+    if (delete.life() != null && insert.life() != null) {
+      return delete.life().equals(insert.life());
+    }
+    return first.transaction().equals(insert.transaction())
+        && (neverReusesIds || (first.event().keyChanged() && insert.inStream().isCopyOf(first.inStream())));
+  }
+
+  /** Whether the same item's insert has overtaken the delete, through another partition. */
+  private boolean followsItsInsert(ReadEvent delete, Cell cell) {
+    Change.Place place = delete.inStream();
+    Change.Place insert = cell.marks().lastCreation();
+    if (insert == null || cell.latest() == null || (insert.liesBefore(place) && !insert.wasMadeAfter(place))) {
+      return false;
+    }
+    // Without any delete, stated or implied by a newer life, the id has had only one item.
+    boolean isSameItem =
+        (namesLives && (delete.life() != null ? delete.life().equals(cell.life()) : cell.marks().lastDelete() == null))
+            || neverReusesIds;
+    return insert.wasMadeAfter(place) ? isSameItem : delete.event().keyChanged() && place.isCopyOf(insert);
+  }
+
+  /**
+   * The deletes whose inserts are overdue, or for which there is no room.
+   *
+   * @param readUpToNanos all that the topics held at this time has been given to {@link #passed}
+   */
+  List<Target> overdue(long readUpToNanos) {
+    List<Target> overdue = new ArrayList<>();
+    long left = bytes;
+    for (Map.Entry<Target, Waiting> delete : deletes.entrySet()) {
+      ReadEvent event = delete.getValue().event();
+      if (left > maxBytes || readUpToNanos - requireNonNull(heardAt.get(event.transaction())) >= GRACE.toNanos()) {
+        overdue.add(delete.getKey());
+        left -= event.bytes();
+      }
+    }
+    return overdue;
+  }
+
+  /** Ends the wait of these rows' deletes, and gives those to stage. */
+  List<Reading> release(Map<Target, Row> stored) {
+    List<Reading> passed = new ArrayList<>();
+    stored.forEach((target, row) -> {
+      Waiting waiting = requireNonNull(remove(target));
+      if (!waiting.event().is(Trait.KEEPS_ITS_ID) && !followsItsInsert(waiting.event(), row.cell(target.group()))) {
+        passed.add(waiting.delete());
+      }
+    });
+    heardAt.keySet().retainAll(deletes.values().stream().map(each -> each.event().transaction()).collect(Collectors.toSet()));
+    return passed;
+  }
+
+  boolean isEmpty() {
+    return deletes.isEmpty() && heardAt.isEmpty();
+  }
+
+  /** The deletes that may yet be staged. */
+  List<Reading> waiting() {
+    return deletes.values().stream().filter(each -> !each.event().is(Trait.KEEPS_ITS_ID)).map(Waiting::delete).toList();
+  }
+
+  private @Nullable Waiting remove(Target target) {
+    Waiting waiting = deletes.remove(target);
+    bytes -= waiting == null ? 0 : waiting.event().bytes();
+    return waiting;
+  }
+}

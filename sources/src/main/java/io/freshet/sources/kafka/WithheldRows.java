@@ -1,0 +1,149 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.sources.stream.Sink;
+import io.freshet.staging.rules.LogOrder;
+import static java.util.Objects.requireNonNull;
+import io.freshet.sources.stream.Reading;
+import io.freshet.model.config.Configuration;
+import java.util.List;
+import io.freshet.sources.support.Activity;
+import io.freshet.staging.rules.Holds;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.Origin;
+import java.util.ArrayList;
+import io.freshet.model.Row;
+import java.util.HashSet;
+import io.freshet.staging.rules.Overtaking;
+import io.freshet.model.Version;
+import io.freshet.sources.support.Context;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import java.util.Collection;
+import io.freshet.sources.stream.Target;
+/**
+ * Withholds the rows whose changes a reader keeps back, so that no value is served which one of
+ * those may have replaced. A takedown or a delete hides its whole item.
+ *
+ * <p>No offset is committed past such a change. So after a crash it is read again, with its row,
+ * which shows the hold. The consumer's thread uses it.
+ */
+final class WithheldRows {
+  private final Context context;
+  private final Activity activity;
+  private final Sink sink;
+
+  /** The stamp of each row's hold. */
+  private final Map<Target, Long> held = new HashMap<>();
+
+  WithheldRows(Context context, Activity activity, Sink sink) {
+    this.context = context;
+    this.activity = activity;
+    this.sink = sink;
+  }
+
+  /** The rows with all that the sink has taken. It adopts the holds that an earlier reader left. */
+  Map<Target, Row> read(List<Target> targets) throws InterruptedException {
+    if (targets.isEmpty()) {
+      return Map.of();
+    }
+    sink.flush();
+    Map<Target, Row> rows = Target.read(context, targets, cell -> cell);
+    rows.forEach((target, row) -> {
+      Cell cell = row.cell(target.group());
+      if (cell.isInDoubt()) {
+        held.put(target, Holds.stampOf(cell));
+      }
+    });
+    return rows;
+  }
+
+  /** Call it before they are staged. If a row's first one hides, that replaces the hold, so nothing shows between. */
+  void releaseFor(List<Reading> readings) throws InterruptedException {
+    if (!held.isEmpty()) {
+      Set<Target> seen = new HashSet<>();
+ release(readings.stream().filter(reading -> seen.add(reading.target()) && reading.change() != null && !mayHide(reading))
+              .map(reading -> requireNonNull(reading.target()))
+              .toList());
+    }
+  }
+
+  /** Withholds the rows of these changes, and no others. It returns once that is durable. */
+  void holdOnly(List<Reading> waiting) throws InterruptedException {
+    Set<Target> needless = new HashSet<>(held.keySet());
+    List<Reading> unheld = new ArrayList<>();
+    for (Reading reading : waiting) {
+      Target target = requireNonNull(reading.target());
+      needless.remove(target);
+      if (held.getOrDefault(target, 0L) < stampFor(reading)) {
+        held.put(target, stampFor(reading));
+        unheld.add(reading);
+      }
+    }
+    hold(unheld);
+    if (!needless.isEmpty()) {
+      sink.flush();
+      release(needless);
+    }
+  }
+
+  /** Withholds the rows that these changes would replace, until a newer value is staged. */
+  void hold(List<Reading> readings) throws InterruptedException {
+    if (readings.isEmpty()) {
+      return;
+    }
+    sink.flush();
+    Map<Target, Row> rows =
+        Target.read(context, readings.stream().map(each -> requireNonNull(each.target())).toList());
+    List<Change> holds = new ArrayList<>();
+    for (Reading reading : readings) {
+      Target target = requireNonNull(reading.target());
+      Cell cell = requireNonNull(rows.get(target)).cell(target.group());
+      Version latest = cell.latest();
+      if (latest != null && mayReplace(reading, cell)) {
+        holds.add(new Change.Withhold(target.id(), target.group(), latest, stampFor(reading)));
+      }
+    }
+    context.deliver(Origin.live(activity.name()), holds, activity);
+  }
+
+  boolean holds(Reading reading) { return held.containsKey(reading.target()); }
+
+ boolean mayHide(Reading reading) {
+    Change change = reading.change();
+    if (change == null) {
+      return false;
+    }
+    Configuration configuration = context.configuration();
+    GroupSpec group = requireNonNull(configuration.group(change.group()));
+    return Overtaking.isUrgent(configuration, change, System.currentTimeMillis())
+        || (change instanceof Change.Remove && configuration.absenceHides(group));
+  }
+
+  private long stampFor(Reading reading) {
+    return mayHide(reading) ? Cell.HIDING_IN_DOUBT : Cell.CHANGE_IN_DOUBT;
+  }
+
+  private static boolean mayReplace(Reading reading, Cell cell) {
+    LogOrder order = reading.event().orderIn(cell);
+    Version version = reading.change() instanceof Change.Versioned named ? named.version() : null;
+    return order != null
+        && !order.isOvertaken(version)
+        && (version == null
+            || order.versionFor(version).isAfter(cell.sourceVersion())
+            || order.startsAgain(version));
+  }
+
+  private void release(Collection<Target> targets) throws InterruptedException {
+    List<Change> releases = new ArrayList<>();
+    for (Target target : targets) {
+      Long stamp = held.remove(target);
+      if (stamp != null) {
+        releases.add(new Change.Release(target.id(), target.group(), stamp));
+      }
+    }
+    context.deliver(Origin.live(activity.name()), releases, activity);
+  }
+}

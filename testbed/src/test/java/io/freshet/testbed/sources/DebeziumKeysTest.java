@@ -1,0 +1,266 @@
+package io.freshet.testbed.sources;
+
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.freshet.model.Change;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.freshet.model.Fields;
+import java.util.Set;
+import io.freshet.model.Version;
+import io.freshet.model.ItemId;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Rows whose keys, ids or tables change. The events are as PostgreSQL's connector sends them. */
+class DebeziumKeysTest extends KafkaFixture {
+  private static final String OWNER = "group: catalog, format: debezium";
+  private static final String BY_SLUG = OWNER + ", paths: {id: after.slug}";
+  private static final String CHILDREN = "group: tags, format: debezium, many: true, paths: {id: after.video}";
+  private static final String KEPT = "{'tags':'kept'}";
+
+  private long lsn = 100;
+  private long transaction = 1;
+  private String into = topic;
+  private String table = "videos";
+
+  @Test
+  void updateOfAKeyColumnKeepsTheOtherGroupsHoweverLateItsInsertIs() {
+    start(OWNER);
+    post(event(0, "c", "{'channel':1,'id':'a'}", "'id':'a','title':'old','body':'long'"));
+    tag("a");
+    Set<String> served = rig.watchServed("catalog", "tags");
+    var halves = keyChange(0, 1, "{'channel':1,'id':'a'}", "{'channel':2,'id':'a'}", "'id':'a'", "'id':'a','title':'new','body':'__debezium_unavailable_value'");
+    post(halves.getFirst());
+    settle();
+    post(halves.getLast());
+    settle();
+
+    assertThat(served).containsExactly("a {'title':'new','body':'long'} " + KEPT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "reuses_ids: false, false, 5, true",
+    "reuses_ids: false, true, 5, true",
+    "paths: {life: after.born}, false, 5, true",
+    "paths: {life: after.born}, true, 5, true",
+    "paths: {life: after.born}, false, 6, false"
+  })
+  void rowThatMovesBetweenPartitionsIsTheSameItem(String setting, boolean overtakes, int born, boolean isSame) {
+    start(OWNER + ", " + setting);
+    post(event(0, "c", "{'part':1,'id':'a'}", "'id':'a','born':5,'title':'old'"));
+    tag("a");
+    var delete = event(0, "d", "{'part':1,'id':'a'}", "'id':'a','born':0");
+    var insert = event(1, "c", "{'part':2,'id':'a'}", "'id':'a','title':'new','born':" + born);
+    post(overtakes ? insert : delete);
+    Rig.eventually(() -> assertThat(rig.shown("a", "catalog")).doesNotContain("old"));
+    assertThat(rig.isServed("a")).isEqualTo(overtakes);
+    post(overtakes ? delete : insert);
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
+    assertThat(rig.shown("a", "tags")).isEqualTo(isSame ? KEPT : "absent");
+  }
+
+  @Test
+  void deleteThatWaitsForAnInsertOutlastsARestart() {
+    start(OWNER + ", reuses_ids: false");
+    post(event(0, "c", "{'id':'a'}", "'id':'a','title':'old'"));
+    tag("a");
+    post(event(0, "d", "{'id':'a'}", "'id':'a'"));
+    Rig.eventually(() -> assertThat(rig.isServed("a")).isFalse());
+    rig.stop();
+    Set<String> served = rig.watchServed("catalog");
+    rig.start();
+
+    rig.expect("a", "catalog", "deleted");
+    assertThat(served).isEmpty();
+  }
+
+  @Test
+  void changedIdEndsTheOldItemWithoutAnOldRow() throws InterruptedException {
+    start(BY_SLUG);
+    post(event(0, "c", "{'pk':1}", "'slug':'a','title':'one'"));
+    post(event(0, "c", "{'pk':2}", "'slug':'b','title':'two'"));
+    tag("a");
+    post(event(0, "u", "{'pk':1}", "'slug':'c','title':'one'"));
+    post(event(0, "u", "{'pk':2}", "'slug':'a','title':'two'"));
+    settle();
+
+    assertThat(Stream.of("a", "b", "c").map(id -> rig.shown(id, "catalog"))).containsExactly("{'title':'two'}", "deleted", "{'title':'one'}");
+    assertThat(rig.shown("a", "tags")).isEqualTo("absent");
+    assertThat(rig.gaps()).isEmpty();
+  }
+
+  @Test
+  void changedKeyThatLacksTheIdKeepsTheOtherGroups() {
+    start(BY_SLUG);
+    post(event(0, "c", "{'pk':1}", "'slug':'a','title':'old'"));
+    tag("a");
+    rig.stop();
+    keyChange(0, 0, "{'pk':1}", "{'pk':2}", "'slug':''", "'slug':'a','title':'new'").forEach(this::post);
+    rig.start();
+    settle();
+
+    assertThat(rig.shown("a", "catalog") + rig.shown("a", "tags")).isEqualTo("{'title':'new'}" + KEPT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d, ''", "u, b"})
+  void rowWhoseIdTheTopicNoLongerShowsClosesSearches(String op, String slug) throws Exception {
+    start(BY_SLUG);
+    post(event(0, "c", "{'pk':1}", "'slug':'a','title':'one'"));
+    settle();
+    try (Admin admin = broker.admin()) {
+      admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1))).all().get();
+    }
+    post(event(0, op, "{'pk':1}", "'title':'one','slug':'" + slug + "'"));
+
+    Rig.eventually(() -> assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"topics", "tables", "later topic"})
+  void childrenOfTwoTablesWithEqualKeysStayApart(String how) {
+    String other = topic + "-us";
+    broker.createTopic(other, 1);
+    String both = how.equals("tables") ? yaml(CHILDREN + ", tables: [videos, us]") : withTopics(topic, other);
+    rig = new Rig(how.equals("later topic") ? yaml(CHILDREN) : both, folder).start();
+    post(event(0, "c", "{'id':3}", "'video':'a','tags':'eu'"));
+    rig.expect("a", "tags", "{'tags':['eu']}");
+    restart(both);
+    into = how.equals("tables") ? topic : other;
+    table = "us";
+    post(event(0, "c", "{'id':3}", "'video':'b','tags':'us'"));
+    rig.expect("b", "tags", "{'tags':['us']}");
+    post(event(0, "d", "{'id':3}", "'id':3"));
+    rig.expect("b", "tags", "{}");
+
+    assertThat(rig.shown("a", "tags")).isEqualTo("{'tags':['eu']}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void childrenOfARenamedTableAreStillFound(boolean listsBoth) {
+    start(CHILDREN);
+    post(event(0, "c", "{'id':1}", "'video':'a','tags':'one'"));
+    post(event(0, "c", "{'id':2}", "'video':'a','tags':'two'"));
+    settle();
+    into = topic + "-renamed";
+    table = "renamed";
+    broker.createTopic(into, 1);
+    restart(listsBoth ? withTopics(topic, into) : withTopics(into));
+    transaction++;
+    post(event(0, "d", "{'id':1}", "'id':1"));
+    post(event(0, "u", "{'id':2}", "'video':'a','tags':'edited'"));
+
+    rig.expect("a", "tags", "{'tags':['edited']}");
+  }
+
+  @Test
+  void childrenMoveToTheirTablesNewKeyOrAreAGap() throws InterruptedException {
+    start(CHILDREN);
+    for (String tag : List.of("de", "fr", "it")) {
+      post(event(0, "c", "{'video':'a','land':'%s'}".formatted(tag), "'video':'a','land':'%s','tags':'%1$s'".formatted(tag)));
+    }
+    settle();
+    post(event(1, "u", "{'id':1}", "'id':1,'video':'a','land':'de','tags':'edited'"));
+    post(event(1, "d", "{'id':2}", "'id':2,'video':'a','land':'fr','tags':'fr'"));
+    settle();
+    assertThat(rig.shown("a", "tags")).isEqualTo("{'tags':['edited','it']}");
+    assertThat(rig.gaps()).isEmpty();
+
+    post(event(1, "d", "{'id':3}", "'id':3,'video':'','land':''"));
+    Rig.eventually(() -> assertThat(rig.gaps()).anyMatch(gap -> gap.reason().contains("new key")));
+  }
+
+  @Test
+  void renumberingUnderADeferrableKeyLosesNoChildNorDoesItsCopy() {
+    start(CHILDREN);
+    String row = "'video':'a','tags':'t%d'";
+    IntStream.rangeClosed(1, 3).forEach(n -> post(event(n % 2, "c", "{'n':%d}".formatted(n), row.formatted(n))));
+    settle();
+    transaction++;
+    var renumbering = IntStream.rangeClosed(1, 3).boxed()
+        .flatMap(n -> keyChange(n % 2, (n + 1) % 2, "{'n':%d}".formatted(n), "{'n':%d}".formatted(n + 1), row.formatted(n), row.formatted(n)).stream())
+        .toList();
+    for (int sending = 0; sending < 2; sending++) {
+      renumbering.forEach(this::post);
+      settle();
+      assertThat(rig.shown("a", "tags")).isEqualTo("{'tags':['t1','t2','t3']}");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loneTombstoneEndsItsRowInAnotherPartition(boolean isReadFirst) throws Exception {
+    compact();
+    start("group: tags, format: debezium");
+    var row = event(0, "c", "{'id':'a'}", "'id':'a','tags':'old'");
+    long now = System.currentTimeMillis();
+    List<ProducerRecord<String, String>> records = List.of(
+        new ProducerRecord<>(topic, 0, now - 9000, row.key(), row.value()),
+        new ProducerRecord<String, String>(topic, 1, now, row.key(), null));
+    for (var record : isReadFirst ? records.reversed() : records) {
+      producer.send(record).get();
+    }
+
+    rig.expect("a", "tags", "{}");
+  }
+
+  @Test
+  void placeholderForAFieldThatWasAddedLaterIsNotServedAsEmpty() {
+    rig = new Rig(yaml(OWNER).replace(", body: text", ""), folder).start();
+    post(event(0, "c", "{'id':'a'}", "'id':'a','title':'old','body':'long'"));
+    settle();
+    restart(yaml(OWNER));
+    post(event(0, "u", "{'id':'a'}", "'id':'a','title':'new','body':'__debezium_unavailable_value'"));
+
+    rig.expect("a", "catalog", "pending");
+  }
+
+  private String withTopics(String... names) {
+    return yaml(CHILDREN).replace("topic: " + topic, "topic: " + List.of(names));
+  }
+
+  /** Another writer gives the item a value, between two transactions. */
+  private void tag(String id) {
+    settle();
+    rig.write(new Change.Put(ItemId.of(id), rig.group("tags"), Version.of(1), Fields.of("kept")));
+    transaction++;
+  }
+
+  private List<ProducerRecord<String, String>> keyChange(int from, int to, String oldKey, String newKey, String before, String after) {
+    var delete = event(from, "d", oldKey, before);
+    lsn -= 10;
+    var insert = event(to, "c", newKey, after);
+    delete.headers().add("__debezium.newkey", insert.key().getBytes(UTF_8));
+    insert.headers().add("__debezium.oldkey", delete.key().getBytes(UTF_8));
+    return List.of(delete, insert);
+  }
+
+  private ProducerRecord<String, String> event(int partition, String op, String key, String columns) {
+    lsn += 10;
+    String value = "{'op':'%s','%s':{%s},'source':{'table':'%s','lsn':%d,'txId':%d,'ts_ms':%6$d}}"
+        .formatted(op, op.equals("d") ? "before" : "after", columns, table, lsn, transaction);
+    return new ProducerRecord<>(into, partition, key.replace('\'', '"'), value.replace('\'', '"'));
+  }
+
+  /** Sends it, and after a delete its tombstone. */
+  private void post(ProducerRecord<String, String> event) {
+    var _ = producer.send(event);
+    if (event.value().contains("before")) {
+      var _ = producer.send(new ProducerRecord<>(event.topic(), event.partition(), event.key(), (String) null, event.headers()));
+    }
+    producer.flush();
+  }
+}
