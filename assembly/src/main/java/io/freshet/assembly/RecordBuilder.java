@@ -255,15 +255,17 @@ public final class RecordBuilder {
     for (GroupSpec group : owner.life() == null ? List.<GroupSpec>of() : decidingOrLeading) {
       if (row.cell(group.id()).isOfItemAfter(owner)) {
         return group.name() + ", which could hide it, holds a value of the next item with its id";
-}
-}
+      }
+    }
     for (Cell cell : row.owedCells()) {
       GroupSpec group = configuration.group(cell.group());
       if (group != null && group.inputs().isEmpty() && isNeeded(group) && cell.mayBeTruncated()) {
         return "its row of " + group.name() + " may have been truncated";
       }
       if (group != null && group.inputs().isEmpty() && cell.hidesInDoubt()) {
-        return "the source of " + group.name() + " has sent a takedown or a delete that may be its last word";
+        return "the source of "
+            + group.name()
+            + " has sent a takedown or a delete that may be its last word";
       }
     }
     for (GroupSpec group : deciding) {

@@ -184,12 +184,15 @@ public record Cell(
 
   /** Whether a connector withholds the value, for the sake of a change that it keeps back. */
   public boolean isInDoubt() {
-    return hidesInDoubt() || (owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == CHANGE_IN_DOUBT);
+    return hidesInDoubt()
+        || (owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == CHANGE_IN_DOUBT);
   }
 
-  public boolean mayBeTruncated() { return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == TABLE_IN_DOUBT; }
+  public boolean mayBeTruncated() {
+    return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == TABLE_IN_DOUBT;
+  }
 
- public boolean hidesInDoubt() {
+  public boolean hidesInDoubt() {
     return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == HIDING_IN_DOUBT;
   }
 

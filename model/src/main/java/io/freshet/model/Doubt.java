@@ -31,7 +31,9 @@ public enum Doubt {
   FIRST_READ_OF_BLOCKS("first-read", true),
   /** A source must prove anew that it is current, as when it reads other tables or fields. */
   CATCHING_UP("catching-up", false),
-  /** Debezium reads another server, and nothing shows yet that it has all of the last one's changes. */
+  /**
+   * Debezium reads another server, and nothing shows yet that it has all of the last one's changes.
+   */
   FAILOVER("failover", false),
   /** Debezium's connector has settings under which it loses changes. */
   LOSSY_SETTINGS("lossy-settings", false),
@@ -72,8 +74,10 @@ public enum Doubt {
       case LOSS -> new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD);
       case FAILOVER -> new Rule(Closes.NONE, Proof.WHOLE_READ, Proof.OPERATORS_WORD);
       // A reload under the same settings would lose the same.
-      case LOSSY_SETTINGS -> new Rule(Closes.THOSE_THAT_DECIDE, Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
-      case LOST_BY_SETTINGS -> new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD, Proof.OPERATORS_WORD);
+      case LOSSY_SETTINGS ->
+          new Rule(Closes.THOSE_THAT_DECIDE, Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
+      case LOST_BY_SETTINGS ->
+          new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD, Proof.OPERATORS_WORD);
       case UNFILLED, UNKNOWN_IDS, LATER_ITEMS -> new Rule(Closes.NONE, Proof.RELOAD);
       case UNDECIDED -> new Rule(Closes.NONE, Proof.RELOAD, Proof.OPERATORS_WORD);
       // A reload may spell the ids as before.

@@ -90,11 +90,31 @@ public record LogEvent(
   }
 
   public LogEvent with(Images others) {
-    return new LogEvent(kind, numbering, position, commit, opensStream, epochMillis, aheadUntil, others, sent, needsOrder);
+    return new LogEvent(
+        kind,
+        numbering,
+        position,
+        commit,
+        opensStream,
+        epochMillis,
+        aheadUntil,
+        others,
+        sent,
+        needsOrder);
   }
 
   public LogEvent at(long other) {
-    return new LogEvent(kind, numbering, other, commit, opensStream, epochMillis, aheadUntil, images, sent, needsOrder);
+    return new LogEvent(
+        kind,
+        numbering,
+        other,
+        commit,
+        opensStream,
+        epochMillis,
+        aheadUntil,
+        images,
+        sent,
+        needsOrder);
   }
 
   public LogEvent needingOrder() {

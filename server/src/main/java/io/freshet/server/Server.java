@@ -3,16 +3,16 @@ package io.freshet.server;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.luben.zstd.util.Native;
-import io.freshet.runtime.UnavailableException;
 import io.freshet.control.ClusterMap;
+import io.freshet.control.Warmth;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
-import io.freshet.control.Warmth;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.ThreadPriority;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.network.PeerTls;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
@@ -83,7 +83,8 @@ public final class Server implements AutoCloseable {
       Sources.validate(first);
       // A node that starts again must not wait for other servers.
       String[] files = settings.data().toFile().list();
-      server.refusalOfFirst = Sources.refusalAsFirst(first, files == null || files.length == 0).orElse(null);
+      server.refusalOfFirst =
+          Sources.refusalAsFirst(first, files == null || files.length == 0).orElse(null);
     }
     try {
       server.startParts(settings, defences);
@@ -162,14 +163,18 @@ public final class Server implements AutoCloseable {
                   Node made =
                       new Node(
                           environment,
-                          settings.node(), refusalOfFirst == null ? settings.cluster() : settings.cluster().withConfiguration(null), Sources::validate,
+                          settings.node(),
+                          refusalOfFirst == null
+                              ? settings.cluster()
+                              : settings.cluster().withConfiguration(null),
+                          Sources::validate,
                           indexes);
                   // In the same task, so that no heartbeat says otherwise.
                   made.control().publish(Warmth.COLD);
                   made.shards().room().expectReports();
                   NodeSizes.serve(environment, settings.data(), indexes);
                   RollCall.serve(environment.rpc());
- made.control().view().watch(this::stopIfRefusedAsFirst);
+                  made.control().view().watch(this::stopIfRefusedAsFirst);
                   return completedFuture(made);
                 }));
     started.push(() -> {
@@ -192,7 +197,8 @@ public final class Server implements AutoCloseable {
   /** A cluster that has a configuration goes on with it, whatever this node's file says. */
   private void stopIfRefusedAsFirst(ClusterMap map) {
     if (refusalOfFirst != null && map.configuration() == null) {
-      stopped.completeExceptionally(new UnavailableException("its configuration is refused: " + refusalOfFirst.getMessage()));
+      stopped.completeExceptionally(
+          new UnavailableException("its configuration is refused: " + refusalOfFirst.getMessage()));
     }
   }
 

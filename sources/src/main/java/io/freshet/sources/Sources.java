@@ -126,7 +126,8 @@ public final class Sources implements AutoCloseable {
    *
    * @param mayAsk whether servers may be contacted
    */
-  public static Optional<InvalidInputException> refusalAsFirst(Configuration first, boolean mayAsk) {
+  public static Optional<InvalidInputException> refusalAsFirst(
+      Configuration first, boolean mayAsk) {
     try {
       new Blocks(first).sources.values().forEach(source -> source.requireDecidable(mayAsk));
       return Optional.empty();

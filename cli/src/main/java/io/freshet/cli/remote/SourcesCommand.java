@@ -65,7 +65,7 @@ public final class SourcesCommand extends CommandGroup {
       Sources.validate(configuration);
       List<Finding> findings = Sources.check(configuration);
       List<Finding> unchecked = Sources.unchecked(configuration);
- boolean isSound = findings.isEmpty() && unchecked.isEmpty();
+      boolean isSound = findings.isEmpty() && unchecked.isEmpty();
       PrintWriter out = spec.commandLine().getOut();
       if (json) {
         out.println(Json.MAPPER.writeValueAsString(new Report(findings, unchecked)));

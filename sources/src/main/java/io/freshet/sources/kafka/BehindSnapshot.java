@@ -35,7 +35,7 @@ final class BehindSnapshot {
 
   private static final Duration USUAL_WAIT = Duration.ofSeconds(3);
 
- private record TableInStream(int table, long stream) {
+  private record TableInStream(int table, long stream) {
     static TableInStream of(Change.Place place) {
       return new TableInStream(place.table(), place.stream());
     }
@@ -117,9 +117,12 @@ final class BehindSnapshot {
     return rows.values().stream().flatMap(row -> row.inOrder().stream()).toList();
   }
 
-  /** Whether the wait of its row has outlasted the usual one, which ends with the next few polls. */
+  /**
+   * Whether the wait of its row has outlasted the usual one, which ends with the next few polls.
+   */
   boolean isLate(Reading waiting, long nowNanos) {
-    return nowNanos - waitingSince.computeIfAbsent(requireNonNull(waiting.target()), _ -> nowNanos) >= USUAL_WAIT.toNanos();
+    return nowNanos - waitingSince.computeIfAbsent(requireNonNull(waiting.target()), _ -> nowNanos)
+        >= USUAL_WAIT.toNanos();
   }
 
   /** What has found no room since the last call. */
@@ -142,7 +145,7 @@ final class BehindSnapshot {
       noteTime(reading);
       Target target = unchanged.isEmpty() && isEmpty() ? null : reading.target();
       if (skipsOtherRows && !rows.containsKey(target)) {
- skipped.add(reading);
+        skipped.add(reading);
         continue;
       }
       Row row = mayBeBehind(reading) ? unchanged.get(target) : null;
@@ -233,7 +236,8 @@ final class BehindSnapshot {
 
   /** The time of the database's that ends every wait. */
   long nextEnd() {
-    return rows.values().stream().mapToLong(WaitingChanges::until).max().orElse(0) + LogOrder.CLOCKS_MILLIS;
+    return rows.values().stream().mapToLong(WaitingChanges::until).max().orElse(0)
+        + LogOrder.CLOCKS_MILLIS;
   }
 
   /** Says that every partition has brought its changes up to this time. */
@@ -245,7 +249,7 @@ final class BehindSnapshot {
     WaitingChanges waiting = requireNonNull(rows.remove(target));
     seemedPassedAt.remove(target);
     waitingSince.remove(target);
- bytes -= waiting.bytes();
+    bytes -= waiting.bytes();
     return waiting.inOrder();
   }
 }

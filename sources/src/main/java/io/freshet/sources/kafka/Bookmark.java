@@ -42,7 +42,8 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
       long origin,
       long holeAt,
       long holeUntil,
-      boolean hasMarkers, Gtids gtids) {
+      boolean hasMarkers,
+      Gtids gtids) {
     static final Trail NONE = beginningAt(0);
 
     static Trail beginningAt(long millis) {
@@ -88,7 +89,8 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
             number.applyAsLong("origin"),
             number.applyAsLong("hole"),
             number.applyAsLong("hole_until"),
-            Boolean.parseBoolean(values.get("markers")), values.containsKey("gtids") ? Gtids.parse(values.get("gtids")) : Gtids.NONE),
+            Boolean.parseBoolean(values.get("markers")),
+            values.containsKey("gtids") ? Gtids.parse(values.get("gtids")) : Gtids.NONE),
         Boolean.parseBoolean(values.get("sweep")));
   }
 
@@ -104,7 +106,8 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
         + (",lost_at=" + filling.lostAt() + ",began=" + trail.beganAt)
         + (",event=" + trail.eventAt + ",deleted=" + trail.deletedKey)
         + (",blocked=" + trail.snapshot + ",origin=" + trail.origin + ",hole=" + trail.holeAt)
-        + (trail.gtids.equals(Gtids.NONE) ? "" : ",gtids=" + trail.gtids.text()) + (",hole_until="
+        + (trail.gtids.equals(Gtids.NONE) ? "" : ",gtids=" + trail.gtids.text())
+        + (",hole_until="
             + trail.holeUntil
             + ",markers="
             + trail.hasMarkers

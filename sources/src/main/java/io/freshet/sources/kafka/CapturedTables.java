@@ -49,9 +49,11 @@ record CapturedTables(Map<String, String> settings) {
             .anyMatch(entry -> entry.replace("\\.", ".").equals(tableOf(topic)));
   }
 
-  boolean copiesRows() { return COPYING.contains(mode()); }
+  boolean copiesRows() {
+    return COPYING.contains(mode());
+  }
 
- boolean startsOverAtEachStart() {
+  boolean startsOverAtEachStart() {
     return mode().equals("always");
   }
 

@@ -1,7 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.stream.Stream;
-import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.freshet.model.Child;
@@ -11,6 +9,8 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.ChildrenJson;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -36,7 +36,10 @@ final class ChildEvents {
   /** The key that its row would have under other columns; null if the event does not show them. */
   static @Nullable ItemId keyOf(KafkaEvent event, List<String> names) {
     try {
-      List<JsonNode> values = event.isTombstone() || event.flaw() != null ? null : new Envelope(event.parse()).oldValuesOf(names);
+      List<JsonNode> values =
+          event.isTombstone() || event.flaw() != null
+              ? null
+              : new Envelope(event.parse()).oldValuesOf(names);
       return values == null ? null : keyOf(values.stream());
     } catch (InvalidInputException e) {
       // It becomes a dead letter, and is looked at again in a replay.
@@ -45,7 +48,10 @@ final class ChildEvents {
   }
 
   private static ItemId keyOf(Stream<JsonNode> columns) {
-    return ItemId.of(Child.keyOf(columns.map(column -> column.isString() ? column.asString() : column.toString())
+    return ItemId.of(
+        Child.keyOf(
+            columns
+                .map(column -> column.isString() ? column.asString() : column.toString())
                 .toList()));
   }
 

@@ -1,25 +1,26 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.model.Doubt;
-import io.freshet.sources.support.Secrets;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import io.freshet.model.ItemId;
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import java.util.Map;
-import io.freshet.model.LogEvent;
-import io.freshet.model.Change;
-import io.freshet.sources.support.Context;
-import static java.util.Objects.requireNonNullElse;
-import io.freshet.sources.stream.Reading;
-import io.freshet.staging.rules.ChildRows;
-import java.util.List;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
-import java.util.TreeMap;
+import static java.util.Objects.requireNonNullElse;
+
+import io.freshet.model.Change;
+import io.freshet.model.Doubt;
+import io.freshet.model.ItemId;
+import io.freshet.model.LogEvent;
 import io.freshet.sources.children.OwnRow;
-import io.freshet.sources.audit.Place;
+import io.freshet.sources.stream.Reading;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Secrets;
+import io.freshet.staging.rules.ChildRows;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the own row of each child. Rows of different {@linkplain ChildTables tables or keys} are
  * different rows, but one that was stored by an earlier release, before its table was renamed or
@@ -51,7 +52,8 @@ final class ChildKeys {
     this.context = context;
     this.secrets = secrets;
     for (String name : context.configuration().sourcesOf(source.group)) {
-      topics.addAll(KafkaSource.topicsIn(requireNonNull(context.configuration().sources().get(name))));
+      topics.addAll(
+          KafkaSource.topicsIn(requireNonNull(context.configuration().sources().get(name))));
     }
   }
 
@@ -84,13 +86,21 @@ final class ChildKeys {
     List<Reading> found = find(readings, lost);
     if (!lost.isEmpty()) {
       String position = lost.getLast().position();
-      context.gaps().open(Doubt.LOSS, source.name, source.group.id(), "former-key:" + position,
-          "the table has a new key, and the event at %s does not show which key its row had before. Have Debezium take a snapshot".formatted(position));
+      context
+          .gaps()
+          .open(
+              Doubt.LOSS,
+              source.name,
+              source.group.id(),
+              "former-key:" + position,
+              "the table has a new key, and the event at %s does not show which key its row had before. Have Debezium take a snapshot"
+                  .formatted(position));
     }
     return found.stream().flatMap(reading -> reading.parts().stream()).toList();
   }
 
-  private List<Reading> find(List<Reading> readings, List<ReadEvent> lost) throws InterruptedException {
+  private List<Reading> find(List<Reading> readings, List<ReadEvent> lost)
+      throws InterruptedException {
     Map<Integer, Claim> claims = new HashMap<>();
     for (int i = 0; i < readings.size(); i++) {
       if (readings.get(i).target() != null && readings.get(i).event() instanceof ReadEvent event) {
@@ -98,9 +108,11 @@ final class ChildKeys {
       }
     }
     Map<ItemId, OwnRow> rows = new HashMap<>(read(claims.values().stream().map(Claim::key)));
-    rows.putAll(read(claims.values().stream()
-        .filter(claim -> !requireNonNull(rows.get(claim.key())).cell().hasRow())
-        .flatMap(claim -> claim.others().values().stream())));
+    rows.putAll(
+        read(
+            claims.values().stream()
+                .filter(claim -> !requireNonNull(rows.get(claim.key())).cell().hasRow())
+                .flatMap(claim -> claim.others().values().stream())));
     Search search = new Search(rows, lost);
     List<Reading> found = new ArrayList<>(readings.size());
     for (int i = 0; i < readings.size(); i++) {
@@ -117,12 +129,20 @@ final class ChildKeys {
   private int indexOf(ReadEvent read) throws InterruptedException {
     KafkaEvent event = read.event();
     List<String> columns = List.copyOf(RecordKeys.columns(event.key()).propertyNames());
-    int table = source.tables.size() > 1 && !columns.contains(TABLE_IN_KEY) ? read.inStream().table() : 0;
+    int table =
+        source.tables.size() > 1 && !columns.contains(TABLE_IN_KEY) ? read.inStream().table() : 0;
     String owner = Collections.frequency(topics, event.topic()) > 1 ? source.name : "";
-    ChildTables.Table own = new ChildTables.Table(new ChildTables.Name(owner, event.topic(), table), columns, read.inStream().sourceMillis());
+    ChildTables.Table own =
+        new ChildTables.Table(
+            new ChildTables.Name(owner, event.topic(), table),
+            columns,
+            read.inStream().sourceMillis());
     if (known.indexOf(own) < 0) {
-      known = ChildTables.stored(context, source.group.id())
-          .update(now -> requireNonNullElse(now, ChildTables.NONE).with(own, topics.size() == 1 && table == 0));
+      known =
+          ChildTables.stored(context, source.group.id())
+              .update(now ->
+                  requireNonNullElse(now, ChildTables.NONE)
+                      .with(own, topics.size() == 1 && table == 0));
     }
     return known.indexOf(own);
   }
@@ -134,8 +154,12 @@ final class ChildKeys {
     Map<Integer, ItemId> others = new TreeMap<>();
     for (int i = 0; i < known.tables().size(); i++) {
       ChildTables.Table other = known.tables().get(i);
-      if (i != index && (i == 0 || hasAPast(event) || isRetired(other) || other.name().equals(own.name()))) {
-        ItemId key = other.columns().equals(own.columns()) ? plain : ChildEvents.keyOf(event.event(), other.columns());
+      if (i != index
+          && (i == 0 || hasAPast(event) || isRetired(other) || other.name().equals(own.name()))) {
+        ItemId key =
+            other.columns().equals(own.columns())
+                ? plain
+                : ChildEvents.keyOf(event.event(), other.columns());
         if (key != null) {
           others.put(i, ChildTables.keyOf(key, i));
         }
@@ -151,7 +175,10 @@ final class ChildKeys {
   /** Whether the row was there before the event, and compaction has not taken what made it. */
   private static boolean hasAPast(ReadEvent event) {
     LogEvent log = event.log();
-    return log != null && !log.isOfSnapshot() && !event.isCreation() && !event.event().followsAHole();
+    return log != null
+        && !log.isOfSnapshot()
+        && !event.isCreation()
+        && !event.event().followsAHole();
   }
 
   /** What staging holds of one row, or will once the events so far are staged. */
@@ -167,21 +194,26 @@ final class ChildKeys {
 
     Search(Map<ItemId, OwnRow> rows, List<ReadEvent> lost) {
       this.lost = lost;
-      rows.values().stream().filter(row -> row.cell().latest() != null)
+      rows.values().stream()
+          .filter(row -> row.cell().latest() != null)
           .forEach(row -> held.put(row.key(), new Held(row.cell().marks().valueAt(), row.item())));
     }
 
     Reading resolve(Reading reading, Claim claim) throws InterruptedException {
       KafkaEvent event = claim.event().event();
-      ItemId item = reading.change() instanceof Change.Valued value ? ChildRows.itemIn(value.fields()) : null;
+      ItemId item =
+          reading.change() instanceof Change.Valued value ? ChildRows.itemIn(value.fields()) : null;
       ChildTables.Table own = known.tables().get(claim.index());
       Held stored = held.get(claim.key());
-      Integer home = stored != null && stored.item() != null ? null : homeOf(claim, item, stored == null);
+      Integer home =
+          stored != null && stored.item() != null ? null : homeOf(claim, item, stored == null);
       ItemId former = home == null ? null : claim.others().get(home);
       // A row moves to its new key, since a later delete may name no other.
       boolean moves = home != null && !known.tables().get(home).columns().equals(own.columns());
       ItemId key = former == null || moves ? claim.key() : former;
-      if (stored == null && home == null && hasAPast(claim.event())
+      if (stored == null
+          && home == null
+          && hasAPast(claim.event())
           && known.tables().stream().filter(each -> each.name().equals(own.name())).count() > 1) {
         lost.add(claim.event());
       }
@@ -195,12 +227,14 @@ final class ChildKeys {
     }
 
     /** The place of the table under whose key the row is stored; null if it is under no other. */
-    private @Nullable Integer homeOf(Claim claim, @Nullable ItemId item, boolean isNew) throws InterruptedException {
+    private @Nullable Integer homeOf(Claim claim, @Nullable ItemId item, boolean isNew)
+        throws InterruptedException {
       ChildTables.Table own = known.tables().get(claim.index());
       for (Map.Entry<Integer, ItemId> other : claim.others().entrySet()) {
         ChildTables.Table table = known.tables().get(other.getKey());
         Held row = held.get(other.getValue());
-        boolean mayBeIt = table.columns().equals(own.columns()) ? isNew : !claim.event().isCreation();
+        boolean mayBeIt =
+            table.columns().equals(own.columns()) ? isNew : !claim.event().isCreation();
         if (row != null && mayBeIt && isSameRow(claim.event(), own, item, table, row)) {
           return other.getKey();
         }
@@ -208,29 +242,42 @@ final class ChildKeys {
       return null;
     }
 
-    private boolean isSameRow(ReadEvent event, ChildTables.Table own, @Nullable ItemId item, ChildTables.Table other, Held row) throws InterruptedException {
+    private boolean isSameRow(
+        ReadEvent event,
+        ChildTables.Table own,
+        @Nullable ItemId item,
+        ChildTables.Table other,
+        Held row)
+        throws InterruptedException {
       Change.Place place = row.place();
       if (place == null) {
         return other.name().equals(own.name());
       }
-      if (place.table() == event.inStream().table() || (own.name().table() == 0 && place.stream() == event.inStream().stream())) {
+      if (place.table() == event.inStream().table()
+          || (own.name().table() == 0 && place.stream() == event.inStream().stream())) {
         return true;
       }
       if (isRetired(other)) {
         return !event.isCreation() && (hasAPast(event) || item == null || item.equals(row.item()));
       }
       // A table that changes a row which it never inserted has that from its former name.
-      return hasAPast(event) && source.isOnlyWriter && place.sourceMillis() <= own.sinceMillis() && newest().getOrDefault(place.table(), 0L) <= own.sinceMillis();
+      return hasAPast(event)
+          && source.isOnlyWriter
+          && place.sourceMillis() <= own.sinceMillis()
+          && newest().getOrDefault(place.table(), 0L) <= own.sinceMillis();
     }
 
     private Map<Integer, Long> newest() throws InterruptedException {
       if (newest == null) {
         Map<Integer, Long> times = new HashMap<>();
         try (TopicScan scan = new TopicScan(source, secrets)) {
-          scan.readTails(scan.partitions(), TAIL, event -> {
-            Change.Place place = requireNonNull(source.reader.read(event).event().inStream());
-            times.merge(place.table(), place.sourceMillis(), Math::max);
-          });
+          scan.readTails(
+              scan.partitions(),
+              TAIL,
+              event -> {
+                Change.Place place = requireNonNull(source.reader.read(event).event().inStream());
+                times.merge(place.table(), place.sourceMillis(), Math::max);
+              });
         }
         newest = times;
       }

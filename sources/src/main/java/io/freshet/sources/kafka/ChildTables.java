@@ -1,13 +1,15 @@
 package io.freshet.sources.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
+
+import com.google.common.collect.Iterables;
+import io.freshet.model.Child;
 import io.freshet.model.ItemId;
 import io.freshet.sources.support.Context;
-import io.freshet.model.Child;
-import java.util.List;
 import io.freshet.sources.support.Stored;
-import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The tables that have filled a group of children, each with the columns of its key, as the control
  * group keeps them. A table's place in the list is part of its children's keys, so it only grows.
@@ -43,12 +45,14 @@ record ChildTables(List<Table> tables) {
       return plain;
     }
     String key = plain.toString() + SEPARATOR + index;
-    return ItemId.of(key.getBytes(UTF_8).length <= Child.MAX_KEY_BYTES ? key : Child.keyOf(List.of(key)));
+    return ItemId.of(
+        key.getBytes(UTF_8).length <= Child.MAX_KEY_BYTES ? key : Child.keyOf(List.of(key)));
   }
 
   /** Negative if it is not listed. */
   int indexOf(Table table) {
-    return Iterables.indexOf(tables, each -> each.name().equals(table.name()) && each.columns().equals(table.columns()));
+    return Iterables.indexOf(
+        tables, each -> each.name().equals(table.name()) && each.columns().equals(table.columns()));
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
@@ -13,8 +11,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** Asks Kafka Connect about the Debezium connectors that fill a source's topics. */
@@ -249,13 +249,17 @@ final class ConnectCheck {
     List<Connector> all = connectors(new HttpService(address, secrets));
     Set<Problem> losses = new LinkedHashSet<>();
     for (String topic : topics) {
-      List<Connector> running = writersAmong(all, topic).stream().filter(Connector::isRunning).toList();
+      List<Connector> running =
+          writersAmong(all, topic).stream().filter(Connector::isRunning).toList();
       if (running.isEmpty()) {
         throw new IOException("no connector that writes " + topic + " is running");
       }
       // One that only copies rows loses nothing beside one that streams.
-      List<Connector> streaming = running.stream().filter(each -> DebeziumSettings.streams(each.settings())).toList();
-      (streaming.isEmpty() ? running : streaming).forEach(each -> losses.addAll(DebeziumSettings.losses(each.name(), each.settings(), topic)));
+      List<Connector> streaming =
+          running.stream().filter(each -> DebeziumSettings.streams(each.settings())).toList();
+      (streaming.isEmpty() ? running : streaming)
+          .forEach(
+              each -> losses.addAll(DebeziumSettings.losses(each.name(), each.settings(), topic)));
     }
     return List.copyOf(losses);
   }
@@ -265,9 +269,14 @@ final class ConnectCheck {
     HttpService connect = new HttpService(address, secrets);
     List<Connector> all = connectors(connect);
     List<String> sets = new ArrayList<>();
-    for (Connector writer : topics.stream().flatMap(topic -> writersAmong(all, topic).stream()).distinct().toList()) {
-      connect.getBelow("/connectors/" + HttpService.segment(writer.name()) + "/offsets").findValues("offset").stream()
-          .filter(offset -> offset.hasNonNull("gtids") && offset.path("ts_sec").asLong(0) >= millis / 1000)
+    for (Connector writer :
+        topics.stream().flatMap(topic -> writersAmong(all, topic).stream()).distinct().toList()) {
+      connect
+          .getBelow("/connectors/" + HttpService.segment(writer.name()) + "/offsets")
+          .findValues("offset")
+          .stream()
+          .filter(offset ->
+              offset.hasNonNull("gtids") && offset.path("ts_sec").asLong(0) >= millis / 1000)
           .forEach(offset -> sets.add(offset.path("gtids").asString("")));
     }
     return sets;

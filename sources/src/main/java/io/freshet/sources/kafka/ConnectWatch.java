@@ -1,20 +1,22 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.support.Stored;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
+import io.freshet.model.Doubt;
+import io.freshet.model.Gap;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.Proof;
+import io.freshet.sources.stream.Source.Problem;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Secrets;
+import io.freshet.sources.support.Stored;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import io.freshet.model.Gap;
-import java.io.IOException;
-import io.freshet.model.InvalidInputException;
-import io.freshet.sources.support.Context;
-import io.freshet.model.Doubt;
 import java.util.Optional;
 import java.util.Set;
-import io.freshet.sources.stream.Source.Problem;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.freshet.model.Proof;
-import io.freshet.sources.support.Secrets;
+
 /**
  * Keeps asking Kafka Connect what no event shows: whether a connector's settings lose changes, and
  * whether a {@linkplain Failovers failover} did. A Connect that is away is no finding.
@@ -47,9 +49,18 @@ record ConnectWatch(KafkaSource source, Context context) {
     }
     List<Gap> open = context.gaps().of(source.name, Doubt.LOSSY_SETTINGS);
     if (found.isEmpty() && !open.isEmpty()) {
-      Gap left = Gap.of(Doubt.LOST_BY_SETTINGS, source.name, source.group.id(), "",
-          "Debezium's former settings may have lost changes. Have it take a snapshot or, if they lost none, run `freshet sources resume %s`".formatted(source.name));
-      context.gaps().replace(Proof.CLEAN_SCAN, open, left.withAccepted(open.stream().allMatch(Gap::accepted)));
+      Gap left =
+          Gap.of(
+              Doubt.LOST_BY_SETTINGS,
+              source.name,
+              source.group.id(),
+              "",
+              "Debezium's former settings may have lost changes. Have it take a snapshot or, if they lost none, run `freshet sources resume %s`"
+                  .formatted(source.name));
+      context
+          .gaps()
+          .replace(
+              Proof.CLEAN_SCAN, open, left.withAccepted(open.stream().allMatch(Gap::accepted)));
     }
   }
 
@@ -60,19 +71,30 @@ record ConnectWatch(KafkaSource source, Context context) {
   }
 
   static Optional<Problem> asOne(List<Problem> losses) {
-    return losses.stream().reduce((one, other) -> new Problem(one.what(), one.fix() + ", " + other.fix()));
+    return losses.stream()
+        .reduce((one, other) -> new Problem(one.what(), one.fix() + ", " + other.fix()));
   }
 
   private Gap gapOf(Problem loss) {
     String text = loss.what() + "; " + loss.fix();
-    return Gap.of(Doubt.LOSSY_SETTINGS, source.name, source.group.id(), Hashing.farmHashFingerprint64().hashString(text, UTF_8).toString(),
+    return Gap.of(
+        Doubt.LOSSY_SETTINGS,
+        source.name,
+        source.group.id(),
+        Hashing.farmHashFingerprint64().hashString(text, UTF_8).toString(),
         "%s. If that is deliberate, run `freshet sources resume %s`".formatted(text, source.name));
   }
 
-  /** Takes an operator's word for the doubts that Connect leaves, and says whether there were any. */
+  /**
+   * Takes an operator's word for the doubts that Connect leaves, and says whether there were any.
+   */
   boolean vouch() throws InterruptedException {
-    List<Gap> open = context.gaps().ofSource(source.name).stream()
-        .filter(gap -> Set.of(Doubt.LOSSY_SETTINGS, Doubt.LOST_BY_SETTINGS, Doubt.FAILOVER).contains(gap.kind())).toList();
+    List<Gap> open =
+        context.gaps().ofSource(source.name).stream()
+            .filter(gap ->
+                Set.of(Doubt.LOSSY_SETTINGS, Doubt.LOST_BY_SETTINGS, Doubt.FAILOVER)
+                    .contains(gap.kind()))
+            .toList();
     for (Gap gap : open) {
       if (gap.kind() == Doubt.LOSSY_SETTINGS) {
         vouched(context, source.name).update(_ -> gap.cause());

@@ -141,5 +141,7 @@ final class DebeziumSettings {
     return problems;
   }
 
-static boolean streams(Map<String, String> settings) { return !settings.getOrDefault("snapshot.mode", "").strip().equalsIgnoreCase("initial_only"); }
+  static boolean streams(Map<String, String> settings) {
+    return !settings.getOrDefault("snapshot.mode", "").strip().equalsIgnoreCase("initial_only");
+  }
 }

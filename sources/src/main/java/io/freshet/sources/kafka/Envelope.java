@@ -45,7 +45,8 @@ final class Envelope {
    */
   private static final Set<String> MADE_UP = Set.of("0", "", new UUID(0, 0).toString());
 
-  private static final List<String> NAMES_OF_TRANSACTIONS = List.of("txId", "gtid", "thread", "ts_ms");
+  private static final List<String> NAMES_OF_TRANSACTIONS =
+      List.of("txId", "gtid", "thread", "ts_ms");
 
   /** Five bytes as it is stored. */
   private static final long DIGEST_MASK = (1L << 35) - 1;
@@ -149,7 +150,8 @@ final class Envelope {
    */
   long aheadUntil(KafkaEvent event) {
     long origin = event.past().origin();
- boolean isRepeated = event.offset() != 0 ? origin != inLog.position() : origin != 0 && origin < inLog.position();
+    boolean isRepeated =
+        event.offset() != 0 ? origin != inLog.position() : origin != 0 && origin < inLog.position();
     if (!is("r") || isOfIncrementalSnapshot() || !(inLog.showsStream() || isRepeated)) {
       return 0;
     }
@@ -208,8 +210,10 @@ final class Envelope {
   static byte[] asDelete(byte[] update) {
     JsonNode event = Json.readExactTree(update);
     JsonNode payload = payloadIn(event);
-    if (!payload.path("before").isObject()) { payload.asObject().set("before", payload.path("after")); }
- payload.asObject().put("op", "d").putNull("after");
+    if (!payload.path("before").isObject()) {
+      payload.asObject().set("before", payload.path("after"));
+    }
+    payload.asObject().put("op", "d").putNull("after");
     return Json.MAPPER.writeValueAsBytes(event);
   }
 
@@ -233,14 +237,20 @@ final class Envelope {
   @Nullable List<JsonNode> oldValuesOf(List<String> columns) {
     JsonNode row = payload.path(payload.path("before").isObject() ? "before" : "after");
     boolean mayBePartial = is("d") && !inLog.isInBinaryLog();
-    return columns.stream().allMatch(name -> row.hasNonNull(name) && row.get(name).isValueNode() && !(mayBePartial && mayBeMadeUp(row.get(name), name)))
+    return columns.stream()
+            .allMatch(name ->
+                row.hasNonNull(name)
+                    && row.get(name).isValueNode()
+                    && !(mayBePartial && mayBeMadeUp(row.get(name), name)))
         ? columns.stream().map(row::get).toList()
         : null;
   }
 
-  boolean lacksOldRow() { return is("u") && !payload.path("before").isObject(); }
+  boolean lacksOldRow() {
+    return is("u") && !payload.path("before").isObject();
+  }
 
- boolean leavesOutValues() {
+  boolean leavesOutValues() {
     return payload.path("after").valueStream().anyMatch(Columns::isPlaceholder);
   }
 

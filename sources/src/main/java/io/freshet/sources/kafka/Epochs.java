@@ -1,11 +1,9 @@
 package io.freshet.sources.kafka;
 
 import io.freshet.model.Cell;
-import java.util.Optional;
-import java.util.Map;
-import io.freshet.model.Lineage;
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
+import io.freshet.model.Lineage;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
@@ -19,7 +17,9 @@ import io.freshet.staging.rules.LogOrder;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
@@ -38,19 +38,21 @@ public final class Epochs implements WriteStep {
   private final String source;
   private final boolean hasOneTable;
   private final boolean mayBegin;
- private final Map<String, Integer> ofItsDatabase;
+  private final Map<String, Integer> ofItsDatabase;
   private volatile long beganAt = NOT_LOADED;
 
   private Epochs(Context context, KafkaSource source, boolean mayBegin) {
     this.mayBegin = mayBegin;
- ofItsDatabase = source.ofItsDatabase;
+    ofItsDatabase = source.ofItsDatabase;
     this.context = context;
     this.source = source.name;
     hasOneTable = source.topics.size() == 1 && source.tables.size() <= 1;
   }
 
   /** The connector's own. */
-  static Epochs watch(Context context, KafkaSource source) { return new Epochs(context, source, true); }
+  static Epochs watch(Context context, KafkaSource source) {
+    return new Epochs(context, source, true);
+  }
 
   /** The context of another reader than the connector. A write that needs a new epoch fails. */
   static Context follow(Context context, KafkaSource source) {
@@ -84,10 +86,14 @@ public final class Epochs implements WriteStep {
     if (!moved.isEmpty()) {
       List<? extends Change> again = moved.stream().map(changes::get).toList();
       Optional<Snapshot.Taken> copy = copyAfterMove(again.getFirst(), epoch);
-      if (copy.isPresent()) { beginAt(copy.get().millis()); } else { begin(
-          again.getFirst().group(),
-          again.stream().mapToLong(Epochs::millisOf).min().orElseThrow(),
-          epoch); }
+      if (copy.isPresent()) {
+        beginAt(copy.get().millis());
+      } else {
+        begin(
+            again.getFirst().group(),
+            again.stream().mapToLong(Epochs::millisOf).min().orElseThrow(),
+            epoch);
+      }
       Iterator<WriteResult> answers = write(origin, again).iterator();
       moved.forEach(i -> results.set(i, answers.next()));
     }
@@ -155,24 +161,42 @@ public final class Epochs implements WriteStep {
   Optional<Snapshot.Taken> lastCopy() throws InterruptedException {
     Snapshot.Taken last = Snapshot.Taken.UNKNOWN;
     for (Map.Entry<String, Integer> each : ofItsDatabase.entrySet()) {
-      for (SnapshotLog.Table table : SnapshotLog.tablesUnder(context.metadata(), SnapshotLog.prefixOf(each.getKey(), each.getValue())).values()) {
+      for (SnapshotLog.Table table :
+          SnapshotLog.tablesUnder(
+                  context.metadata(), SnapshotLog.prefixOf(each.getKey(), each.getValue()))
+              .values()) {
         Snapshot swept = table.swept();
-        boolean isDone = swept != null && table.rows() == null && (table.start() == null || !swept.last().isBefore(table.start()));
+        boolean isDone =
+            swept != null
+                && table.rows() == null
+                && (table.start() == null || !swept.last().isBefore(table.start()));
         if (!isDone && each.getKey().equals(source)) {
           return Optional.empty();
         }
-        last = swept == null ? last : Snapshot.Taken.later(last, new Snapshot.Taken(swept.taken().millis(), swept.last().position()));
+        last =
+            swept == null
+                ? last
+                : Snapshot.Taken.later(
+                    last, new Snapshot.Taken(swept.taken().millis(), swept.last().position()));
       }
     }
     return Optional.of(last).filter(taken -> taken.position() != 0);
   }
 
-  /** The snapshot that has made up for the move already, if only this row has yet to hear of that. */
-  private Optional<Snapshot.Taken> copyAfterMove(Change change, long epoch) throws InterruptedException {
+  /**
+   * The snapshot that has made up for the move already, if only this row has yet to hear of that.
+   */
+  private Optional<Snapshot.Taken> copyAfterMove(Change change, long epoch)
+      throws InterruptedException {
     Cell cell = Task.await(context.read(change.id(), change.group())).cell(change.group());
     Lineage.Logged last = cell.marks().lineage().logged();
-    return lastCopy().filter(copy -> !cell.hasRow() && copy.millis() > Math.max(last.millis(), epoch) && copy.millis() <= millisOf(change)
-        && copy.position() < last.position() && copy.position() <= placeOf(change).sourcePosition());
+    return lastCopy()
+        .filter(copy ->
+            !cell.hasRow()
+                && copy.millis() > Math.max(last.millis(), epoch)
+                && copy.millis() <= millisOf(change)
+                && copy.position() < last.position()
+                && copy.position() <= placeOf(change).sourcePosition());
   }
 
   synchronized void beginAt(long millis) throws InterruptedException {

@@ -88,7 +88,8 @@ final class EventReader {
   }
 
   /** The same for an event whose id was found elsewhere. */
- Reading read(KafkaEvent event, ItemId id) { Decoding decoding = new Decoding(event);
+  Reading read(KafkaEvent event, ItemId id) {
+    Decoding decoding = new Decoding(event);
     decoding.foundId = id;
     return read(decoding);
   }
@@ -166,7 +167,7 @@ final class EventReader {
     private @Nullable Life life;
     private @Nullable ItemId foundId;
     private boolean changesId;
- private String transaction = "";
+    private String transaction = "";
 
     Decoding(KafkaEvent event) {
       this.event = event;
@@ -234,7 +235,7 @@ final class EventReader {
       document = envelope.payload;
       place = envelope.placeOf(event);
       inLog = envelope.inLog;
- transaction = envelope.transaction();
+      transaction = envelope.transaction();
       note(envelope);
       if (envelope.is("t")) {
         throw new InvalidInputException(
@@ -319,18 +320,25 @@ final class EventReader {
       // An id that is not the table's key changes in an update, which ends one item and makes
       // another.
       changesId |= children == null && envelope.changes(mapping.id());
-noteIf(Trait.MAY_CHANGE_ID, envelope.lacksOldRow() && keys.idInKey() == null && hasIdOutsideKey(event));
+      noteIf(
+          Trait.MAY_CHANGE_ID,
+          envelope.lacksOldRow() && keys.idInKey() == null && hasIdOutsideKey(event));
       noteIf(Trait.CREATION, changesId);
 
       noteIf(Trait.TRUNCATION, envelope.is("t"));
       traits.addAll(SnapshotLog.traitsOf(envelope));
       noteIf(Trait.PRECEDES_TOMBSTONE, envelope.is("d"));
       noteIf(Trait.KEEPS_ITS_ID, keepsItsId(event));
-noteIf(Trait.CREATION, (envelope.is("c") && !traits.contains(Trait.KEEPS_ITS_ID)) || (owns && mapping.isCreation(document)));
+      noteIf(
+          Trait.CREATION,
+          (envelope.is("c") && !traits.contains(Trait.KEEPS_ITS_ID))
+              || (owns && mapping.isCreation(document)));
       noteIf(
           Trait.LEAVES_OUT_VALUES,
           !envelope.is("d") && !traits.contains(Trait.CREATION) && envelope.leavesOutValues());
-      noteIf(Trait.ID_OUTSIDE_KEY, (event.followsAHole() || event.keyChanged()) && hasIdOutsideKey(event));
+      noteIf(
+          Trait.ID_OUTSIDE_KEY,
+          (event.followsAHole() || event.keyChanged()) && hasIdOutsideKey(event));
     }
 
     private void noteIf(Trait trait, boolean holds) {
@@ -385,8 +393,6 @@ noteIf(Trait.CREATION, (envelope.is("c") && !traits.contains(Trait.KEEPS_ITS_ID)
       traits.add(Trait.VERSIONLESS);
       return removal(id, Version.of(0));
     }
-
-    
 
     private Change value(ItemId id, @Nullable Version version, Fields fields) {
       return traits.contains(Trait.CREATION)

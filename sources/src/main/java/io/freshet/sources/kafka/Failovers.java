@@ -1,20 +1,20 @@
 package io.freshet.sources.kafka;
 
 import io.freshet.model.Change;
+import io.freshet.model.Doubt;
+import io.freshet.model.Gap;
+import io.freshet.model.Proof;
+import io.freshet.sources.kafka.Gtids.Gtid;
+import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Secrets;
+import java.io.IOException;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import io.freshet.model.Gap;
-import java.util.Collections;
-import java.io.IOException;
-import io.freshet.sources.support.Context;
-import io.freshet.model.Doubt;
-import java.util.function.Supplier;
-import java.util.TreeMap;
 import java.util.Map;
-import io.freshet.model.Proof;
-import io.freshet.sources.support.Secrets;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import io.freshet.sources.kafka.Gtids.Gtid;
 
 /**
  * Follows Debezium from one server of MySQL or MariaDB to another by their {@link Gtids}, since
@@ -30,14 +30,18 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
    * @param own what its partition has brought before it
    * @param ofTopic the same for each partition of its topic
    */
-  void note(Gtid gtid, Change.Place change, Gtids own, Supplier<List<Gtids>> ofTopic) throws InterruptedException {
+  void note(Gtid gtid, Change.Place change, Gtids own, Supplier<List<Gtids>> ofTopic)
+      throws InterruptedException {
     if (own.goOnWith(gtid, change) || source.tables.size() > 1) {
       return;
     }
     List<Gtids> all = ofTopic.get();
     Gtids last = Collections.max(all, Comparator.comparingLong(Gtids::millis));
     last = own.newest().isEmpty() ? last : own;
-    boolean isLower = change.sourcePosition() < last.position() && change.sourceMillis() > last.millis() && last.millis() >= epochs.beganAt();
+    boolean isLower =
+        change.sourcePosition() < last.position()
+            && change.sourceMillis() > last.millis()
+            && last.millis() >= epochs.beganAt();
     boolean isNewServer = all.stream().noneMatch(each -> each.knowsServerOf(gtid));
     if (last.newest().isEmpty() || !(isLower || isNewServer)) {
       return;
@@ -51,27 +55,47 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
     }
     long copiedAt = epochs.lastCopy().map(Snapshot.Taken::millis).orElse(0L);
     Map<String, Gtid> staged = new TreeMap<>();
-    all.stream().filter(each -> each.millis() >= copiedAt).flatMap(each -> each.newest().stream())
-        .forEach(each -> staged.merge(each.series(), each, (one, other) -> one.isAtOrBefore(other) ? other : one));
+    all.stream()
+        .filter(each -> each.millis() >= copiedAt)
+        .flatMap(each -> each.newest().stream())
+        .forEach(each ->
+            staged.merge(
+                each.series(), each, (one, other) -> one.isAtOrBefore(other) ? other : one));
     if (!staged.isEmpty()) {
-      Gtids proof = new Gtids(Stream.concat(Stream.of(gtid), staged.values().stream()).toList(), 0, change.sourceMillis());
-      context.gaps().open(Doubt.FAILOVER, source.name, source.group.id(), proof.text(),
-          "Debezium reads another server, and nothing shows yet that this has every transaction of the last. "
-              + (source.connectCheck != null ? "That ends when Kafka Connect commits its offset"
-                  : "Give the source `connect`. Or, if Debezium went on from its offsets, run `freshet sources resume " + source.name + "`"));
+      Gtids proof =
+          new Gtids(
+              Stream.concat(Stream.of(gtid), staged.values().stream()).toList(),
+              0,
+              change.sourceMillis());
+      context
+          .gaps()
+          .open(
+              Doubt.FAILOVER,
+              source.name,
+              source.group.id(),
+              proof.text(),
+              "Debezium reads another server, and nothing shows yet that this has every transaction of the last. "
+                  + (source.connectCheck != null
+                      ? "That ends when Kafka Connect commits its offset"
+                      : "Give the source `connect`. Or, if Debezium went on from its offsets, run `freshet sources resume "
+                          + source.name
+                          + "`"));
     }
     if (isLower) {
       epochs.beginAt(change.sourceMillis());
     }
   }
 
-  /** Ends each doubt that Connect's offsets answer. Its detail has the new GTID, and the old ones. */
+  /**
+   * Ends each doubt that Connect's offsets answer. Its detail has the new GTID, and the old ones.
+   */
   void review(ConnectCheck connect, Secrets secrets) throws InterruptedException, IOException {
     for (Gap doubt : context.gaps().of(source.name, Doubt.FAILOVER)) {
       Gtids needed = Gtids.parse(doubt.cause().substring(doubt.cause().indexOf(':') + 1));
       List<String> sets = connect.gtidSetsSince(secrets, source.topics, needed.millis());
       if (!sets.isEmpty()) {
-        if (sets.stream().noneMatch(set -> needed.newest().stream().skip(1).allMatch(gtid -> gtid.isIn(set)))) {
+        if (sets.stream()
+            .noneMatch(set -> needed.newest().stream().skip(1).allMatch(gtid -> gtid.isIn(set)))) {
           reportLoss(needed.millis());
         }
         context.gaps().end(Proof.WHOLE_READ, doubt.group(), List.of(doubt));
@@ -82,8 +106,14 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
   /** The database's other tables may have had no change since, which would show it to them. */
   private void reportLoss(long millis) throws InterruptedException {
     for (Map.Entry<String, Integer> each : source.ofItsDatabase.entrySet()) {
-      context.gaps().open(Doubt.LOSS, each.getKey(), each.getValue(), Epochs.GAP + millis,
-          "Debezium reads a server that lacks transactions of the last one. Have Debezium take a snapshot");
+      context
+          .gaps()
+          .open(
+              Doubt.LOSS,
+              each.getKey(),
+              each.getValue(),
+              Epochs.GAP + millis,
+              "Debezium reads a server that lacks transactions of the last one. Have Debezium take a snapshot");
     }
   }
 }

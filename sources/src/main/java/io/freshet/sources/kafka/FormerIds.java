@@ -1,39 +1,42 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.model.Doubt;
-import io.freshet.model.Row;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import io.freshet.model.ItemId;
-import org.apache.kafka.common.TopicPartition;
-import io.freshet.sources.support.Activity;
-import java.util.Map;
-import io.freshet.model.Change;
-import io.freshet.sources.support.Context;
-import io.freshet.sources.stream.Target;
-import java.util.HashSet;
-import java.util.Set;
-import io.freshet.staging.rules.LogOrder;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Doubt;
+import io.freshet.model.ItemId;
+import io.freshet.model.Row;
+import io.freshet.sources.kafka.ReadEvent.Trait;
 import io.freshet.sources.stream.Event;
 import io.freshet.sources.stream.Reading;
-import io.freshet.sources.kafka.ReadEvent.Trait;
-import io.freshet.model.Cell;
-import java.util.List;
+import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.staging.rules.LogOrder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
-import static java.util.Objects.requireNonNull;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+
 /**
- * If the id is outside a table's key and PostgreSQL logs no old rows, neither a delete nor an update
- * says which id its row had. The last event before it with the same key does, so the topic is read
- * again. For an update that is needed only if staging shows that the id was not its row's already.
- * One thread at a time uses it.
+ * If the id is outside a table's key and PostgreSQL logs no old rows, neither a delete nor an
+ * update says which id its row had. The last event before it with the same key does, so the topic
+ * is read again. For an update that is needed only if staging shows that the id was not its row's
+ * already. One thread at a time uses it.
  */
 record FormerIds(KafkaSource source, Context context, Activity activity) {
   static final String REMEDY = "give the table REPLICA IDENTITY FULL";
 
   static boolean concerns(Reading reading) {
-    return (has(reading, Trait.MAY_CHANGE_ID) && reading.target() != null) || has(reading, Trait.NAMELESS);
+    return (has(reading, Trait.MAY_CHANGE_ID) && reading.target() != null)
+        || has(reading, Trait.NAMELESS);
   }
 
   private static boolean has(Reading reading, Trait trait) {
@@ -44,13 +47,15 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
    * The readings, with each update of an id as a delete and a creation. Staging must have every
    * earlier event by now. Most deletes are left to {@link NamelessDeletes}, beside the stream.
    */
-  List<Reading> passed(List<Reading> readings, Topics topics, Sweeper sweeper) throws InterruptedException {
+  List<Reading> passed(List<Reading> readings, Topics topics, Sweeper sweeper)
+      throws InterruptedException {
     List<Reading> open = readings.stream().filter(FormerIds::concerns).toList();
     List<Target> updated = open.stream().flatMap(each -> Stream.ofNullable(each.target())).toList();
     Map<Target, Row> rows = Target.read(context, updated);
     List<Reading> strangers = strangersAmong(readings, rows);
     // An id that such a delete has freed still looks like its old row's.
-    boolean mayTakeAFreedId = !updated.isEmpty() && (updated.size() < open.size() || sweeper.mayHaveNamelessDeletes());
+    boolean mayTakeAFreedId =
+        !updated.isEmpty() && (updated.size() < open.size() || sweeper.mayHaveNamelessDeletes());
     if (strangers.isEmpty() && !mayTakeAFreedId && !mayHaveHalfOfAnUpdate(readings)) {
       return readings;
     }
@@ -84,7 +89,8 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
       if (event.is(Trait.NAMELESS)) {
         deleting.add(event.transaction());
       }
-      if ((event.isCreation() || event.event().keyChanged()) && deleting.contains(event.transaction())) {
+      if ((event.isCreation() || event.event().keyChanged())
+          && deleting.contains(event.transaction())) {
         return true;
       }
     }
@@ -128,10 +134,13 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
 
   /** A row that only went with its item leaves its place. */
   private static boolean lacksRow(Cell cell) {
-    return (cell.latest() == null && cell.marks().valueAt() == null) || cell.marks().gone() || cell.isWithdrawn();
+    return (cell.latest() == null && cell.marks().valueAt() == null)
+        || cell.marks().gone()
+        || cell.isWithdrawn();
   }
 
-  private void noteUnknown(Reading update, Row row, Topics topics, Sweeper sweeper) throws InterruptedException {
+  private void noteUnknown(Reading update, Row row, Topics topics, Sweeper sweeper)
+      throws InterruptedException {
     KafkaEvent event = ((ReadEvent) update.event()).event();
     boolean wasRefused = row.isDeleted() && source.group.id() != context.configuration().owner();
     if (wasRefused || !lacksRow(row.cell(source.group.id()))) {
@@ -146,9 +155,15 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
 
   /** Nothing names the item whose row has ended, so the gap is the whole group's. */
   void reportLoss(KafkaEvent event) throws InterruptedException {
-    context.gaps().open(Doubt.LOSS, source.name, source.group.id(), "former-id:" + event.position(),
-        "the id is not in the table's key, and the topic no longer shows which id the row at %s had; %s, and have Debezium take a snapshot"
-            .formatted(event.position(), REMEDY));
+    context
+        .gaps()
+        .open(
+            Doubt.LOSS,
+            source.name,
+            source.group.id(),
+            "former-id:" + event.position(),
+            "the id is not in the table's key, and the topic no longer shows which id the row at %s had; %s, and have Debezium take a snapshot"
+                .formatted(event.position(), REMEDY));
   }
 
   /** By the events' positions. It costs one reading of their topics. */
@@ -164,13 +179,17 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
     Map<String, Reading> last = new HashMap<>();
     try (TopicScan topics = new TopicScan(source, activity.secrets())) {
       topics.read(
-          topics.oldest(topics.partitions().stream().filter(each -> names.contains(each.topic())).toList()),
+          topics.oldest(
+              topics.partitions().stream().filter(each -> names.contains(each.topic())).toList()),
           event -> {
             List<ReadEvent> asking = byKey.getOrDefault(keyOf(event), List.of());
             Reading found = asking.isEmpty() ? null : source.reader.read(event);
             for (ReadEvent later : asking) {
               if (found != null && found.target() != null && precedes(found.event(), later)) {
-                last.merge(later.position(), found, (one, other) -> precedes(one.event(), other.event()) ? other : one);
+                last.merge(
+                    later.position(),
+                    found,
+                    (one, other) -> precedes(one.event(), other.event()) ? other : one);
               }
             }
           });

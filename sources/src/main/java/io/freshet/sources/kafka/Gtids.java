@@ -1,15 +1,17 @@
 package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import com.google.common.base.Splitter;
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNullElse;
-import java.util.regex.Matcher;
+
+import com.google.common.base.Splitter;
+import io.freshet.model.Change;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.freshet.model.Change;
+
 /**
  * The transactions of MySQL or MariaDB that a partition has brought.
  *
@@ -21,7 +23,8 @@ record Gtids(List<Gtid> newest, long position, long millis) {
   static final Gtids NONE = new Gtids(List.of(), 0, 0);
 
   private static final int MOST_SERVERS = 4;
-  private static final Pattern OF_MYSQL = Pattern.compile("([\\p{XDigit}-]{36}(?::[a-zA-Z_]\\w{0,31})?):(\\d{1,18})");
+  private static final Pattern OF_MYSQL =
+      Pattern.compile("([\\p{XDigit}-]{36}(?::[a-zA-Z_]\\w{0,31})?):(\\d{1,18})");
   private static final Pattern OF_MARIADB = Pattern.compile("((\\d{1,10})-\\d{1,10})-(\\d{1,18})");
   private static final Pattern INTERVAL = Pattern.compile("(\\d{1,18})(?:-(\\d{1,18}))?");
 
@@ -39,7 +42,9 @@ record Gtids(List<Gtid> newest, long position, long millis) {
         return new Gtid(text, mysql.group(1), mysql.group(1), Long.parseLong(mysql.group(2)));
       }
       Matcher maria = OF_MARIADB.matcher(text);
-      return maria.matches() ? new Gtid(text, maria.group(1), maria.group(2), Long.parseLong(maria.group(3))) : null;
+      return maria.matches()
+          ? new Gtid(text, maria.group(1), maria.group(2), Long.parseLong(maria.group(3)))
+          : null;
     }
 
     /**
@@ -47,7 +52,9 @@ record Gtids(List<Gtid> newest, long position, long millis) {
      */
     boolean isIn(String set) {
       for (String part : Splitter.on(',').trimResults().split(set)) {
-        if (OF_MARIADB.matcher(part).matches() ? isAtOrBefore(requireNonNull(parse(part))) : isInIntervals(part)) {
+        if (OF_MARIADB.matcher(part).matches()
+            ? isAtOrBefore(requireNonNull(parse(part)))
+            : isInIntervals(part)) {
           return true;
         }
       }
@@ -82,12 +89,16 @@ record Gtids(List<Gtid> newest, long position, long millis) {
       return this;
     }
     Stream<Gtid> others = newest.stream().filter(each -> !each.server().equals(gtid.server()));
-    return new Gtids(Stream.concat(Stream.of(gtid), others).limit(MOST_SERVERS).toList(), change.sourcePosition(), Math.max(millis, change.sourceMillis()));
+    return new Gtids(
+        Stream.concat(Stream.of(gtid), others).limit(MOST_SERVERS).toList(),
+        change.sourcePosition(),
+        Math.max(millis, change.sourceMillis()));
   }
 
   /** Whether the change is a copy, or the next in the same server's log. */
   boolean goOnWith(Gtid gtid, Change.Place change) {
-    return change.sourceMillis() <= millis || (knowsServerOf(gtid) && change.sourcePosition() >= position);
+    return change.sourceMillis() <= millis
+        || (knowsServerOf(gtid) && change.sourcePosition() >= position);
   }
 
   boolean knowsServerOf(Gtid gtid) {
@@ -96,11 +107,16 @@ record Gtids(List<Gtid> newest, long position, long millis) {
 
   /** It has neither a comma nor an equals sign. */
   String text() {
-    return Stream.concat(Stream.of(position, millis).map(String::valueOf), newest.stream().map(Gtid::text)).collect(Collectors.joining("/"));
+    return Stream.concat(
+            Stream.of(position, millis).map(String::valueOf), newest.stream().map(Gtid::text))
+        .collect(Collectors.joining("/"));
   }
 
   static Gtids parse(String text) {
     List<String> parts = Splitter.on('/').splitToList(text);
-    return new Gtids(parts.stream().skip(2).map(each -> requireNonNull(Gtid.parse(each))).toList(), Long.parseLong(parts.get(0)), Long.parseLong(parts.get(1)));
+    return new Gtids(
+        parts.stream().skip(2).map(each -> requireNonNull(Gtid.parse(each))).toList(),
+        Long.parseLong(parts.get(0)),
+        Long.parseLong(parts.get(1)));
   }
 }

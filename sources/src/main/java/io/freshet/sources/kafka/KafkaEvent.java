@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import org.apache.avro.Schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -37,7 +36,10 @@ import tools.jackson.databind.node.ObjectNode;
 record KafkaEvent(
     String topic,
     int partition,
-    long offset, int epoch, long sentAt, Past past,
+    long offset,
+    int epoch,
+    long sentAt,
+    Past past,
     byte @Nullable [] key,
     byte @Nullable [] versionHeader,
     byte @Nullable [] body,
@@ -60,7 +62,8 @@ record KafkaEvent(
    *
    * @param stream names the partition in this life of the topic; 0 if that is not known
    * @param snapshot the latest time until which a snapshot's row before it may be ahead; 0 if none
-   * @param origin the log position of the event at offset 0, or of an older partition's if that is lower; 0 if that is not known
+   * @param origin the log position of the event at offset 0, or of an older partition's if that is
+   *     lower; 0 if that is not known
    * @param holeAt where compaction took unread events that may have been of its item
    * @param mayOvertake whether other partitions may have older events that are still unread
    * @param doubtsMarkers whether a hole that was taken for a transaction's marker may be
@@ -87,7 +90,8 @@ record KafkaEvent(
         record.topic(),
         record.partition(),
         record.offset(),
-        record.leaderEpoch().orElse(-1) + 1, Math.max(0, record.timestamp()),
+        record.leaderEpoch().orElse(-1) + 1,
+        Math.max(0, record.timestamp()),
         past,
         Framing.keyOf(record),
         version == null ? null : version.value(),
@@ -126,13 +130,16 @@ record KafkaEvent(
         topic,
         partition,
         Long.parseLong(position.group(3)),
-        Objects.requireNonNullElse(letter.epoch(), 0), 0,
+        Objects.requireNonNullElse(letter.epoch(), 0),
+        0,
         new Past(stream, 0, 0, content.path("compacted_from").asLong(Past.NO_HOLE), false, false),
         bytes(content, "key"),
         bytes(content, "version"),
         bytes(content, "value"),
         null,
-        content.has("key_changed") ? Objects.requireNonNullElse(bytes(content, "key_changed"), UNKNOWN_KEY) : null,
+        content.has("key_changed")
+            ? Objects.requireNonNullElse(bytes(content, "key_changed"), UNKNOWN_KEY)
+            : null,
         content.has("from_debezium"),
         canBeReadAgain,
         null);
@@ -153,10 +160,10 @@ record KafkaEvent(
   }
 
   boolean keyChanged() {
- return otherKey != null;
- }
+    return otherKey != null;
+  }
 
- boolean isTombstone() {
+  boolean isTombstone() {
     return body == null;
   }
 
@@ -180,13 +187,15 @@ record KafkaEvent(
         topic,
         partition,
         offset,
-        epoch, sentAt,
+        epoch,
+        sentAt,
         past,
         key,
         versionHeader,
         other,
         schema,
-        otherKey, fromDebezium,
+        otherKey,
+        fromDebezium,
         canBeReadAgain,
         flaw);
   }
@@ -198,13 +207,15 @@ record KafkaEvent(
         topic,
         partition,
         offset,
-        epoch, sentAt,
+        epoch,
+        sentAt,
         found,
         key,
         versionHeader,
         body,
         schema,
-        otherKey, fromDebezium,
+        otherKey,
+        fromDebezium,
         canBeReadAgain,
         flaw);
   }
@@ -251,7 +262,8 @@ record KafkaEvent(
     put(content, "key", key);
     put(content, "version", versionHeader);
     put(content, "value", value());
-    if (keyChanged()) { put(content, "key_changed", otherKey);
+    if (keyChanged()) {
+      put(content, "key_changed", otherKey);
     }
     if (fromDebezium) {
       content.put("from_debezium", true);

@@ -1,9 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.io.IOException;
-import java.util.TreeMap;
-import java.util.Iterator;
-import io.freshet.sources.stream.Source.Problem;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +16,7 @@ import io.freshet.sources.resolve.LaterItems;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
+import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
@@ -31,14 +28,17 @@ import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,8 +60,11 @@ public final class KafkaSource implements Source {
   private static final Pattern SECRET_PROPERTY = Pattern.compile("password|secret|jaas|\\.key$");
   private static final Pattern NO_VERSION =
       Pattern.compile("source\\.(file|pos|row|gtid|thread|server_id|txId|xmin|sequence)|ts_[mun]s");
-  private static final Problem LACK_OF_LIVES = new Problem("Debezium's snapshots do not show that an id was used again, so a new item could get the values of a deleted one", ReuseOfIds.REMEDY);
- private static final Set<String> LOGIN_WORDS = Set.of("required", "username", "password");
+  private static final Problem LACK_OF_LIVES =
+      new Problem(
+          "Debezium's snapshots do not show that an id was used again, so a new item could get the values of a deleted one",
+          ReuseOfIds.REMEDY);
+  private static final Set<String> LOGIN_WORDS = Set.of("required", "username", "password");
   private static final Map<String, String> DEFAULTS =
       Map.of(
           "isolation.level",
@@ -106,14 +109,18 @@ public final class KafkaSource implements Source {
   final boolean isOnlyWriter;
   final boolean reusesIdsWithoutLives;
   final boolean mayMissLives;
- /** The group of each source whose topics Debezium names alike, this one included. */
- final Map<String, Integer> ofItsDatabase = new TreeMap<>();
 
- /** Whether it is Debezium's, fills the owner beside other groups, and cannot tell an id's items apart. */
- private final boolean lacksLives;
+  /** The group of each source whose topics Debezium names alike, this one included. */
+  final Map<String, Integer> ofItsDatabase = new TreeMap<>();
 
- final boolean namesLives;
- final boolean neverReusesIds;
+  /**
+   * Whether it is Debezium's, fills the owner beside other groups, and cannot tell an id's items
+   * apart.
+   */
+  private final boolean lacksLives;
+
+  final boolean namesLives;
+  final boolean neverReusesIds;
   final boolean isDebezium;
   final @Nullable ConnectCheck connectCheck;
   final String name;
@@ -169,19 +176,23 @@ public final class KafkaSource implements Source {
     readers = Settings.integer(block.get("readers"), 1, 256, 8);
     tables = tables(block);
     this.block = block;
- namesLives = block.get("paths").get("life").isGiven();
- neverReusesIds = !flag(block.get("reuses_ids"), true);
+    namesLives = block.get("paths").get("life").isGiven();
+    neverReusesIds = !flag(block.get("reuses_ids"), true);
     reusesIdsWithoutLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
     mayMissLives = reusesIdsWithoutLives && ReuseOfIds.couldPassOnValues(configuration);
     connectCheck = block.get("connect").isGiven() ? new ConnectCheck(block.get("connect")) : null;
     isDebezium = Settings.text(block.get("format"), "").equals("debezium");
     paddedIds = PaddedIds.of(name, block.get("padded_ids"), configuration, isDebezium);
     lacksLives = !OtherWritersValues.groupsExposedBy(this, configuration).isEmpty();
- ofItems.sources().forEach((other, settings) -> {
-   GroupSpec ofOther = ofItems.group(settings.path("group").asString(""));
-   if (ofOther != null && databaseOf(settings).equals(databaseOf(block.json()))) { ofItsDatabase.put(other, ofOther.id()); }
- });
- properties = Settings.textMap(block.get("properties"));
+    ofItems
+        .sources()
+        .forEach((other, settings) -> {
+          GroupSpec ofOther = ofItems.group(settings.path("group").asString(""));
+          if (ofOther != null && databaseOf(settings).equals(databaseOf(block.json()))) {
+            ofItsDatabase.put(other, ofOther.id());
+          }
+        });
+    properties = Settings.textMap(block.get("properties"));
     for (String key : properties.keySet()) {
       if (FIXED.containsKey(key)) {
         throw block.get("properties").get(key).error("the connector sets this itself");
@@ -225,14 +236,22 @@ public final class KafkaSource implements Source {
 
   /** Debezium begins the name of each topic with its connector's prefix. */
   private static List<Object> databaseOf(JsonNode settings) {
-    return List.of(settings.path("format"), settings.path("brokers"),
-        topicsIn(settings).stream().map(topic -> topic.replaceFirst("\\..*", "")).collect(Collectors.toSet()));
+    return List.of(
+        settings.path("format"),
+        settings.path("brokers"),
+        topicsIn(settings).stream()
+            .map(topic -> topic.replaceFirst("\\..*", ""))
+            .collect(Collectors.toSet()));
   }
 
   /** The topics that a source's entry names. */
   static List<String> topicsIn(JsonNode settings) {
     JsonNode named = settings.path("topic");
-    return Stream.concat(Stream.of(named), named.valueStream()).filter(JsonNode::isString).map(Columns::text).distinct().toList();
+    return Stream.concat(Stream.of(named), named.valueStream())
+        .filter(JsonNode::isString)
+        .map(Columns::text)
+        .distinct()
+        .toList();
   }
 
   private static String topic(Setting name) {
@@ -304,9 +323,12 @@ public final class KafkaSource implements Source {
               + " does not order a row's changes; leave the version out, and the database's log orders them");
     }
     if (!block.json().equals(earlier)) {
- // Settings that are in force have been judged by the running source, and perhaps vouched for.
- requireDecidable(!topics.equals(topicsIn(earlier)) || !block.get("connect").json().equals(earlier.path("connect"))); }
- List<String> read = topicsIn(earlier);
+      // Settings that are in force have been judged by the running source, and perhaps vouched for.
+      requireDecidable(
+          !topics.equals(topicsIn(earlier))
+              || !block.get("connect").json().equals(earlier.path("connect")));
+    }
+    List<String> read = topicsIn(earlier);
     List<String> added = topics.stream().filter(topic -> !read.contains(topic)).toList();
     List<String> compacted =
         mayMissLives && !added.isEmpty() ? ReuseOfIds.compactedAmong(added, this) : List.of();
@@ -326,15 +348,20 @@ public final class KafkaSource implements Source {
       throw block.error(LACK_OF_LIVES.what() + "; " + LACK_OF_LIVES.fix());
     }
     boolean servesAnyway = Settings.text(block.get("on_gap"), "").equals("serve");
-    Optional<Problem> loss = ConnectWatch.asOne(mayAsk && !servesAnyway ? knownLosses() : List.of());
+    Optional<Problem> loss =
+        ConnectWatch.asOne(mayAsk && !servesAnyway ? knownLosses() : List.of());
     if (loss.isPresent()) {
-      throw block.error("%s; %s. If that is deliberate, give the source `on_gap: serve`, and then run `freshet sources resume %s`".formatted(loss.get().what(), loss.get().fix(), name));
+      throw block.error(
+          "%s; %s. If that is deliberate, give the source `on_gap: serve`, and then run `freshet sources resume %s`"
+              .formatted(loss.get().what(), loss.get().fix(), name));
     }
   }
 
   private List<Problem> knownLosses() {
     try {
-      return connectCheck == null || !isDebezium ? List.of() : connectCheck.losses(new Secrets(), topics);
+      return connectCheck == null || !isDebezium
+          ? List.of()
+          : connectCheck.losses(new Secrets(), topics);
     } catch (IOException | InvalidInputException _) {
       // A Connect that is away must not stop a change. The running source keeps asking.
       return List.of();
@@ -355,9 +382,9 @@ public final class KafkaSource implements Source {
   @Override
   public Running start(Context cluster, Activity activity, Errands errands) {
     Context view = viewOf(cluster, activity);
- Epochs epochs = Epochs.watch(view, this);
- Context context = epochs.before(view);
- Failovers failovers = new Failovers(this, context, epochs);
+    Epochs epochs = Epochs.watch(view, this);
+    Context context = epochs.before(view);
+    Failovers failovers = new Failovers(this, context, epochs);
     Gaps gaps = new Gaps(context, activity, group.id());
     Sweeper sweeper = new Sweeper(this, context, activity, gaps);
     LaterItems laterItems = new LaterItems(cluster, filled, activity);
@@ -375,10 +402,13 @@ public final class KafkaSource implements Source {
             });
     StoredPaddedIds stored = new StoredPaddedIds(context, name, group.id());
     Task idWatch =
-        Task.heavy("kafka-ids-" + name, activity, () -> {
- new OldSpellings(this, cluster, activity).withhold();
- stored.watch(paddedIds.areRefused());
- });
+        Task.heavy(
+            "kafka-ids-" + name,
+            activity,
+            () -> {
+              new OldSpellings(this, cluster, activity).withhold();
+              stored.watch(paddedIds.areRefused());
+            });
     FirstRead first = new FirstRead(this, filled, cluster, activity);
     Task topicReader =
         Task.heavy(
@@ -388,15 +418,21 @@ public final class KafkaSource implements Source {
               reader.times.settle(cluster, filled);
               first.awaitTurn();
               while (true) {
-                new TopicReader(this, context, activity, checkpoint, sweeper, gaps, failovers, errands).run();
+                new TopicReader(
+                        this, context, activity, checkpoint, sweeper, gaps, failovers, errands)
+                    .run();
               }
             });
-    Task connectWatch = Task.light("kafka-connect-" + name, activity, () -> new ConnectWatch(this, cluster).run(failovers, activity.secrets()));
+    Task connectWatch =
+        Task.light(
+            "kafka-connect-" + name,
+            activity,
+            () -> new ConnectWatch(this, cluster).run(failovers, activity.secrets()));
     Task firstRead = Task.heavy("kafka-first-" + name, activity, () -> first.follow(sweeper));
     return () -> {
       firstRead.close();
       asking.close();
-connectWatch.close();
+      connectWatch.close();
       sweeps.interrupt();
       idWatch.interrupt();
       topicReader.close();
@@ -425,8 +461,10 @@ connectWatch.close();
       problems.addAll(checkColumns(secrets));
       problems.addAll(closingStarts(secrets));
     }
-    if (lacksLives) { problems.add(LACK_OF_LIVES); }
- if (connectCheck != null) {
+    if (lacksLives) {
+      problems.add(LACK_OF_LIVES);
+    }
+    if (connectCheck != null) {
       problems.addAll(connectCheck.check(secrets, topics));
     }
     return problems;
@@ -535,14 +573,18 @@ connectWatch.close();
     List<Reading> readings = new ArrayList<>();
     for (Letter letter : letters) {
       KafkaEvent event = KafkaEvent.of(letter, streams, group.lookup() != null);
-      readings.add(event == null ? letter.unread() : reader.read(framing.translated(event, 0, secrets)));
+      readings.add(
+          event == null ? letter.unread() : reader.read(framing.translated(event, 0, secrets)));
     }
     ChildKeys childKeys = ChildKeys.of(this, context, secrets);
     Iterator<Reading> found = (childKeys == null ? readings : childKeys.found(readings)).iterator();
     List<Reading> replayed = new ArrayList<>();
     for (Letter letter : letters) {
       Reading reading = found.next();
-      replayed.add(reading.event() instanceof ReadEvent ? OutdatedLetters.replayed(letter, reading, Sweep.mayHide(context, group)) : reading);
+      replayed.add(
+          reading.event() instanceof ReadEvent
+              ? OutdatedLetters.replayed(letter, reading, Sweep.mayHide(context, group))
+              : reading);
     }
     return replayed;
   }
@@ -561,7 +603,9 @@ connectWatch.close();
    */
   @Override
   public void resume(Context context) throws InterruptedException {
- if (new ConnectWatch(this, context).vouch()) { return; }
+    if (new ConnectWatch(this, context).vouch()) {
+      return;
+    }
     FirstReads reads = new FirstReads(context);
     List<Gap> unproven = reads.gapsOf(name, filled);
     boolean isUnproven = !unproven.isEmpty();

@@ -1,22 +1,24 @@
 package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
-import io.freshet.sources.stream.Reading;
-import io.freshet.sources.kafka.ReadEvent.Trait;
-import java.util.List;
-import java.time.Duration;
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import io.freshet.model.LogEvent;
-import java.util.Map;
-import io.freshet.model.Life;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import io.freshet.model.Row;
-import java.util.LinkedHashMap;
+
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Life;
+import io.freshet.model.LogEvent;
+import io.freshet.model.Row;
+import io.freshet.sources.kafka.ReadEvent.Trait;
+import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A database logs some updates as a delete and an insert: one of a key column, a move between the
  * partitions of a table, or MySQL's {@code REPLACE}. To stage that delete would end the item's
@@ -62,12 +64,16 @@ final class MovedRows {
         && reading.event() instanceof ReadEvent read
         && read.is(Trait.PRECEDES_TOMBSTONE)
         && (read.is(Trait.KEEPS_ITS_ID)
- || (read.event().keyChanged() && read.is(Trait.ID_OUTSIDE_KEY)) || (change.deletes() && (namesLives || neverReusesIds)));
+            || (read.event().keyChanged() && read.is(Trait.ID_OUTSIDE_KEY))
+            || (change.deletes() && (namesLives || neverReusesIds)));
   }
 
   /** Those whose rows {@link #passed} needs. Staging must have all that has passed before. */
   List<Target> toRead(List<Reading> readings) {
-    return readings.stream().filter(this::mayBeHalf).map(each -> requireNonNull(each.target())).toList();
+    return readings.stream()
+        .filter(this::mayBeHalf)
+        .map(each -> requireNonNull(each.target()))
+        .toList();
   }
 
   /** The readings to stage now, of these and of earlier ones. */
@@ -98,7 +104,9 @@ final class MovedRows {
       }
       Cell cell = requireNonNull(stored.get(target)).cell(target.group());
       if (!followsItsInsert(event, cell)) {
-        deletes.put(target, new Waiting(reading, lives.containsKey(target) ? lives.get(target) : cell.life()));
+        deletes.put(
+            target,
+            new Waiting(reading, lives.containsKey(target) ? lives.get(target) : cell.life()));
         heardAt.put(event.transaction(), nowNanos);
         bytes += event.bytes();
       }
@@ -108,7 +116,8 @@ final class MovedRows {
 
   private boolean areOneUpdate(Waiting delete, ReadEvent insert) {
     ReadEvent first = delete.event();
-    if (insert.log() == null || insert.log().kind() != LogEvent.Kind.INSERT
+    if (insert.log() == null
+        || insert.log().kind() != LogEvent.Kind.INSERT
         || first.inStream().wasMadeAfter(insert.inStream())) {
       return false;
     }
@@ -116,21 +125,29 @@ final class MovedRows {
       return delete.life().equals(insert.life());
     }
     return first.transaction().equals(insert.transaction())
-        && (neverReusesIds || (first.event().keyChanged() && insert.inStream().isCopyOf(first.inStream())));
+        && (neverReusesIds
+            || (first.event().keyChanged() && insert.inStream().isCopyOf(first.inStream())));
   }
 
   /** Whether the same item's insert has overtaken the delete, through another partition. */
   private boolean followsItsInsert(ReadEvent delete, Cell cell) {
     Change.Place place = delete.inStream();
     Change.Place insert = cell.marks().lastCreation();
-    if (insert == null || cell.latest() == null || (insert.liesBefore(place) && !insert.wasMadeAfter(place))) {
+    if (insert == null
+        || cell.latest() == null
+        || (insert.liesBefore(place) && !insert.wasMadeAfter(place))) {
       return false;
     }
     // Without any delete, stated or implied by a newer life, the id has had only one item.
     boolean isSameItem =
-        (namesLives && (delete.life() != null ? delete.life().equals(cell.life()) : cell.marks().lastDelete() == null))
+        (namesLives
+                && (delete.life() != null
+                    ? delete.life().equals(cell.life())
+                    : cell.marks().lastDelete() == null))
             || neverReusesIds;
-    return insert.wasMadeAfter(place) ? isSameItem : delete.event().keyChanged() && place.isCopyOf(insert);
+    return insert.wasMadeAfter(place)
+        ? isSameItem
+        : delete.event().keyChanged() && place.isCopyOf(insert);
   }
 
   /**
@@ -143,7 +160,8 @@ final class MovedRows {
     long left = bytes;
     for (Map.Entry<Target, Waiting> delete : deletes.entrySet()) {
       ReadEvent event = delete.getValue().event();
-      if (left > maxBytes || readUpToNanos - requireNonNull(heardAt.get(event.transaction())) >= GRACE.toNanos()) {
+      if (left > maxBytes
+          || readUpToNanos - requireNonNull(heardAt.get(event.transaction())) >= GRACE.toNanos()) {
         overdue.add(delete.getKey());
         left -= event.bytes();
       }
@@ -156,11 +174,17 @@ final class MovedRows {
     List<Reading> passed = new ArrayList<>();
     stored.forEach((target, row) -> {
       Waiting waiting = requireNonNull(remove(target));
-      if (!waiting.event().is(Trait.KEEPS_ITS_ID) && !followsItsInsert(waiting.event(), row.cell(target.group()))) {
+      if (!waiting.event().is(Trait.KEEPS_ITS_ID)
+          && !followsItsInsert(waiting.event(), row.cell(target.group()))) {
         passed.add(waiting.delete());
       }
     });
-    heardAt.keySet().retainAll(deletes.values().stream().map(each -> each.event().transaction()).collect(Collectors.toSet()));
+    heardAt
+        .keySet()
+        .retainAll(
+            deletes.values().stream()
+                .map(each -> each.event().transaction())
+                .collect(Collectors.toSet()));
     return passed;
   }
 
@@ -170,7 +194,10 @@ final class MovedRows {
 
   /** The deletes that may yet be staged. */
   List<Reading> waiting() {
-    return deletes.values().stream().filter(each -> !each.event().is(Trait.KEEPS_ITS_ID)).map(Waiting::delete).toList();
+    return deletes.values().stream()
+        .filter(each -> !each.event().is(Trait.KEEPS_ITS_ID))
+        .map(Waiting::delete)
+        .toList();
   }
 
   private @Nullable Waiting remove(Target target) {

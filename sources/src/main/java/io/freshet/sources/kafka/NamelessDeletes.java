@@ -5,18 +5,11 @@ import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
-import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.staging.Origin;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.apache.kafka.common.TopicPartition;
 
 /**
  * Finds the items of Debezium's deletes whose old rows hold a made-up id. The last event before
@@ -34,7 +27,7 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity) {
         page = letters.startingWith(Letter.NAMELESS_DELETE, PAGE)) {
       List<Reading> deletes = source.reread(context, page);
       FormerIds formerIds = new FormerIds(source, context, activity);
- Map<String, ItemId> ids = formerIds.find(deletes);
+      Map<String, ItemId> ids = formerIds.find(deletes);
       Sink sink = new Sink(context, Origin.live(activity.name()), activity);
       for (Reading delete : deletes) {
         ItemId id = ids.get(delete.event().position());
@@ -42,13 +35,12 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity) {
           sink.take(source.reader.read(read.event(), id));
         } else if (delete.change() != null) {
           sink.take(delete);
-} else if (delete.event() instanceof ReadEvent read) {
- formerIds.reportLoss(read.event());
- }
- }
+        } else if (delete.event() instanceof ReadEvent read) {
+          formerIds.reportLoss(read.event());
+        }
+      }
       sink.flush();
       letters.remove(page);
     }
   }
-
 }

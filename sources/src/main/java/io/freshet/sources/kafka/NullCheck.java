@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.staging.rules.Holds;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -14,6 +13,7 @@ import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
+import io.freshet.staging.rules.Holds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +83,7 @@ final class NullCheck {
           if (!row.isDeleted() || group.id() != context.configuration().owner()) {
             stored.put(target.id(), cell);
             Version latest = Holds.owesOnlyADoubt(cell) ? cell.sourceVersion() : cell.latest();
-items.put(target.id(), new Known(cell.fields(), cell.sourceVersion(), latest));
+            items.put(target.id(), new Known(cell.fields(), cell.sourceVersion(), latest));
           }
         });
     List<Reading> passed = new ArrayList<>(readings.size());

@@ -88,8 +88,9 @@ final class OldItemsRows implements WriteStep {
               && (placed.place().isAtOrBefore(cell.marks().valueAt())
                   || placed.place().isAtOrBefore(cell.marks().lastDelete()));
       // A connector that starts over may have skipped a delete, and the insert of an equal row.
- boolean startsOver = logOf(change) instanceof LogEvent log && log.kind() == LogEvent.Kind.INITIAL_ROW;
- return !wasRead && (startsOver || !WaitingChanges.isContentOf(cell, change.stated()));
+      boolean startsOver =
+          logOf(change) instanceof LogEvent log && log.kind() == LogEvent.Kind.INITIAL_ROW;
+      return !wasRead && (startsOver || !WaitingChanges.isContentOf(cell, change.stated()));
     }
 
     /** The change, which staging is to refuse if it would leave an unordered row. */

@@ -1,18 +1,20 @@
 package io.freshet.sources.kafka;
 
-import java.util.List;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import io.freshet.sources.support.Activity;
-import io.freshet.staging.Staging;
+
 import io.freshet.model.Cell;
-import io.freshet.staging.Origin;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
-import io.freshet.sources.values.Takedowns;
-import io.freshet.sources.support.Stored;
+import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
-import static java.util.Objects.requireNonNull;
+import io.freshet.sources.support.Stored;
+import io.freshet.sources.values.Takedowns;
+import io.freshet.staging.Origin;
+import io.freshet.staging.Staging;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Releases up to 0.4.0 stored a keyword as Debezium spells it: padded, in any case, or as the text
  * of a {@code SET} or of JSON. Such a takedown matches no {@code hide_when}. So this looks for them
@@ -20,17 +22,34 @@ import static java.util.Objects.requireNonNull;
  */
 record OldSpellings(KafkaSource source, Context context, Activity activity) {
   void withhold() throws InterruptedException {
-    Stored<String> done = new Stored<>(context.metadata(), "sources/respelled/" + source.group.id(), String.class);
-    String rule = source.group.fields().stream().flatMap(field -> Takedowns.of(source.group, field).listed().stream().map(value -> field.id() + "=" + value)).sorted().toList().toString();
-    if (!source.isDebezium || !source.group.hasHideWhen() || source.group.isOfChildRows() || rule.equals(done.get())) {
+    Stored<String> done =
+        new Stored<>(context.metadata(), "sources/respelled/" + source.group.id(), String.class);
+    String rule =
+        source.group.fields().stream()
+            .flatMap(field ->
+                Takedowns.of(source.group, field).listed().stream()
+                    .map(value -> field.id() + "=" + value))
+            .sorted()
+            .toList()
+            .toString();
+    if (!source.isDebezium
+        || !source.group.hasHideWhen()
+        || source.group.isOfChildRows()
+        || rule.equals(done.get())) {
       return;
     }
     context.scan(items -> {
       List<Change> holds = new ArrayList<>();
       for (Staging.Item item : items) {
         Cell cell = item.row().cell(source.group.id());
-        if ((source.group.link() != null) == (item.parentName() != null) && isMissedTakedown(cell)) {
-          holds.add(new Change.Withhold(requireNonNullElse(item.parentName(), item.id()), cell.group(), requireNonNull(cell.latest()), Cell.HIDING_IN_DOUBT));
+        if ((source.group.link() != null) == (item.parentName() != null)
+            && isMissedTakedown(cell)) {
+          holds.add(
+              new Change.Withhold(
+                  requireNonNullElse(item.parentName(), item.id()),
+                  cell.group(),
+                  requireNonNull(cell.latest()),
+                  Cell.HIDING_IN_DOUBT));
         }
       }
       context.deliver(Origin.live(source.name), holds, activity);
@@ -44,6 +63,9 @@ record OldSpellings(KafkaSource source, Context context, Activity activity) {
     return value != null
         && !cell.marks().lineage().isLogged()
         && !source.group.hides(value)
-        && source.group.fields().stream().anyMatch(field -> RowValues.spellsATakedown(value.get(field.id()), Takedowns.of(source.group, field)));
+        && source.group.fields().stream()
+            .anyMatch(field ->
+                RowValues.spellsATakedown(
+                    value.get(field.id()), Takedowns.of(source.group, field)));
   }
 }

@@ -145,7 +145,13 @@ record OutdatedLetters(KafkaSource source, Context context, DeadLetters letters)
     ReadEvent read = (ReadEvent) reading.event();
     return Reading.of(
         new ReadEvent(
-            read.event(), read.inStream(), Set.of(Trait.ROW_IS_GONE), UnsureNulls.NONE, null, null, ""),
+            read.event(),
+            read.inStream(),
+            Set.of(Trait.ROW_IS_GONE),
+            UnsureNulls.NONE,
+            null,
+            null,
+            ""),
         new Change.Withdraw(target.id(), target.group(), null, null));
   }
 

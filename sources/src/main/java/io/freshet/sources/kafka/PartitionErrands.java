@@ -134,8 +134,8 @@ final class PartitionErrands {
     private final Context context;
     private final Activity activity;
     private final SnapshotLog snapshots;
- private final @Nullable ChildKeys childKeys;
- private final MovedRows movedRows = new MovedRows(source, 0);
+    private final @Nullable ChildKeys childKeys;
+    private final MovedRows movedRows = new MovedRows(source, 0);
     private final Map<TopicPartition, Spot> spots = new HashMap<>();
     private final Map<TopicPartition, Progress> progress = new HashMap<>();
     private final Set<TopicPartition> left = new HashSet<>();
@@ -152,7 +152,7 @@ final class PartitionErrands {
       this.context = context;
       this.activity = activity;
       childKeys = ChildKeys.of(source, context, activity.secrets());
- snapshots = new SnapshotLog(source, context, () -> {});
+      snapshots = new SnapshotLog(source, context, () -> {});
       starts.forEach(spot -> spots.put(spot.at(), spot));
     }
 
@@ -234,11 +234,15 @@ final class PartitionErrands {
         return at.hasJustDeleted(event.key());
       }
       List<Reading> parts = decoded.reading().parts();
-      if (!parts.stream().allMatch(PartitionErrands::isPlain) || (childKeys != null && !childKeys.arePlain(parts)) || event.keyChanged() || parts.stream().anyMatch(movedRows::mayBeHalf)) {
+      if (!parts.stream().allMatch(PartitionErrands::isPlain)
+          || (childKeys != null && !childKeys.arePlain(parts))
+          || event.keyChanged()
+          || parts.stream().anyMatch(movedRows::mayBeHalf)) {
         return false;
       }
       ReadEvent read = (ReadEvent) decoded.reading().event();
-      if (floors.above(source, read) != null || (read.gtid() instanceof Gtids.Gtid gtid && !at.gtids().goOnWith(gtid, read.inStream()))
+      if (floors.above(source, read) != null
+          || (read.gtid() instanceof Gtids.Gtid gtid && !at.gtids().goOnWith(gtid, read.inStream()))
           || (read.is(ReadEvent.Trait.OF_SNAPSHOT) && !snapshots.knowsAllOf(read, sentAt))) {
         return false;
       }
@@ -259,7 +263,8 @@ final class PartitionErrands {
 
   private static boolean isPlain(Reading reading) {
     return reading.change() != null
-        && !StoredCheck.isNeeded(reading) && !FormerIds.concerns(reading)
+        && !StoredCheck.isNeeded(reading)
+        && !FormerIds.concerns(reading)
         && !BehindSnapshot.concerns(reading);
   }
 }

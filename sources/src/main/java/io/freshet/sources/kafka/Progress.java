@@ -35,7 +35,7 @@ final class Progress {
   private long holeUntil;
   private boolean hasMetAHole;
   private boolean hasMarkers;
- private Gtids gtids;
+  private Gtids gtids;
   private boolean mayHaveLostAnId;
   private long lastEnd;
   private boolean wasRead;
@@ -54,7 +54,7 @@ final class Progress {
     holeAt = start.trail().holeAt();
     holeUntil = start.trail().holeUntil();
     hasMarkers = start.trail().hasMarkers();
- gtids = start.trail().gtids();
+    gtids = start.trail().gtids();
   }
 
   boolean beganOwingASweep() {
@@ -68,9 +68,11 @@ final class Progress {
     }
   }
 
-  Gtids gtids() { return gtids; }
+  Gtids gtids() {
+    return gtids;
+  }
 
- long next() {
+  long next() {
     return next;
   }
 
@@ -111,7 +113,7 @@ final class Progress {
     deletedKey = trail.deletedKey();
     snapshot = trail.snapshot();
     origin = trail.origin();
- gtids = trail.gtids();
+    gtids = trail.gtids();
   }
 
   /**
@@ -218,10 +220,11 @@ final class Progress {
       deletedKey = read.is(ReadEvent.Trait.PRECEDES_TOMBSTONE) ? hash(key) : 0;
       mayHaveLostAnId |= read.is(ReadEvent.Trait.ID_OUTSIDE_KEY) && read.event().followsAHole();
       gtids = read.gtid() instanceof Gtids.Gtid gtid ? gtids.after(gtid, read.inStream()) : gtids;
- if (read.log() != null) {
+      if (read.log() != null) {
         snapshot = Math.max(snapshot, read.log().aheadUntil());
-        boolean isLowest = read.event().offset() == 0 && (origin == 0 || read.log().position() < origin);
- origin = isLowest ? read.log().position() : origin;
+        boolean isLowest =
+            read.event().offset() == 0 && (origin == 0 || read.log().position() < origin);
+        origin = isLowest ? read.log().position() : origin;
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import io.freshet.model.Change;
 import io.freshet.model.Life;
@@ -23,7 +24,8 @@ record ReadEvent(
     Set<Trait> traits,
     UnsureNulls unsure,
     @Nullable LogEvent log,
-    @Nullable Life life, String transaction)
+    @Nullable Life life,
+    String transaction)
     implements Event {
   enum Trait {
     /** A creation, or any event of Debezium's. Neither comes late, so it may be a new row's. */
@@ -68,14 +70,18 @@ record ReadEvent(
   }
 
   /** Null unless it is a change in a log of MySQL or MariaDB that has them. */
-  Gtids.@Nullable Gtid gtid() { return log == null || log.images() == null ? null : Gtids.Gtid.parse(transaction); }
+  Gtids.@Nullable Gtid gtid() {
+    return log == null || log.images() == null ? null : Gtids.Gtid.parse(transaction);
+  }
 
   ReadEvent with(Trait trait) {
-    return new ReadEvent(event, inStream, Sets.union(traits, Set.of(trait)), unsure, log, life, transaction);
+    return new ReadEvent(
+        event, inStream, Sets.union(traits, Set.of(trait)), unsure, log, life, transaction);
   }
 
   ReadEvent afterHoleAt(long offset) {
-    return new ReadEvent(event.afterHoleAt(offset), inStream, traits, unsure, log, life, transaction);
+    return new ReadEvent(
+        event.afterHoleAt(offset), inStream, traits, unsure, log, life, transaction);
   }
 
   /** This insert as the update that began with a delete. */
@@ -83,14 +89,23 @@ record ReadEvent(
     if (log == null || log.images() == null || delete.log == null || delete.log.images() == null) {
       return this;
     }
-    LogEvent.Images both = new LogEvent.Images(delete.log.images().before(), log.images().after(), log.images().followsAHole());
+    LogEvent.Images both =
+        new LogEvent.Images(
+            delete.log.images().before(), log.images().after(), log.images().followsAHole());
     return new ReadEvent(event, inStream, traits, unsure, log.with(both), life, transaction);
   }
 
   /** This change, so placed that a later one loses to it, and so does each copy of that. */
   ReadEvent justAfter(ReadEvent later) {
     long position = later.inStream.sourcePosition() + 1;
-    return new ReadEvent(event, later.inStream.madeAt(later.inStream.sourceMillis(), position), traits, unsure, requireNonNull(log).at(position), life, transaction);
+    return new ReadEvent(
+        event,
+        later.inStream.madeAt(later.inStream.sourceMillis(), position),
+        traits,
+        unsure,
+        requireNonNull(log).at(position),
+        life,
+        transaction);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */

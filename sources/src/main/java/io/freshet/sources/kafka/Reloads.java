@@ -1,11 +1,10 @@
 package io.freshet.sources.kafka;
 
 import io.freshet.model.Change;
-import java.io.IOException;
-import io.freshet.model.InvalidInputException;
 import io.freshet.model.Doubt;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.Proof;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Sweep;
@@ -13,6 +12,7 @@ import io.freshet.sources.resolve.LookupReload;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -85,8 +85,10 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
 
   void fromCompactedTopics(boolean approved) throws InterruptedException {
     if (!isWholeInTopics()) {
- if (openGaps(COMPACTION_GAP).isEmpty() && hasEveryValuesEvent()) { return; }
- questions
+      if (openGaps(COMPACTION_GAP).isEmpty() && hasEveryValuesEvent()) {
+        return;
+      }
+      questions
           .gaps()
           .report(
               "compacted-" + source.group.name(),
@@ -122,7 +124,8 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
   private boolean mayBeOnDemand(Snapshot snapshot) {
     try {
       return source.connectCheck != null
-          && source.connectCheck.writersOf(activity.secrets(), snapshot.topic()).stream().noneMatch(CapturedTables::copiesRows);
+          && source.connectCheck.writersOf(activity.secrets(), snapshot.topic()).stream()
+              .noneMatch(CapturedTables::copiesRows);
     } catch (IOException | InvalidInputException _) {
       return false;
     }
@@ -182,7 +185,9 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
           && (tally.missing() > 0 || mayLackTakedowns)) {
         return false;
       }
-      if (tally != null && tally.gone() > 0 && (log.mayBeATail(snapshot) || mayBeOnDemand(snapshot))) {
+      if (tally != null
+          && tally.gone() > 0
+          && (log.mayBeATail(snapshot) || mayBeOnDemand(snapshot))) {
         trust = Trust.NONE;
       }
       Result result = settle(sweep, tally, trust, snapshot.name(), "Debezium's snapshot");

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.List;
 import static io.freshet.sources.kafka.Columns.text;
 
 import com.google.common.base.Splitter;
@@ -25,6 +24,7 @@ import io.freshet.sources.values.ColumnValue.Scalar;
 import io.freshet.sources.values.ConversionTable;
 import io.freshet.sources.values.Literals;
 import io.freshet.sources.values.Takedowns;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -197,7 +197,9 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
   static boolean spellsATakedown(@Nullable Object stored, Takedowns takedowns) {
     return switch (stored) {
       case List<?> many -> many.stream().anyMatch(one -> spellsATakedown(one, takedowns));
-      case String text -> !takedowns.listed().isEmpty() && (takedowns.include(text) || readingThatHides(text, takedowns) != null);
+      case String text ->
+          !takedowns.listed().isEmpty()
+              && (takedowns.include(text) || readingThatHides(text, takedowns) != null);
       case null, default -> false;
     };
   }

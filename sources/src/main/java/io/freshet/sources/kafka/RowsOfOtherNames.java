@@ -1,15 +1,16 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Evidence.Verdict;
 import io.freshet.sources.reload.Sweep;
-import java.util.List;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
-import io.freshet.model.Cell;
-import static java.util.Objects.requireNonNull;
-import io.freshet.model.Change;
-import io.freshet.sources.reload.Evidence;
-import io.freshet.model.ItemId;
+import java.util.List;
 import java.util.function.BiFunction;
 
 /**
@@ -22,26 +23,35 @@ record RowsOfOtherNames(KafkaSource source, Context context, Activity activity) 
   }
 
   void withhold(Truncation truncation) throws InterruptedException {
-    change(truncation::mayEnd, (id, cell) -> new Change.Withhold(id, cell.group(), requireNonNull(cell.latest()), Cell.TABLE_IN_DOUBT));
+    change(
+        truncation::mayEnd,
+        (id, cell) ->
+            new Change.Withhold(
+                id, cell.group(), requireNonNull(cell.latest()), Cell.TABLE_IN_DOUBT));
   }
 
   /** Call it once no question is open, and each yes has been acted on. */
   void release() throws InterruptedException {
-    change((_, cell, _) -> cell.mayBeTruncated(), (id, cell) -> new Change.Release(id, cell.group(), Cell.TABLE_IN_DOUBT));
+    change(
+        (_, cell, _) -> cell.mayBeTruncated(),
+        (id, cell) -> new Change.Release(id, cell.group(), Cell.TABLE_IN_DOUBT));
   }
 
-  private void change(Choice which, BiFunction<ItemId, Cell, Change> how) throws InterruptedException {
-    Evidence evidence = new Evidence() {
-      @Override
-      public Verdict judge(ItemId id, Cell cell, int shard) {
-        return which.has(id, cell, shard) ? Verdict.GONE : Verdict.KEPT;
-      }
+  private void change(Choice which, BiFunction<ItemId, Cell, Change> how)
+      throws InterruptedException {
+    Evidence evidence =
+        new Evidence() {
+          @Override
+          public Verdict judge(ItemId id, Cell cell, int shard) {
+            return which.has(id, cell, shard) ? Verdict.GONE : Verdict.KEPT;
+          }
 
-      @Override
-      public Change stating(Change.Withdraw withdrawal, Cell cell) {
-        return how.apply(withdrawal.id(), cell);
-      }
-    };
-    var _ = new Sweep(context, activity, source.group, evidence, _ -> List.of()).run(Sweep.Scope.GONE);
+          @Override
+          public Change stating(Change.Withdraw withdrawal, Cell cell) {
+            return how.apply(withdrawal.id(), cell);
+          }
+        };
+    var _ =
+        new Sweep(context, activity, source.group, evidence, _ -> List.of()).run(Sweep.Scope.GONE);
   }
 }

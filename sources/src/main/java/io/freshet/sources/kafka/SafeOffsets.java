@@ -1,16 +1,17 @@
 package io.freshet.sources.kafka;
 
-import java.util.List;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
-import io.freshet.sources.stream.Reading;
-import java.util.HashMap;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.util.Map;
-import org.apache.kafka.common.TopicPartition;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.freshet.sources.stream.Reading;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Keeps each partition's offset before its first event that waits in memory, and lets the other
@@ -18,7 +19,8 @@ import java.util.NavigableMap;
  */
 final class SafeOffsets {
   /** Where each fetch began, as long as one of its events may wait. */
-  private final Map<TopicPartition, NavigableMap<Long, OffsetAndMetadata>> fetches = new HashMap<>();
+  private final Map<TopicPartition, NavigableMap<Long, OffsetAndMetadata>> fetches =
+      new HashMap<>();
 
   void noteFetch(TopicPartition partition, OffsetAndMetadata start) {
     fetches.computeIfAbsent(partition, _ -> new TreeMap<>()).put(start.offset(), start);
@@ -41,5 +43,7 @@ final class SafeOffsets {
     return starts == null ? reached : starts.firstEntry().getValue();
   }
 
-boolean holdsNoneBack() { return fetches.isEmpty(); }
+  boolean holdsNoneBack() {
+    return fetches.isEmpty();
+  }
 }

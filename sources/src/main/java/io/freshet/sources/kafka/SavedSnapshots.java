@@ -10,15 +10,19 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A source's {@link SnapshotLog}, {@link ChildTables} and vouched settings in a backup. It names only places in topics, so a restored cluster
- * of any shape goes on with it as after a restart.
+ * A source's {@link SnapshotLog}, {@link ChildTables} and vouched settings in a backup. It names
+ * only places in topics, so a restored cluster of any shape goes on with it as after a restart.
  */
 public final class SavedSnapshots {
   /**
    * @param group its name, as ids may change
    */
   private record Saved(
-      String group, Map<String, SnapshotLog.Table> tables, @Nullable Long givenUp, @Nullable ChildTables children, @Nullable String vouched) {}
+      String group,
+      Map<String, SnapshotLog.Table> tables,
+      @Nullable Long givenUp,
+      @Nullable ChildTables children,
+      @Nullable String vouched) {}
 
   private SavedSnapshots() {}
 
@@ -27,12 +31,13 @@ public final class SavedSnapshots {
     Map<String, SnapshotLog.Table> tables =
         SnapshotLog.tablesUnder(context.metadata(), SnapshotLog.prefixOf(source, group.id()));
     ChildTables children = ChildTables.stored(context, group.id()).get();
- String vouched = ConnectWatch.vouched(context, source).get();
- if (tables.isEmpty() && children == null && vouched == null) {
+    String vouched = ConnectWatch.vouched(context, source).get();
+    if (tables.isEmpty() && children == null && vouched == null) {
       return Optional.empty();
     }
     Long givenUp = UnendedSnapshot.givenUp(context, source, group.id()).get();
-    return Optional.of(Json.MAPPER.valueToTree(new Saved(group.name(), tables, givenUp, children, vouched)));
+    return Optional.of(
+        Json.MAPPER.valueToTree(new Saved(group.name(), tables, givenUp, children, vouched)));
   }
 
   public static void restore(Context context, String source, GroupSpec group, JsonNode value)
@@ -43,9 +48,15 @@ public final class SavedSnapshots {
       new Stored<>(context.metadata(), key, SnapshotLog.Table.class).update(_ -> table.getValue());
     }
     ChildTables children = saved.children();
-    if (children != null) { ChildTables.stored(context, group.id()).update(now -> now != null && now.tables().size() > children.tables().size() ? now : children); }
+    if (children != null) {
+      ChildTables.stored(context, group.id())
+          .update(now ->
+              now != null && now.tables().size() > children.tables().size() ? now : children);
+    }
     String vouched = saved.vouched();
-    if (vouched != null) { ConnectWatch.vouched(context, source).update(_ -> vouched); }
+    if (vouched != null) {
+      ConnectWatch.vouched(context, source).update(_ -> vouched);
+    }
     Long givenUp = saved.givenUp();
     if (givenUp != null) {
       UnendedSnapshot.givenUp(context, source, group.id()).update(_ -> givenUp);

@@ -1,22 +1,24 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.staging.rules.LogOrder;
-import java.util.LinkedHashMap;
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
 import io.freshet.model.Row;
-import java.util.ArrayList;
-import java.util.HashMap;
+import io.freshet.sources.kafka.ReadEvent.Trait;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
-import io.freshet.sources.kafka.ReadEvent.Trait;
-import io.freshet.model.Cell;
-import static java.util.Objects.requireNonNull;
-import java.util.Map;
+import io.freshet.staging.rules.LogOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import io.freshet.model.Change;
+import java.util.Map;
+
 /**
  * Under PostgreSQL's deferrable keys, two rows may share a key within a transaction. A renumbering
- * then sends a row's insert under its new key before the delete of the row that had that key. So
- * an insert that finds its key taken waits for that delete, and is staged in its place. One thread
+ * then sends a row's insert under its new key before the delete of the row that had that key. So an
+ * insert that finds its key taken waits for that delete, and is staged in its place. One thread
  * uses it.
  */
 final class SharedKeys {
@@ -28,14 +30,18 @@ final class SharedKeys {
     return reading.change() != null
         && reading.event() instanceof ReadEvent read
         && read.event().keyChanged()
-        && read.isCreation() && !read.is(Trait.ID_OUTSIDE_KEY)
+        && read.isCreation()
+        && !read.is(Trait.ID_OUTSIDE_KEY)
         && read.log() != null
         && read.log().images() == null;
   }
 
   /** Those whose rows {@link #passed} needs. Staging must have all that has passed before. */
   static List<Target> toRead(List<Reading> readings) {
-    return readings.stream().filter(SharedKeys::takesAKey).map(each -> requireNonNull(each.target())).toList();
+    return readings.stream()
+        .filter(SharedKeys::takesAKey)
+        .map(each -> requireNonNull(each.target()))
+        .toList();
   }
 
   /** The readings to stage now, of these and of earlier ones. */
@@ -61,8 +67,13 @@ final class SharedKeys {
       if (before != null) {
         passed.add(before.insert());
       }
-      Boolean wasTaken = taken.put(target, !event.is(Trait.PRECEDES_TOMBSTONE) && !event.is(Trait.LONE_TOMBSTONE));
-      if (takesAKey(reading) && (wasTaken != null ? wasTaken : hasEarlierRow(requireNonNull(stored.get(target)).cell(target.group()), event.inStream()))) {
+      Boolean wasTaken =
+          taken.put(target, !event.is(Trait.PRECEDES_TOMBSTONE) && !event.is(Trait.LONE_TOMBSTONE));
+      if (takesAKey(reading)
+          && (wasTaken != null
+              ? wasTaken
+              : hasEarlierRow(
+                  requireNonNull(stored.get(target)).cell(target.group()), event.inStream()))) {
         inserts.put(target, new Waiting(reading, nowNanos));
       } else {
         passed.add(reading);
@@ -90,7 +101,10 @@ final class SharedKeys {
    * @param readUpToNanos all that the topics held at this time has been given to {@link #passed}
    */
   List<Reading> overdue(long readUpToNanos) {
-    List<Waiting> overdue = inserts.values().stream().filter(each -> readUpToNanos - each.sinceNanos() >= MovedRows.GRACE.toNanos()).toList();
+    List<Waiting> overdue =
+        inserts.values().stream()
+            .filter(each -> readUpToNanos - each.sinceNanos() >= MovedRows.GRACE.toNanos())
+            .toList();
     overdue.forEach(each -> inserts.remove(each.insert().target()));
     return overdue.stream().map(Waiting::insert).toList();
   }

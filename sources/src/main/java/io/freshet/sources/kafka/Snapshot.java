@@ -1,10 +1,10 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.model.LogEvent;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.freshet.model.Change;
 import io.freshet.model.Gap;
+import io.freshet.model.LogEvent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table's rows in one of Debezium's snapshots, from the first to the last.
@@ -41,7 +41,13 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
    * @param position the snapshot's in the log
    * @param transaction as {@link Envelope#transaction} names it; null if release 0.5.0 read the row
    */
-  record Marker(Change.Place place, long sentAt, long readAt, boolean onDemand, long position, @Nullable String transaction) {
+  record Marker(
+      Change.Place place,
+      long sentAt,
+      long readAt,
+      boolean onDemand,
+      long position,
+      @Nullable String transaction) {
     /**
      * Each snapshot with which a connector starts takes a new position and transaction from
      * PostgreSQL. One that a signal asks for repeats the stream's, which are the last snapshot's
@@ -54,13 +60,22 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
           && (earlier.transaction == null || earlier.transaction.equals(transaction));
     }
 
-    /** The last row of a snapshot that has ended. It differs from this one, or it would be a tail. */
+    /**
+     * The last row of a snapshot that has ended. It differs from this one, or it would be a tail.
+     */
     Marker asEnd() {
       return new Marker(place, sentAt, readAt + 1, onDemand, position, transaction);
     }
 
     Marker in(long stream) {
-      Change.Place known = new Change.Place(stream, place.offset(), place.epoch(), place.sourceMillis(), place.sourcePosition(), place.table());
+      Change.Place known =
+          new Change.Place(
+              stream,
+              place.offset(),
+              place.epoch(),
+              place.sourceMillis(),
+              place.sourcePosition(),
+              place.table());
       return new Marker(known, sentAt, readAt, onDemand, position, transaction);
     }
 
@@ -71,8 +86,12 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
     boolean isBefore(Marker other) {
       if (place.stream() == other.place.stream()) {
         // A partition that has lost its end uses offsets again, in a later epoch.
-        boolean epochsDiffer = place.epoch() != 0 && other.place.epoch() != 0 && place.epoch() != other.place.epoch();
-        return epochsDiffer ? place.epoch() < other.place.epoch() : place.offset() < other.place.offset(); }
+        boolean epochsDiffer =
+            place.epoch() != 0 && other.place.epoch() != 0 && place.epoch() != other.place.epoch();
+        return epochsDiffer
+            ? place.epoch() < other.place.epoch()
+            : place.offset() < other.place.offset();
+      }
       return sentAt != other.sentAt
           ? sentAt < other.sentAt
           : place.sourceMillis() < other.place.sourceMillis();
@@ -105,7 +124,9 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
   /** Whether the event is a change that its connector has streamed since. */
   boolean isFollowedBy(ReadEvent event, KafkaSource source) {
     LogEvent log = event.log();
-    return log != null && !log.isOfSnapshot() && (source.tables.isEmpty() || event.inStream().table() == table())
+    return log != null
+        && !log.isOfSnapshot()
+        && (source.tables.isEmpty() || event.inStream().table() == table())
         && wasTakenBefore(event.inStream(), log.images() != null);
   }
 

@@ -1,12 +1,11 @@
 package io.freshet.sources.kafka;
 
-import java.util.List;
-import io.freshet.model.LogEvent;
 import io.freshet.sources.support.Activity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
@@ -78,7 +77,10 @@ final class SnapshotArrival {
   private void readTails() throws InterruptedException {
     Map<TopicPartition, Long> before = Map.copyOf(newestRows);
     try (TopicScan scan = new TopicScan(source, activity.secrets())) {
-      scan.readTails(List.copyOf(unproven), TAIL, event -> note((ReadEvent) source.reader.read(event).event()));
+      scan.readTails(
+          List.copyOf(unproven),
+          TAIL,
+          event -> note((ReadEvent) source.reader.read(event).event()));
     }
     long now = System.nanoTime();
     if (!newestRows.equals(before) || now - lookedAt > OUTAGE_NANOS) {
@@ -89,7 +91,7 @@ final class SnapshotArrival {
 
   /** A later snapshot's row proves nothing: a crash may have lost the rest of this one. */
   private void note(ReadEvent read) {
-    
+
     TopicPartition partition = new TopicPartition(snapshot.topic(), read.event().partition());
     if (read.is(ReadEvent.Trait.OF_SNAPSHOT)) {
       newestRows.merge(partition, read.event().offset(), Math::max);

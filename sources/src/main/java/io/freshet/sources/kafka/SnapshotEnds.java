@@ -1,19 +1,21 @@
 package io.freshet.sources.kafka;
 
-import java.util.HashSet;
-import io.freshet.sources.kafka.ReadEvent.Trait;
-import java.io.IOException;
-import com.google.common.collect.Maps;
-import java.util.Set;
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.List;
-import org.apache.kafka.common.TopicPartition;
-import java.util.HashMap;
+
+import com.google.common.collect.Maps;
+import io.freshet.sources.kafka.ReadEvent.Trait;
 import io.freshet.sources.support.Activity;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the ends of a snapshot whose first or last row the stream has not brought. Compaction may
  * have taken either, an earlier release may have read the first, and Debezium marks the only row of
@@ -54,7 +56,8 @@ final class SnapshotEnds {
         SnapshotLog.Rows rows = requireNonNull(table.rows());
         Snapshot.Marker earliest = requireNonNull(rows.earliest());
         if (rows.lacksFirst()) {
-          Snapshot.Marker first = searched.add(earliest) ? firstOf(table.topic(), earliest, topics) : null;
+          Snapshot.Marker first =
+              searched.add(earliest) ? firstOf(table.topic(), earliest, topics) : null;
           if (first != null) {
             log.noteEnds(table, rows.between(first, rows.last()));
           }
@@ -73,7 +76,8 @@ final class SnapshotEnds {
   }
 
   /** Null if the broker may have dropped rows from before the earliest that was read. */
-  private Snapshot.@Nullable Marker firstOf(String topic, Snapshot.Marker earliest, Topics topics) throws InterruptedException {
+  private Snapshot.@Nullable Marker firstOf(String topic, Snapshot.Marker earliest, Topics topics)
+      throws InterruptedException {
     // A row that compaction took has a later event, which stands for it.
     if (topics.keepEveryKey()) {
       return earliest;
@@ -81,21 +85,33 @@ final class SnapshotEnds {
     List<Snapshot.Marker> found = new ArrayList<>();
     try (TopicScan scan = new TopicScan(source, activity.secrets())) {
       Map<TopicPartition, Long> oldest = scan.oldest(topics.streams(topic::equals).values());
-      Set<TopicPartition> cut = new HashSet<>(Maps.filterValues(oldest, offset -> offset > 0).keySet());
-      scan.read(oldest, event -> {
-        ReadEvent read = (ReadEvent) source.reader.read(event).event();
-        Snapshot.Marker row = SnapshotLog.markerOf(read, event.sentAt()).in(Bookmark.streamOf(topics.life(topic), event.partition()));
-        if (row.position() != earliest.position() && row.isBefore(earliest)) {
-          cut.remove(new TopicPartition(topic, event.partition()));
-        } else if (read.is(Trait.FIRST_OF_SNAPSHOT) && row.place().table() == earliest.place().table() && row.position() == earliest.position() && !earliest.isBefore(row)) {
-          found.add(row);
-        }
-      });
-      return !found.isEmpty() ? found.getLast() : cut.isEmpty() && topics.isCompacted(topic) ? earliest : null;
+      Set<TopicPartition> cut =
+          new HashSet<>(Maps.filterValues(oldest, offset -> offset > 0).keySet());
+      scan.read(
+          oldest,
+          event -> {
+            ReadEvent read = (ReadEvent) source.reader.read(event).event();
+            Snapshot.Marker row =
+                SnapshotLog.markerOf(read, event.sentAt())
+                    .in(Bookmark.streamOf(topics.life(topic), event.partition()));
+            if (row.position() != earliest.position() && row.isBefore(earliest)) {
+              cut.remove(new TopicPartition(topic, event.partition()));
+            } else if (read.is(Trait.FIRST_OF_SNAPSHOT)
+                && row.place().table() == earliest.place().table()
+                && row.position() == earliest.position()
+                && !earliest.isBefore(row)) {
+              found.add(row);
+            }
+          });
+      return !found.isEmpty()
+          ? found.getLast()
+          : cut.isEmpty() && topics.isCompacted(topic) ? earliest : null;
     }
   }
 
-  /** Kafka Connect knows. Without it, each partition must end with a change from after the snapshot. */
+  /**
+   * Kafka Connect knows. Without it, each partition must end with a change from after the snapshot.
+   */
   private boolean hasEnded(Snapshot snapshot, Topics topics) throws InterruptedException {
     if (source.connectCheck != null) {
       try {
@@ -108,7 +124,13 @@ final class SnapshotEnds {
     Collection<TopicPartition> partitions = topics.streams(snapshot.topic()::equals).values();
     Map<Integer, Boolean> isPast = new HashMap<>();
     try (TopicScan scan = new TopicScan(source, activity.secrets())) {
-      scan.readTails(partitions, TAIL, event -> isPast.put(event.partition(), snapshot.isFollowedBy((ReadEvent) source.reader.read(event).event(), source)));
+      scan.readTails(
+          partitions,
+          TAIL,
+          event ->
+              isPast.put(
+                  event.partition(),
+                  snapshot.isFollowedBy((ReadEvent) source.reader.read(event).event(), source)));
     }
     return isPast.size() == partitions.size() && !isPast.containsValue(false);
   }

@@ -1,7 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.Objects;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.Metadata;
@@ -13,7 +11,6 @@ import io.freshet.sources.support.Task;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +19,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +47,10 @@ final class SnapshotLog {
       boolean hasOthers,
       Snapshot.@Nullable Marker earliest,
       @Nullable Boolean hasUnmarked) {
-    static Rows with(@Nullable Rows known, ReadEvent row, Snapshot.Marker marker, LongSupplier oldestNow) {
-      Rows rows = known != null ? known : new Rows(oldestNow.getAsLong(), null, null, false, null, false);
+    static Rows with(
+        @Nullable Rows known, ReadEvent row, Snapshot.Marker marker, LongSupplier oldestNow) {
+      Rows rows =
+          known != null ? known : new Rows(oldestNow.getAsLong(), null, null, false, null, false);
       boolean isFirst = row.is(Trait.FIRST_OF_SNAPSHOT);
       boolean isLast = row.is(Trait.LAST_OF_SNAPSHOT);
       // No row of a snapshot that has just begun is dropped yet, whatever became of an aborted one.
@@ -87,14 +87,20 @@ final class SnapshotLog {
       return earliest != null
           && hasOthers
           && (first == null
-              || (last != null && first.position() != last.position() && earliest.position() == last.position() && earliest.isBefore(last) && first.isBefore(earliest)));
+              || (last != null
+                  && first.position() != last.position()
+                  && earliest.position() == last.position()
+                  && earliest.isBefore(last)
+                  && first.isBefore(earliest)));
     }
 
     boolean lacksLast() {
       return earliest != null && first != null && (last == null || last.isBefore(first));
     }
 
-    /** Null unless both its ends are known. The only row of a table is mostly marked as its last. */
+    /**
+     * Null unless both its ends are known. The only row of a table is mostly marked as its last.
+     */
     @Nullable Snapshot snapshot(String topic) {
       Snapshot.Marker start = hasOthers ? first : last;
       return start == null || last == null || last.isBefore(start) || lacksFirst()
@@ -131,18 +137,39 @@ final class SnapshotLog {
         return this;
       }
       if (marker.onDemand() || repeatsAnOffset(row, marker)) {
-        return new Table(topic, rows, Rows.with(demanded, row, marker.asOnDemand(), oldest), judged, swept, start, settled);
+        return new Table(
+            topic,
+            rows,
+            Rows.with(demanded, row, marker.asOnDemand(), oldest),
+            judged,
+            swept,
+            start,
+            settled);
       }
-      // A shared topic's second table follows other rows, in the connector's very first snapshot too.
-      boolean followsItsOwn = marker.position() != 0 && row.event().offset() != 0 && row.event().past().origin() == marker.position() && judged == null;
-      return with(Rows.with(rows, row, marker, oldest), row.is(Trait.FIRST_OF_SNAPSHOT) && !followsItsOwn ? marker : null);
+      // A shared topic's second table follows other rows, in the connector's very first snapshot
+      // too.
+      boolean followsItsOwn =
+          marker.position() != 0
+              && row.event().offset() != 0
+              && row.event().past().origin() == marker.position()
+              && judged == null;
+      return with(
+          Rows.with(rows, row, marker, oldest),
+          row.is(Trait.FIRST_OF_SNAPSHOT) && !followsItsOwn ? marker : null);
     }
 
     /**
      * @param first the row with which its connector has started; null if that is as it was
      */
     Table with(Rows other, Snapshot.@Nullable Marker first) {
- return new Table(topic, other, demanded, judged, swept, first == null ? start : Rows.later(start, first), settled);
+      return new Table(
+          topic,
+          other,
+          demanded,
+          judged,
+          swept,
+          first == null ? start : Rows.later(start, first),
+          settled);
     }
 
     private boolean repeatsAnOffset(ReadEvent row, Snapshot.Marker marker) {
@@ -155,7 +182,14 @@ final class SnapshotLog {
     /** One on demand that was of no use leaves an earlier one's question to that one. */
     Table withJudged(Snapshot snapshot) {
       boolean counts = !snapshot.isOnDemand() || judged == null || snapshot.first().equals(settled);
-      return new Table(topic, without(snapshot, rows), without(snapshot, demanded), counts ? snapshot : judged, swept, start, settled);
+      return new Table(
+          topic,
+          without(snapshot, rows),
+          without(snapshot, demanded),
+          counts ? snapshot : judged,
+          swept,
+          start,
+          settled);
     }
 
     private @Nullable Rows without(Snapshot snapshot, @Nullable Rows read) {
@@ -167,7 +201,8 @@ final class SnapshotLog {
     }
 
     Table withSettled(Snapshot snapshot) {
-      return new Table(topic, rows, demanded, judged, swept, start, Rows.later(settled, snapshot.first()));
+      return new Table(
+          topic, rows, demanded, judged, swept, start, Rows.later(settled, snapshot.first()));
     }
 
     Stream<Rows> unjudged() {
@@ -267,7 +302,7 @@ final class SnapshotLog {
     Table before = known.get(key);
     if (before == null || !noting.apply(before).equals(before)) {
       var _ = update(topic, key, noting);
- onMarker.run();
+      onMarker.run();
     }
   }
 
@@ -291,7 +326,8 @@ final class SnapshotLog {
         sentAt,
         System.currentTimeMillis(),
         row.is(Trait.ON_DEMAND),
-        row.log() == null ? 0 : row.log().position(), row.transaction());
+        row.log() == null ? 0 : row.log().position(),
+        row.transaction());
   }
 
   /** The first row of the newest repeated snapshot that nothing has made up for; null if none. */
@@ -334,19 +370,34 @@ final class SnapshotLog {
 
   /** The tables whose newest snapshot has not shown both its ends. */
   List<Table> lackingAnEnd() throws InterruptedException {
-    return tables().stream().filter(table -> table.rows() != null && (table.rows().lacksFirst() || table.rows().lacksLast())).toList();
+    return tables().stream()
+        .filter(table ->
+            table.rows() != null && (table.rows().lacksFirst() || table.rows().lacksLast()))
+        .toList();
   }
 
   /** Takes the ends that were found for a table's rows, unless more of those were noted since. */
   void noteEnds(Table seen, Rows completed) throws InterruptedException {
     String key = keyOf(seen.topic(), requireNonNull(completed.earliest()).place().table());
-    var _ = update(seen.topic(), key, now -> Objects.equals(now.rows(), seen.rows()) ? now.with(completed, requireNonNull(seen.rows()).lacksFirst() ? completed.first() : null) : now);
+    var _ =
+        update(
+            seen.topic(),
+            key,
+            now ->
+                Objects.equals(now.rows(), seen.rows())
+                    ? now.with(
+                        completed,
+                        requireNonNull(seen.rows()).lacksFirst() ? completed.first() : null)
+                    : now);
     onMarker.run();
   }
 
   /** Call it once every partition is read past those ends, since their first rows may come late. */
   List<Snapshot> endingAt(Set<Snapshot.Marker> ends) throws InterruptedException {
-    return tables().stream().flatMap(Table::unjudgedSnapshots).filter(snapshot -> ends.contains(snapshot.last())).sorted(Comparator.comparingLong(snapshot -> snapshot.last().sentAt()))
+    return tables().stream()
+        .flatMap(Table::unjudgedSnapshots)
+        .filter(snapshot -> ends.contains(snapshot.last()))
+        .sorted(Comparator.comparingLong(snapshot -> snapshot.last().sentAt()))
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.audit.Place;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -32,13 +31,20 @@ import org.jspecify.annotations.Nullable;
  * @param bases null in a replay, whose letters say what was found
  * @param topics null in a replay too
  */
-record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable Bases bases, @Nullable Topics topics) {
+record StoredCheck(
+    Context context,
+    GroupSpec group,
+    Runnable sweep,
+    @Nullable Bases bases,
+    @Nullable Topics topics) {
   static boolean isNeeded(Reading reading) {
     return needsCell(reading) || NullCheck.isNeeded(reading);
   }
 
   private static boolean needsCell(Reading reading) {
-    return isVersionless(reading) || endsAnItemUndated(reading) || isOfAGoneRow(reading)
+    return isVersionless(reading)
+        || endsAnItemUndated(reading)
+        || isOfAGoneRow(reading)
         || (reading.event() instanceof ReadEvent read
             && read.leavesOutValues()
             && (read.event().followsAHole()
@@ -52,7 +58,9 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable B
   }
 
   private static boolean endsAnItemUndated(Reading reading) {
-    return reading.event() instanceof ReadEvent read && read.is(Trait.LONE_TOMBSTONE) && reading.change() instanceof Change.DeleteLatest;
+    return reading.event() instanceof ReadEvent read
+        && read.is(Trait.LONE_TOMBSTONE)
+        && reading.change() instanceof Change.DeleteLatest;
   }
 
   private static boolean isVersionless(Reading reading) {
@@ -115,18 +123,27 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable B
     if (!isVersionless(reading)) {
       return row.isDeleted() ? reading : withBase(reading, event, cell, uncompacted);
     }
-    Set<Long> ofTopic = topics == null ? Set.of() : topics.streams(event.event().topic()::equals).keySet();
+    Set<Long> ofTopic =
+        topics == null ? Set.of() : topics.streams(event.event().topic()::equals).keySet();
     // Its row may be unread in the partition that its key had before.
-    if (cell.latest() == null && ofTopic.size() > 1 && requireNonNull(topics).keepEveryKey() && context.configuration().sourcesOf(group).size() == 1) {
+    if (cell.latest() == null
+        && ofTopic.size() > 1
+        && requireNonNull(topics).keepEveryKey()
+        && context.configuration().sourcesOf(group).size() == 1) {
       sweep.run();
     }
     return removal(reading, cell, ofTopic::contains, sweep);
   }
 
-  /** Whether the value is a later one of another partition, which a key gets when its topic grows. */
+  /**
+   * Whether the value is a later one of another partition, which a key gets when its topic grows.
+   */
   private static boolean wasSentBefore(ReadEvent tombstone, Change.@Nullable Place value) {
     long sentAt = tombstone.event().sentAt();
-    return value != null && value.stream() != tombstone.inStream().stream() && sentAt != 0 && sentAt < value.sourceMillis();
+    return value != null
+        && value.stream() != tombstone.inStream().stream()
+        && sentAt != 0
+        && sentAt < value.sourceMillis();
   }
 
   /**
@@ -146,7 +163,9 @@ record StoredCheck(Context context, GroupSpec group, Runnable sweep, @Nullable B
     if (latest == null || cell.marks().gone() || cell.isWithdrawn()) {
       return Reading.skipped(event);
     }
-    if (valueAt == null || (valueAt.stream() != event.inStream().stream() && (valueAt.sourceMillis() == 0 || !ofTopic.test(valueAt.stream())))) {
+    if (valueAt == null
+        || (valueAt.stream() != event.inStream().stream()
+            && (valueAt.sourceMillis() == 0 || !ofTopic.test(valueAt.stream())))) {
       if (!cell.bulk()) {
         sweep.run();
       }

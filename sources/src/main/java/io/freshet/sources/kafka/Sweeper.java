@@ -43,7 +43,7 @@ final class Sweeper {
   private final Questions questions;
   private final Reloads reloads;
   private final UnendedSnapshot unended;
- private final SnapshotEnds missingEnds;
+  private final SnapshotEnds missingEnds;
   private final DeadLetters letters;
   private final StartOvers startOvers;
   private final Stored<Questions.Approval> approval;
@@ -57,7 +57,7 @@ final class Sweeper {
   private @Nullable SnapshotArrival inQuestion;
 
   private boolean mayFindAnEnd;
- private volatile long answered;
+  private volatile long answered;
   private volatile long choresSettled;
   private volatile long namelessSettled;
   private volatile long lastNameless = choresRead.get();
@@ -169,7 +169,7 @@ final class Sweeper {
       mayBeAsking |= doChores();
       if (looks) {
         mayFindAnEnd = mayFindAnEnd && missingEnds.look(this::awaitOtherPartitions);
- mayBeAsking |= settlePostponed();
+        mayBeAsking |= settlePostponed();
         mayBeAsking |= reloads.fromLookup();
         mayBeAsking |= source.isDebezium && startOvers.review(this);
         lookAt = System.nanoTime() + LOOK_GAP_NANOS;
@@ -191,7 +191,9 @@ final class Sweeper {
       return true;
     }
     if (answer != null) {
- if (source.isDebezium) { new RowsOfOtherNames(source, context, activity).release(); }
+      if (source.isDebezium) {
+        new RowsOfOtherNames(source, context, activity).release();
+      }
       approval.delete();
     }
     reloads.endUndecidedGap();
@@ -223,14 +225,16 @@ final class Sweeper {
     if (read > choresSettled) {
       settleNamelessDeletes();
       settleTruncations(false);
- mayFindAnEnd = missingEnds.look(this::awaitOtherPartitions);
       settleSnapshots();
       unended.review(questions, startOvers);
+      mayFindAnEnd = missingEnds.look(this::awaitOtherPartitions);
       choresSettled = read;
     }
     if (call > answered) {
-      if (source.isDebezium) { awaitOtherPartitions(); }
- reloads.fromCompactedTopics(false);
+      if (source.isDebezium) {
+        awaitOtherPartitions();
+      }
+      reloads.fromCompactedTopics(false);
       answered = call;
     }
     return hasWork;
@@ -318,7 +322,7 @@ final class Sweeper {
         reloads.sweep(truncation).run(approved ? Sweep.Scope.GONE_AND_UNSURE : Sweep.Scope.GONE);
     if (!approved && tally.unsure() > 0) {
       questions.askAboutTruncation(event);
- new RowsOfOtherNames(source, context, activity).withhold(truncation);
+      new RowsOfOtherNames(source, context, activity).withhold(truncation);
     }
     if (!approved && truncation.isOfUnlistedTable()) {
       gaps.report(

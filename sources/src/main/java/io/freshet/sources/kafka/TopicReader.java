@@ -1,8 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -10,7 +7,6 @@ import com.google.common.collect.Sets;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
-import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
@@ -18,12 +14,14 @@ import io.freshet.sources.support.Hurry;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -34,6 +32,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One consumer's life. It takes every partition of its topics, without joining the consumer group,
@@ -44,8 +43,8 @@ final class TopicReader {
   private static final Duration POLL_WHILE_LENDING = Duration.ofMillis(10);
   private static final Duration CURRENT = Duration.ofSeconds(5);
 
- /** An insert that follows its delete within this spares its item a moment of being hidden. */
- private static final Duration POLL_FOR_INSERT = Duration.ofMillis(30);
+  /** An insert that follows its delete within this spares its item a moment of being hidden. */
+  private static final Duration POLL_FOR_INSERT = Duration.ofMillis(30);
 
   /** The brokers' limits count compressed bytes, so what is unpacked at once is counted here. */
   private static final int MAX_READ_BYTES = 2 << 20;
@@ -60,19 +59,19 @@ final class TopicReader {
   private final Checkpoint checkpoint;
   private final Sweeper sweeper;
   private final Gaps gaps;
- private final Failovers failovers;
+  private final Failovers failovers;
   private final Sink sink;
   private final LateRows lateRows;
   private final Bases bases;
-  
+
   private final Damage damage = new Damage();
   private final BehindSnapshot behindSnapshot;
- private final SentByConnect sent;
- private final MovedRows movedRows;
- private final SharedKeys sharedKeys = new SharedKeys();
- private final @Nullable ChildKeys childKeys;
- private final WithheldRows withheld;
- private final SafeOffsets safeOffsets = new SafeOffsets();
+  private final SentByConnect sent;
+  private final MovedRows movedRows;
+  private final SharedKeys sharedKeys = new SharedKeys();
+  private final @Nullable ChildKeys childKeys;
+  private final WithheldRows withheld;
+  private final SafeOffsets safeOffsets = new SafeOffsets();
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, Progress> progress = new HashMap<>();
   private final PollLimit limit;
@@ -86,8 +85,10 @@ final class TopicReader {
       Activity activity,
       Checkpoint checkpoint,
       Sweeper sweeper,
-      Gaps gaps, Failovers failovers, Errands errands) {
- this.failovers = failovers;
+      Gaps gaps,
+      Failovers failovers,
+      Errands errands) {
+    this.failovers = failovers;
     this.source = source;
     this.context = context;
     this.activity = activity;
@@ -97,12 +98,12 @@ final class TopicReader {
     behindSnapshot = new BehindSnapshot(source.reader, MAX_WAITING_BYTES);
     sink = new Sink(context, Origin.live(activity.name()), activity);
     childKeys = ChildKeys.of(source, context, activity.secrets());
- sent = new SentByConnect(source, activity.secrets());
- movedRows = new MovedRows(source, MAX_WAITING_BYTES);
- withheld = new WithheldRows(context, activity, sink);
- lateRows = new LateRows(source, context, activity, sweeper, sink);
+    sent = new SentByConnect(source, activity.secrets());
+    movedRows = new MovedRows(source, MAX_WAITING_BYTES);
+    withheld = new WithheldRows(context, activity, sink);
+    lateRows = new LateRows(source, context, activity, sweeper, sink);
     bases = new Bases(source, activity.secrets());
-    
+
     limit = new PollLimit(source.pollsMany());
     Map<String, String> settings = new HashMap<>(limit.settings());
     settings.put("group.id", source.groupId(context));
@@ -124,19 +125,28 @@ final class TopicReader {
       Map<TopicPartition, OffsetAndMetadata> skippedFrom = Map.of();
       while (!topics.haveChanged() && !behindSnapshot.mustReadAgain() && !mustPollFewer) {
         List<Reading> readings = poll(topics, lender.hasLent() ? POLL_WHILE_LENDING : POLL);
- if (!mustPollFewer && readings.stream().anyMatch(movedRows::mayBeHalf)) { readings.addAll(poll(topics, POLL_FOR_INSERT)); }
+        if (!mustPollFewer && readings.stream().anyMatch(movedRows::mayBeHalf)) {
+          readings.addAll(poll(topics, POLL_FOR_INSERT));
+        }
         stageInTheirTurn(readings, topics, ends);
- boolean isInForce = withholdWhatWaits();
- Future<?> staged = sink.send();
+        boolean isInForce = withholdWhatWaits();
+        Future<?> staged = sink.send();
         if (behindSnapshot.beginsToSkip()) {
           skippedFrom = offsets();
         }
         if (!readings.isEmpty()) {
           hurry.end();
         }
-        lender.tend(topics, sink, behindSnapshot.isEmpty() && safeOffsets.holdsNoneBack() && !sweeper.mayHaveNamelessDeletes());
- if (skippedFrom.isEmpty()) { commits.passOnNowAndThen(staged, this::offsets); }
- if (skippedFrom.isEmpty() && isInForce) {
+        lender.tend(
+            topics,
+            sink,
+            behindSnapshot.isEmpty()
+                && safeOffsets.holdsNoneBack()
+                && !sweeper.mayHaveNamelessDeletes());
+        if (skippedFrom.isEmpty()) {
+          commits.passOnNowAndThen(staged, this::offsets);
+        }
+        if (skippedFrom.isEmpty() && isInForce) {
           var _ = sink.send().thenRun(ends.onceStaged(consumer));
         }
         showState();
@@ -162,20 +172,25 @@ final class TopicReader {
       progress.put(partition, new Progress(partition, start));
     });
     if (source.tables.size() <= 1) {
- progress.forEach((partition, at) -> partitionsOf(partition.topic()).forEach(at::beginBeside)); }
- if (progress.values().stream().anyMatch(Progress::beganOwingASweep)) {
+      progress.forEach((partition, at) -> partitionsOf(partition.topic()).forEach(at::beginBeside));
+    }
+    if (progress.values().stream().anyMatch(Progress::beganOwingASweep)) {
       sweeper.callFor();
     }
     return starts;
   }
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {
-    return Map.copyOf(Maps.transformEntries(progress, (partition, at) -> safeOffsets.of(partition, at.offset(sweeper.isOwed()))));
+    return Map.copyOf(
+        Maps.transformEntries(
+            progress, (partition, at) -> safeOffsets.of(partition, at.offset(sweeper.isOwed()))));
   }
 
-  private Collection<Progress> partitionsOf(String topic) { return Maps.filterKeys(progress, each -> each.topic().equals(topic)).values(); }
+  private Collection<Progress> partitionsOf(String topic) {
+    return Maps.filterKeys(progress, each -> each.topic().equals(topic)).values();
+  }
 
- private void showState() {
+  private void showState() {
     // A sweep reports its gap before it ends, so it is asked first.
     String work = behindSnapshot.isEmpty() ? sweeper.work() : BehindSnapshot.WORK;
     Activity.State state =
@@ -202,15 +217,15 @@ final class TopicReader {
         lag != null && lag.compareTo(CURRENT) < 0 && lag.toNanos() < System.nanoTime() - beganAt;
     boolean mayOvertake = progress.size() > 1 && (!isCurrent || lender.hasLent());
     long bytes = 0;
-    for (Duration patience = longest;
-        bytes < MAX_READ_BYTES;
-        patience = Duration.ZERO) {
+    for (Duration patience = longest; bytes < MAX_READ_BYTES; patience = Duration.ZERO) {
       ConsumerRecords<byte[], byte[]> records = fetch(patience, topics);
       for (Map.Entry<TopicPartition, OffsetAndMetadata> next : records.nextOffsets().entrySet()) {
         TopicPartition partition = next.getKey();
         Progress at = requireNonNull(progress.get(partition));
-        if (source.isDebezium) { safeOffsets.noteFetch(partition, at.offset(sweeper.isOwed())); }
- long end = next.getValue().offset() + consumer.currentLag(partition).orElse(0);
+        if (source.isDebezium) {
+          safeOffsets.noteFetch(partition, at.offset(sweeper.isOwed()));
+        }
+        long end = next.getValue().offset() + consumer.currentLag(partition).orElse(0);
         if (at.pass(records.records(partition), next.getValue(), end, topics, sweeper)
             && ReuseOfIds.isUnguarded(context, source)
             && !hasReportedCompaction) {
@@ -308,7 +323,11 @@ final class TopicReader {
     }
     Reading reading = decoded.reading();
     if (reading.event() instanceof ReadEvent change && change.gtid() instanceof Gtids.Gtid gtid) {
-      failovers.note(gtid, change.inStream(), at.gtids(), () -> partitionsOf(event.topic()).stream().map(Progress::gtids).toList());
+      failovers.note(
+          gtid,
+          change.inStream(),
+          at.gtids(),
+          () -> partitionsOf(event.topic()).stream().map(Progress::gtids).toList());
     }
     at.after(reading.event(), event.key());
     if (reading.event() instanceof ReadEvent row && row.is(ReadEvent.Trait.OF_SNAPSHOT)) {
@@ -331,19 +350,24 @@ final class TopicReader {
   private void stageInTheirTurn(List<Reading> readings, Topics topics, TopicEnds ends)
       throws InterruptedException {
     for (List<Reading> part : BehindSnapshot.parts(withTheirIds(readings, topics))) {
-      stageUnlessKeyIsTaken(behindSnapshot.passed(part, withheld.read(behindSnapshot.toRead(part))), topics);
+      stageUnlessKeyIsTaken(
+          behindSnapshot.passed(part, withheld.read(behindSnapshot.toRead(part))), topics);
     }
     if (!behindSnapshot.isEmpty()) {
- behindSnapshot.noteReached(sent.reached(behindSnapshot.nextEnd(), ends.readUpTo(consumer)));
-      stageUnlessKeyIsTaken(behindSnapshot.overdue(System.nanoTime(), ends.readUpTo(consumer)), topics);
+      behindSnapshot.noteReached(sent.reached(behindSnapshot.nextEnd(), ends.readUpTo(consumer)));
+      stageUnlessKeyIsTaken(
+          behindSnapshot.overdue(System.nanoTime(), ends.readUpTo(consumer)), topics);
     }
-    if (!sharedKeys.waiting().isEmpty()) { stageUnlessHalf(sharedKeys.overdue(ends.readUpTo(consumer)), topics); }
- if (!movedRows.isEmpty()) {
+    if (!sharedKeys.waiting().isEmpty()) {
+      stageUnlessHalf(sharedKeys.overdue(ends.readUpTo(consumer)), topics);
+    }
+    if (!movedRows.isEmpty()) {
       stage(movedRows.release(withheld.read(movedRows.overdue(ends.readUpTo(consumer)))), topics);
     }
   }
 
-  private List<Reading> withTheirIds(List<Reading> readings, Topics topics) throws InterruptedException {
+  private List<Reading> withTheirIds(List<Reading> readings, Topics topics)
+      throws InterruptedException {
     if (childKeys != null && !childKeys.arePlain(readings)) {
       sink.flush();
       return childKeys.passed(readings);
@@ -358,21 +382,31 @@ final class TopicReader {
   /** Says whether no value is served that an event which has been read may have replaced. */
   private boolean withholdWhatWaits() throws InterruptedException {
     long now = System.nanoTime();
-    List<Reading> halves = Stream.concat(movedRows.waiting().stream(), sharedKeys.waiting().stream()).toList();
+    List<Reading> halves =
+        Stream.concat(movedRows.waiting().stream(), sharedKeys.waiting().stream()).toList();
     List<Reading> behind = behindSnapshot.waiting();
-    List<Reading> due = behind.stream().filter(each -> behindSnapshot.isLate(each, now) || withheld.mayHide(each) || withheld.holds(each)).toList();
+    List<Reading> due =
+        behind.stream()
+            .filter(each ->
+                behindSnapshot.isLate(each, now) || withheld.mayHide(each) || withheld.holds(each))
+            .toList();
     safeOffsets.keepBefore(Stream.concat(halves.stream(), behind.stream()).toList());
     withheld.holdOnly(Stream.concat(halves.stream(), due.stream()).toList());
     withheld.hold(behindSnapshot.takeSkipped().stream().filter(withheld::mayHide).toList());
     return due.size() == behind.size();
   }
 
-  private void stageUnlessKeyIsTaken(List<Reading> readings, Topics topics) throws InterruptedException {
-    stageUnlessHalf(sharedKeys.passed(readings, withheld.read(SharedKeys.toRead(readings)), System.nanoTime()), topics);
+  private void stageUnlessKeyIsTaken(List<Reading> readings, Topics topics)
+      throws InterruptedException {
+    stageUnlessHalf(
+        sharedKeys.passed(readings, withheld.read(SharedKeys.toRead(readings)), System.nanoTime()),
+        topics);
   }
 
   private void stageUnlessHalf(List<Reading> readings, Topics topics) throws InterruptedException {
-    stage(movedRows.passed(readings, withheld.read(movedRows.toRead(readings)), System.nanoTime()), topics);
+    stage(
+        movedRows.passed(readings, withheld.read(movedRows.toRead(readings)), System.nanoTime()),
+        topics);
   }
 
   private void stage(List<Reading> readings, Topics topics) throws InterruptedException {
@@ -410,7 +444,7 @@ final class TopicReader {
 
   private void take(List<Reading> readings, Topics topics) throws InterruptedException {
     StoredCheck check = new StoredCheck(context, source.group, sweeper::callFor, bases, topics);
- for (List<Reading> left = readings; !left.isEmpty(); ) {
+    for (List<Reading> left = readings; !left.isEmpty(); ) {
       List<Reading> part = left.subList(0, StoredCheck.together(left));
       if (part.stream().anyMatch(StoredCheck::isNeeded)) {
         sink.flush();

@@ -1,13 +1,10 @@
 package io.freshet.sources.kafka;
 
-import com.google.common.collect.Maps;
-import java.util.HashMap;
-import com.google.common.hash.Hashing;
-import io.freshet.model.Cell;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.runtime.UnavailableException;
@@ -21,11 +18,14 @@ import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicReload implements AutoCloseable {
   private static final int MARKS_AT_ONCE = 4000;
- private static final int BYTES_AT_ONCE = 4 << 20;
+  private static final int BYTES_AT_ONCE = 4 << 20;
   private static final int MAX_SUSPECTS = 100_000;
- private static final int MAX_TOMBSTONES = 250_000;
+  private static final int MAX_TOMBSTONES = 250_000;
 
   /** Debezium dates a snapshot a moment after it has taken its position. */
- private static final long TAKING_MILLIS = 500;
+  private static final long TAKING_MILLIS = 500;
 
   /** Brokers that stamp the records themselves may do so out of order, by so much. */
   private static final long SKEW_MILLIS = Duration.ofMinutes(1).toMillis();
@@ -84,13 +84,21 @@ final class TopicReload implements AutoCloseable {
       throw new UnavailableException("a topic is missing");
     }
     Predicate<ReadEvent> isLive = source.isDebezium ? deletedElsewhere().negate() : _ -> true;
-    mark(scan.oldest(topics.partitions()), letters.keys(before(scan.ends(topics.partitions()))), isLive, _ -> true);
+    mark(
+        scan.oldest(topics.partitions()),
+        letters.keys(before(scan.ends(topics.partitions()))),
+        isLive,
+        _ -> true);
     return reload;
   }
 
   /** The same for topics that may have dropped keys, and so show no letter to be outdated. */
   Evidence ofStoredValues() throws InterruptedException {
-    mark(scan.oldest(topics.partitions()), letters.keys(_ -> false), deletedElsewhere().negate(), _ -> true);
+    mark(
+        scan.oldest(topics.partitions()),
+        letters.keys(_ -> false),
+        deletedElsewhere().negate(),
+        _ -> true);
     return reload;
   }
 
@@ -99,21 +107,31 @@ final class TopicReload implements AutoCloseable {
     record Key(String topic, long hash) {
       static Key of(KafkaEvent event) {
         byte[] key = event.key();
-        return new Key(event.topic(), key == null ? 0 : Hashing.farmHashFingerprint64().hashBytes(key).asLong());
+        return new Key(
+            event.topic(),
+            key == null ? 0 : Hashing.farmHashFingerprint64().hashBytes(key).asLong());
       }
     }
     record Tombstone(int partition, long sentAt) {}
     Map<Key, Tombstone> newest = new HashMap<>();
     if (topics.partitions().size() > source.topics.size()) {
-      scan.readAll(scan.oldest(topics.partitions()), () -> true, event -> {
-        if (event.isTombstone() && newest.size() < MAX_TOMBSTONES) {
-          newest.merge(Key.of(event), new Tombstone(event.partition(), event.sentAt()), (one, other) -> one.sentAt() > other.sentAt() ? one : other);
-        }
-      });
+      scan.readAll(
+          scan.oldest(topics.partitions()),
+          () -> true,
+          event -> {
+            if (event.isTombstone() && newest.size() < MAX_TOMBSTONES) {
+              newest.merge(
+                  Key.of(event),
+                  new Tombstone(event.partition(), event.sentAt()),
+                  (one, other) -> one.sentAt() > other.sentAt() ? one : other);
+            }
+          });
     }
     return row -> {
       Tombstone end = newest.get(Key.of(row.event()));
-      return end != null && end.partition() != row.event().partition() && end.sentAt() > row.event().sentAt();
+      return end != null
+          && end.partition() != row.event().partition()
+          && end.sentAt() > row.event().sentAt();
     };
   }
 
@@ -155,9 +173,12 @@ final class TopicReload implements AutoCloseable {
       throws InterruptedException {
     Map<Long, TopicPartition> own = topics.streams(snapshot.topic()::equals);
     Set<Long> ofSource = topics.streams(_ -> true).keySet();
- // A higher offset of an earlier epoch is from an end that the partition has lost.
- Map<TopicPartition, Integer> epochs = Maps.toMap(own.values(), partition -> topics.epochSince(partition, snapshot.first().sentAt()));
- Map<TopicPartition, Long> sentSince = scan.offsetsAt(own.values(), snapshot.first().place().sourceMillis());
+
+    Map<TopicPartition, Integer> epochs =
+        Maps.toMap(
+            own.values(), partition -> topics.epochSince(partition, snapshot.first().sentAt()));
+    Map<TopicPartition, Long> sentSince =
+        scan.offsetsAt(own.values(), snapshot.first().place().sourceMillis());
     Evidence evidence =
         (id, cell, shard) -> {
           Change.Place value = cell.marks().valueAt();
@@ -175,9 +196,13 @@ final class TopicReload implements AutoCloseable {
           boolean isLaterOrElsewhere =
               partition == null
                   ? ofSource.contains(value.stream())
-                  : value.offset() >= requireNonNull(extent.starts().get(partition))
- && (value.epoch() == 0 || value.epoch() >= requireNonNull(epochs.get(partition)));
-          if (isLaterOrElsewhere || (partition != null && isNewer(cell, snapshot, requireNonNull(sentSince.get(partition))))) {
+                  : isFrom(
+                      value,
+                      requireNonNull(extent.starts().get(partition)),
+                      requireNonNull(epochs.get(partition)));
+          if (isLaterOrElsewhere
+              || (partition != null
+                  && isNewer(cell, snapshot, requireNonNull(sentSince.get(partition))))) {
             return Verdict.KEPT;
           }
           boolean isOfSource = partition != null || source.isOnlyWriter;
@@ -222,7 +247,13 @@ final class TopicReload implements AutoCloseable {
         && !snapshot.isOnDemand()
         && (isHigher
             ? change.latestMillis() >= taken.place().sourceMillis() - TAKING_MILLIS
-            : change.sourceMillis() > taken.place().latestMillis() && change.offset() >= firstSentSince);
+            : change.sourceMillis() > taken.place().latestMillis()
+                && change.offset() >= firstSentSince);
+  }
+
+  /** A higher offset of an earlier epoch is from an end that the partition has lost. */
+  static boolean isFrom(Change.Place value, long offset, int epoch) {
+    return value.offset() >= offset && (value.epoch() == 0 || value.epoch() >= epoch);
   }
 
   /** The first of the ids that a sweep would not keep. */
@@ -248,13 +279,15 @@ final class TopicReload implements AutoCloseable {
       Predicate<ItemId> needsMark)
       throws InterruptedException {
     Marking marking = new Marking(needsMark);
-    scan.read(from, event -> {
-      Reading reading = source.reader.read(event);
-      if (counts.test((ReadEvent) reading.event())) {
-        keys.note(event);
-        marking.add(reading);
-      }
-    });
+    scan.read(
+        from,
+        event -> {
+          Reading reading = source.reader.read(event);
+          if (counts.test((ReadEvent) reading.event())) {
+            keys.note(event);
+            marking.add(reading);
+          }
+        });
     marking.flush();
     keys.markThoseNotFound();
   }
@@ -280,9 +313,13 @@ final class TopicReload implements AutoCloseable {
 
     void flush() throws InterruptedException {
       reload.markSeen(
-          (childKeys == null ? seen : childKeys.found(seen)).stream()
-              .flatMap(reading -> Stream.ofNullable(reading.target()))
-              .map(Target::id).filter(needsMark).distinct().toList(),
+          (childKeys == null ? seen : childKeys.found(seen))
+              .stream()
+                  .flatMap(reading -> Stream.ofNullable(reading.target()))
+                  .map(Target::id)
+                  .filter(needsMark)
+                  .distinct()
+                  .toList(),
           activity);
       seen.clear();
       bytes = 0;

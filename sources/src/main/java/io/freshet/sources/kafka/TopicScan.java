@@ -24,9 +24,7 @@ final class TopicScan implements AutoCloseable {
     consumer = source.connectAlone(secrets, Map.of());
   }
 
-  
-
- interface Visitor {
+  interface Visitor {
     void visit(KafkaEvent event) throws InterruptedException;
   }
 
@@ -58,10 +56,11 @@ final class TopicScan implements AutoCloseable {
 
   List<TopicPartition> partitionsOf(String topic) {
     return partitions().stream().filter(partition -> partition.topic().equals(topic)).toList();
-}
+  }
 
   /** As {@link #read}, for the last so many offsets of each partition. */
-  void readTails(Collection<TopicPartition> partitions, int offsets, Visitor visitor) throws InterruptedException {
+  void readTails(Collection<TopicPartition> partitions, int offsets, Visitor visitor)
+      throws InterruptedException {
     Map<TopicPartition, Long> from = new HashMap<>(oldest(partitions));
     ends(partitions).forEach((partition, end) -> from.merge(partition, end - offsets, Math::max));
     read(from, visitor);
@@ -74,11 +73,19 @@ final class TopicScan implements AutoCloseable {
 
   void readWhile(Map<TopicPartition, Long> from, BooleanSupplier goesOn, Visitor visitor)
       throws InterruptedException {
-readAll(from, goesOn, event -> { if (!event.isTombstone()) { visitor.visit(event); } });
+    readAll(
+        from,
+        goesOn,
+        event -> {
+          if (!event.isTombstone()) {
+            visitor.visit(event);
+          }
+        });
   }
 
   /** The same, with the tombstones. */
-  void readAll(Map<TopicPartition, Long> from, BooleanSupplier goesOn, Visitor visitor) throws InterruptedException {
+  void readAll(Map<TopicPartition, Long> from, BooleanSupplier goesOn, Visitor visitor)
+      throws InterruptedException {
     consumer.assign(from.keySet());
     from.forEach(consumer::seek);
     Map<TopicPartition, Long> left = new HashMap<>(ends(from.keySet()));

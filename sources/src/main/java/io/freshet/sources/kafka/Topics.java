@@ -1,7 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.Optional;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
@@ -16,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -24,6 +23,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -138,13 +138,21 @@ final class Topics implements AutoCloseable {
 
   /** Whether the partition no longer starts with its first event. */
   boolean hasDropped(TopicPartition partition) {
-    return await(admin.listOffsets(Map.of(partition, OffsetSpec.earliest())).partitionResult(partition)).offset() > 0;
+    return await(
+                admin
+                    .listOffsets(Map.of(partition, OffsetSpec.earliest()))
+                    .partitionResult(partition))
+            .offset()
+        > 0;
   }
 
-  /** The epoch, as places count it, of the partition's first event from this time on; 0 if unknown. */
+  /**
+   * The epoch, as places count it, of the partition's first event from this time on; 0 if unknown.
+   */
   int epochSince(TopicPartition partition, long millis) {
     Optional<Integer> epoch = Optional.empty();
-    for (OffsetSpec which : List.of(OffsetSpec.latest(), OffsetSpec.forTimestamp(Math.max(0, millis)))) {
+    for (OffsetSpec which :
+        List.of(OffsetSpec.latest(), OffsetSpec.forTimestamp(Math.max(0, millis)))) {
       var found = await(admin.listOffsets(Map.of(partition, which)).partitionResult(partition));
       epoch = found.offset() < 0 ? epoch : found.leaderEpoch();
     }

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.reload.Evidence.Verdict;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -10,6 +9,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Lineage;
 import io.freshet.model.json.Json;
 import io.freshet.sources.reload.Evidence;
+import io.freshet.sources.reload.Evidence.Verdict;
 import io.freshet.staging.rules.Holds;
 import java.util.Iterator;
 import java.util.List;
@@ -18,7 +18,9 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What one of Debezium's truncations ends. No event says whether another name in its topic is another table, or the same one before a rename. So such a row is in doubt, unless the source lists its table.
+ * What one of Debezium's truncations ends. No event says whether another name in its topic is
+ * another table, or the same one before a rename. So such a row is in doubt, unless the source
+ * lists its table.
  *
  * @param ofTopic the streams of the event's topic
  * @param listed the tables that the source lists, as places name them
@@ -75,7 +77,11 @@ record Truncation(Change.Place place, Set<Long> ofTopic, Set<Integer> listed) im
   /** Whether only its table's name keeps a row from being gone, and no list tells names apart. */
   boolean mayEnd(ItemId id, Cell cell, int shard) {
     Change.Place row = cell.marks().valueAt();
-    return listed.isEmpty() && row != null && row.table() != place.table() && ofTopic.contains(row.stream()) && judge(id, cell, shard) == Verdict.UNSURE;
+    return listed.isEmpty()
+        && row != null
+        && row.table() != place.table()
+        && ofTopic.contains(row.stream())
+        && judge(id, cell, shard) == Verdict.UNSURE;
   }
 
   /** The place of a snapshot's row has no position, so the cell tells how far its row has come. */
@@ -95,7 +101,9 @@ record Truncation(Change.Place place, Set<Long> ofTopic, Set<Integer> listed) im
       if (listed.contains(row.table()) || (!isInTopic && row.table() != 0)) {
         return Verdict.KEPT;
       }
-      if (!isInTopic || !listed.isEmpty() || row.table() != 0) { return Verdict.UNSURE; }
+      if (!isInTopic || !listed.isEmpty() || row.table() != 0) {
+        return Verdict.UNSURE;
+      }
     }
     return row.liesBefore(place) || place.wasMadeAfter(row) ? Verdict.GONE : Verdict.UNSURE;
   }

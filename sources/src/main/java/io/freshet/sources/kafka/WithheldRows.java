@@ -1,28 +1,30 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.stream.Sink;
-import io.freshet.staging.rules.LogOrder;
 import static java.util.Objects.requireNonNull;
-import io.freshet.sources.stream.Reading;
-import io.freshet.model.config.Configuration;
-import java.util.List;
-import io.freshet.sources.support.Activity;
-import io.freshet.staging.rules.Holds;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
-import io.freshet.model.config.GroupSpec;
-import io.freshet.staging.Origin;
-import java.util.ArrayList;
-import io.freshet.model.Row;
-import java.util.HashSet;
-import io.freshet.staging.rules.Overtaking;
-import io.freshet.model.Version;
-import io.freshet.sources.support.Context;
+
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import java.util.Collection;
+import io.freshet.model.Row;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.stream.Reading;
+import io.freshet.sources.stream.Sink;
 import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import io.freshet.staging.Origin;
+import io.freshet.staging.rules.Holds;
+import io.freshet.staging.rules.LogOrder;
+import io.freshet.staging.rules.Overtaking;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * Withholds the rows whose changes a reader keeps back, so that no value is served which one of
  * those may have replaced. A takedown or a delete hides its whole item.
@@ -60,11 +62,17 @@ final class WithheldRows {
     return rows;
   }
 
-  /** Call it before they are staged. If a row's first one hides, that replaces the hold, so nothing shows between. */
+  /**
+   * Call it before they are staged. If a row's first one hides, that replaces the hold, so nothing
+   * shows between.
+   */
   void releaseFor(List<Reading> readings) throws InterruptedException {
     if (!held.isEmpty()) {
       Set<Target> seen = new HashSet<>();
- release(readings.stream().filter(reading -> seen.add(reading.target()) && reading.change() != null && !mayHide(reading))
+      release(
+          readings.stream()
+              .filter(reading ->
+                  seen.add(reading.target()) && reading.change() != null && !mayHide(reading))
               .map(reading -> requireNonNull(reading.target()))
               .toList());
     }
@@ -109,9 +117,11 @@ final class WithheldRows {
     context.deliver(Origin.live(activity.name()), holds, activity);
   }
 
-  boolean holds(Reading reading) { return held.containsKey(reading.target()); }
+  boolean holds(Reading reading) {
+    return held.containsKey(reading.target());
+  }
 
- boolean mayHide(Reading reading) {
+  boolean mayHide(Reading reading) {
     Change change = reading.change();
     if (change == null) {
       return false;

@@ -43,7 +43,8 @@ public final class Holds {
   /** Whether the cell {@linkplain Cell#isInDoubt is in doubt}, and has its source's last value. */
   public static boolean owesOnlyADoubt(Cell cell) {
     Version announced = announcedIn(cell);
-    return (cell.isInDoubt() || cell.mayBeTruncated()) && (announced == null || !announced.isAfter(cell.sourceVersion()));
+    return (cell.isInDoubt() || cell.mayBeTruncated())
+        && (announced == null || !announced.isAfter(cell.sourceVersion()));
   }
 
   Decision withhold(Change.Withhold withhold) {

@@ -257,7 +257,10 @@ record SourceRules(Step step, Cell cell) {
     Fields stored = step.valueOf(cell);
     KnownFields known = knownToValue();
     return step.groupOf(cell).fields().stream()
-        .anyMatch(field -> known.lacks(field.id()) && amendment.get(field.id()) == Fields.Marker.KEEP && stored.get(field.id()) == null);
+        .anyMatch(field ->
+            known.lacks(field.id())
+                && amendment.get(field.id()) == Fields.Marker.KEEP
+                && stored.get(field.id()) == null);
   }
 
   Decision announce(Version version) {

@@ -286,8 +286,10 @@ class CompactedTopicTest extends KafkaFixture {
     set("delete.retention.ms", "0");
     set("min.compaction.lag.ms", "86400000");
     start("group: catalog, format: debezium, reuses_ids: false");
-    Map<String, Object> settings = Map.of("bootstrap.servers", broker.address(), "transactional.id", topic);
-    try (KafkaProducer<String, String> writer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address(), "transactional.id", topic);
+    try (KafkaProducer<String, String> writer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       writer.initTransactions();
       commit(writer, 10, "a", "'body':'one'");
       settle();

@@ -1,30 +1,32 @@
 package io.freshet.testbed.sources;
 
-import org.apache.kafka.common.TopicPartition;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.freshet.model.Change;
-import java.util.Map;
-import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.freshet.model.Fields;
-import java.util.Set;
-import io.freshet.model.Version;
-import io.freshet.model.ItemId;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows whose keys, ids or tables change. The events are as PostgreSQL's connector sends them. */
 class DebeziumKeysTest extends KafkaFixture {
   private static final String OWNER = "group: catalog, format: debezium";
   private static final String BY_SLUG = OWNER + ", paths: {id: after.slug}";
-  private static final String CHILDREN = "group: tags, format: debezium, many: true, paths: {id: after.video}";
+  private static final String CHILDREN =
+      "group: tags, format: debezium, many: true, paths: {id: after.video}";
   private static final String KEPT = "{'tags':'kept'}";
 
   private long lsn = 100;
@@ -38,7 +40,14 @@ class DebeziumKeysTest extends KafkaFixture {
     post(event(0, "c", "{'channel':1,'id':'a'}", "'id':'a','title':'old','body':'long'"));
     tag("a");
     Set<String> served = rig.watchServed("catalog", "tags");
-    var halves = keyChange(0, 1, "{'channel':1,'id':'a'}", "{'channel':2,'id':'a'}", "'id':'a'", "'id':'a','title':'new','body':'__debezium_unavailable_value'");
+    var halves =
+        keyChange(
+            0,
+            1,
+            "{'channel':1,'id':'a'}",
+            "{'channel':2,'id':'a'}",
+            "'id':'a'",
+            "'id':'a','title':'new','body':'__debezium_unavailable_value'");
     post(halves.getFirst());
     settle();
     post(halves.getLast());
@@ -55,7 +64,8 @@ class DebeziumKeysTest extends KafkaFixture {
     "paths: {life: after.born}, true, 5, true",
     "paths: {life: after.born}, false, 6, false"
   })
-  void rowThatMovesBetweenPartitionsIsTheSameItem(String setting, boolean overtakes, int born, boolean isSame) {
+  void rowThatMovesBetweenPartitionsIsTheSameItem(
+      String setting, boolean overtakes, int born, boolean isSame) {
     start(OWNER + ", " + setting);
     post(event(0, "c", "{'part':1,'id':'a'}", "'id':'a','born':5,'title':'old'"));
     tag("a");
@@ -96,7 +106,8 @@ class DebeziumKeysTest extends KafkaFixture {
     post(event(0, "u", "{'pk':2}", "'slug':'a','title':'two'"));
     settle();
 
-    assertThat(Stream.of("a", "b", "c").map(id -> rig.shown(id, "catalog"))).containsExactly("{'title':'two'}", "deleted", "{'title':'one'}");
+    assertThat(Stream.of("a", "b", "c").map(id -> rig.shown(id, "catalog")))
+        .containsExactly("{'title':'two'}", "deleted", "{'title':'one'}");
     assertThat(rig.shown("a", "tags")).isEqualTo("absent");
     assertThat(rig.gaps()).isEmpty();
   }
@@ -107,11 +118,13 @@ class DebeziumKeysTest extends KafkaFixture {
     post(event(0, "c", "{'pk':1}", "'slug':'a','title':'old'"));
     tag("a");
     rig.stop();
-    keyChange(0, 0, "{'pk':1}", "{'pk':2}", "'slug':''", "'slug':'a','title':'new'").forEach(this::post);
+    keyChange(0, 0, "{'pk':1}", "{'pk':2}", "'slug':''", "'slug':'a','title':'new'")
+        .forEach(this::post);
     rig.start();
     settle();
 
-    assertThat(rig.shown("a", "catalog") + rig.shown("a", "tags")).isEqualTo("{'title':'new'}" + KEPT);
+    assertThat(rig.shown("a", "catalog") + rig.shown("a", "tags"))
+        .isEqualTo("{'title':'new'}" + KEPT);
   }
 
   @ParameterizedTest
@@ -121,11 +134,15 @@ class DebeziumKeysTest extends KafkaFixture {
     post(event(0, "c", "{'pk':1}", "'slug':'a','title':'one'"));
     settle();
     try (Admin admin = broker.admin()) {
-      admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1))).all().get();
+      admin
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
     }
     post(event(0, op, "{'pk':1}", "'title':'one','slug':'" + slug + "'"));
 
-    Rig.eventually(() -> assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration())));
+    Rig.eventually(
+        () -> assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration())));
   }
 
   @ParameterizedTest
@@ -133,7 +150,8 @@ class DebeziumKeysTest extends KafkaFixture {
   void childrenOfTwoTablesWithEqualKeysStayApart(String how) {
     String other = topic + "-us";
     broker.createTopic(other, 1);
-    String both = how.equals("tables") ? yaml(CHILDREN + ", tables: [videos, us]") : withTopics(topic, other);
+    String both =
+        how.equals("tables") ? yaml(CHILDREN + ", tables: [videos, us]") : withTopics(topic, other);
     rig = new Rig(how.equals("later topic") ? yaml(CHILDREN) : both, folder).start();
     post(event(0, "c", "{'id':3}", "'video':'a','tags':'eu'"));
     rig.expect("a", "tags", "{'tags':['eu']}");
@@ -170,7 +188,12 @@ class DebeziumKeysTest extends KafkaFixture {
   void childrenMoveToTheirTablesNewKeyOrAreAGap() throws InterruptedException {
     start(CHILDREN);
     for (String tag : List.of("de", "fr", "it")) {
-      post(event(0, "c", "{'video':'a','land':'%s'}".formatted(tag), "'video':'a','land':'%s','tags':'%1$s'".formatted(tag)));
+      post(
+          event(
+              0,
+              "c",
+              "{'video':'a','land':'%s'}".formatted(tag),
+              "'video':'a','land':'%s','tags':'%1$s'".formatted(tag)));
     }
     settle();
     post(event(1, "u", "{'id':1}", "'id':1,'video':'a','land':'de','tags':'edited'"));
@@ -187,12 +210,23 @@ class DebeziumKeysTest extends KafkaFixture {
   void renumberingUnderADeferrableKeyLosesNoChildNorDoesItsCopy() {
     start(CHILDREN);
     String row = "'video':'a','tags':'t%d'";
-    IntStream.rangeClosed(1, 3).forEach(n -> post(event(n % 2, "c", "{'n':%d}".formatted(n), row.formatted(n))));
+    IntStream.rangeClosed(1, 3)
+        .forEach(n -> post(event(n % 2, "c", "{'n':%d}".formatted(n), row.formatted(n))));
     settle();
     transaction++;
-    var renumbering = IntStream.rangeClosed(1, 3).boxed()
-        .flatMap(n -> keyChange(n % 2, (n + 1) % 2, "{'n':%d}".formatted(n), "{'n':%d}".formatted(n + 1), row.formatted(n), row.formatted(n)).stream())
-        .toList();
+    var renumbering =
+        IntStream.rangeClosed(1, 3)
+            .boxed()
+            .flatMap(n ->
+                keyChange(
+                    n % 2,
+                    (n + 1) % 2,
+                    "{'n':%d}".formatted(n),
+                    "{'n':%d}".formatted(n + 1),
+                    row.formatted(n),
+                    row.formatted(n))
+                    .stream())
+            .toList();
     for (int sending = 0; sending < 2; sending++) {
       renumbering.forEach(this::post);
       settle();
@@ -207,9 +241,10 @@ class DebeziumKeysTest extends KafkaFixture {
     start("group: tags, format: debezium");
     var row = event(0, "c", "{'id':'a'}", "'id':'a','tags':'old'");
     long now = System.currentTimeMillis();
-    List<ProducerRecord<String, String>> records = List.of(
-        new ProducerRecord<>(topic, 0, now - 9000, row.key(), row.value()),
-        new ProducerRecord<String, String>(topic, 1, now, row.key(), null));
+    List<ProducerRecord<String, String>> records =
+        List.of(
+            new ProducerRecord<>(topic, 0, now - 9000, row.key(), row.value()),
+            new ProducerRecord<String, String>(topic, 1, now, row.key(), null));
     for (var record : isReadFirst ? records.reversed() : records) {
       producer.send(record).get();
     }
@@ -223,7 +258,9 @@ class DebeziumKeysTest extends KafkaFixture {
     post(event(0, "c", "{'id':'a'}", "'id':'a','title':'old','body':'long'"));
     settle();
     restart(yaml(OWNER));
-    post(event(0, "u", "{'id':'a'}", "'id':'a','title':'new','body':'__debezium_unavailable_value'"));
+    post(
+        event(
+            0, "u", "{'id':'a'}", "'id':'a','title':'new','body':'__debezium_unavailable_value'"));
 
     rig.expect("a", "catalog", "pending");
   }
@@ -239,7 +276,8 @@ class DebeziumKeysTest extends KafkaFixture {
     transaction++;
   }
 
-  private List<ProducerRecord<String, String>> keyChange(int from, int to, String oldKey, String newKey, String before, String after) {
+  private List<ProducerRecord<String, String>> keyChange(
+      int from, int to, String oldKey, String newKey, String before, String after) {
     var delete = event(from, "d", oldKey, before);
     lsn -= 10;
     var insert = event(to, "c", newKey, after);
@@ -248,10 +286,12 @@ class DebeziumKeysTest extends KafkaFixture {
     return List.of(delete, insert);
   }
 
-  private ProducerRecord<String, String> event(int partition, String op, String key, String columns) {
+  private ProducerRecord<String, String> event(
+      int partition, String op, String key, String columns) {
     lsn += 10;
-    String value = "{'op':'%s','%s':{%s},'source':{'table':'%s','lsn':%d,'txId':%d,'ts_ms':%6$d}}"
-        .formatted(op, op.equals("d") ? "before" : "after", columns, table, lsn, transaction);
+    String value =
+        "{'op':'%s','%s':{%s},'source':{'table':'%s','lsn':%d,'txId':%d,'ts_ms':%6$d}}"
+            .formatted(op, op.equals("d") ? "before" : "after", columns, table, lsn, transaction);
     return new ProducerRecord<>(into, partition, key.replace('\'', '"'), value.replace('\'', '"'));
   }
 
@@ -259,7 +299,10 @@ class DebeziumKeysTest extends KafkaFixture {
   private void post(ProducerRecord<String, String> event) {
     var _ = producer.send(event);
     if (event.value().contains("before")) {
-      var _ = producer.send(new ProducerRecord<>(event.topic(), event.partition(), event.key(), (String) null, event.headers()));
+      var _ =
+          producer.send(
+              new ProducerRecord<>(
+                  event.topic(), event.partition(), event.key(), (String) null, event.headers()));
     }
     producer.flush();
   }

@@ -2,13 +2,11 @@ package io.freshet.testbed.sources;
 
 import com.google.common.io.Closer;
 import io.freshet.testbed.sources.DebeziumTrial.Fault;
-
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -33,8 +31,6 @@ class DebeziumRandomTest {
   void indexFollowsMySql() throws Exception {
     follow(CapturedMySql::new, true);
   }
-
-  
 
   @Test
   void indexFollowsPostgresWithoutConnectsAddress() throws Exception {

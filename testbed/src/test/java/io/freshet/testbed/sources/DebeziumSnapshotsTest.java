@@ -1,38 +1,35 @@
 package io.freshet.testbed.sources;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.freshet.staging.Origin;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import io.freshet.control.Metadata;
+import io.freshet.model.Change;
+import io.freshet.model.Doubt;
+import io.freshet.model.Fields;
+import io.freshet.model.Gap;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.sources.Sources;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.UUID;
-import io.freshet.model.Gap;
-import io.freshet.model.Doubt;
-import org.apache.kafka.common.config.ConfigResource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.freshet.model.Change;
-import java.util.Map;
-import com.google.common.base.Splitter;
-import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import io.freshet.model.Fields;
-import io.freshet.control.Metadata;
-import java.util.Set;
-import org.junit.jupiter.api.AfterEach;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.junit.jupiter.api.BeforeEach;
-import io.freshet.model.Version;
-import io.freshet.model.ItemId;
+import io.freshet.staging.Origin;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which snapshots are swept, and what is served of the changes beside them. */
 class DebeziumSnapshotsTest extends KafkaFixture {
   private final StandInConnect connect = new StandInConnect(topic);
-  private final String owner = "group: catalog, format: debezium, reuses_ids: false" + connect.setting();
+  private final String owner =
+      "group: catalog, format: debezium, reuses_ids: false" + connect.setting();
 
   /** Stands for the log's position, the transaction and the time. */
   private long at = 100;
@@ -103,7 +100,11 @@ class DebeziumSnapshotsTest extends KafkaFixture {
     awaitCommit(5);
     rig.stop();
     for (String prefix : List.of("sources/snapshots/", Metadata.GAPS)) {
-      rig.node.metadata().list(prefix, "", 100).join().forEach(entry -> rig.node.metadata().delete(entry.key()).join());
+      rig.node
+          .metadata()
+          .list(prefix, "", 100)
+          .join()
+          .forEach(entry -> rig.node.metadata().delete(entry.key()).join());
     }
     rig.start();
     rows("null", millis(), "b:true", "c:last");
@@ -143,7 +144,8 @@ class DebeziumSnapshotsTest extends KafkaFixture {
 
   @ParameterizedTest
   @CsvSource({"verdict, u", "catalog, d"})
-  void takedownOrDeleteThatWaitsBehindASnapshotHidesItsItem(String group, String op) throws Exception {
+  void takedownOrDeleteThatWaitsBehindASnapshotHidesItsItem(String group, String op)
+      throws Exception {
     start(owner.replace("catalog", group));
     rig.write(new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(1), Fields.EMPTY));
     snapshot("b", "c");
@@ -152,12 +154,14 @@ class DebeziumSnapshotsTest extends KafkaFixture {
     settle();
     assertThat(rig.isServed("a")).isTrue();
     connect.commit("{'ts_usec':" + millis() * 1000 + "}");
- changeAt(0, op, "a", "taken_down", millis() + 1);
+    changeAt(0, op, "a", "taken_down", millis() + 1);
     Rig.eventually(() -> assertThat(rig.isServed("a")).isFalse());
     Set<String> served = rig.watchServed(group);
 
     changeAt(1, "c", "elsewhere", "", millis() + 5000);
-    Rig.eventually(() -> assertThat(rig.checkpoint("events")).contains("\"partition\":1,\"next\":1,", "\"partition\":0,\"next\":5,"));
+    Rig.eventually(() ->
+        assertThat(rig.checkpoint("events"))
+            .contains("\"partition\":1,\"next\":1,", "\"partition\":0,\"next\":5,"));
     rig.stop();
     rig.start();
     changeAt(0, "c", "later", "", millis() + 5000);
@@ -184,9 +188,11 @@ class DebeziumSnapshotsTest extends KafkaFixture {
 
   @ParameterizedTest
   @CsvSource({"1, 7", "9, 7", "1, 6", "9, 6"})
-  void failoverIsAGapOnlyIfTheNewServerLacksATransaction(int file, int replicated) throws Exception {
+  void failoverIsAGapOnlyIfTheNewServerLacksATransaction(int file, int replicated)
+      throws Exception {
     String primary = new UUID(0, 1).toString();
-    String event = "{'op':'u','after':{'id':'a','title':'%s'},'source':{'file':'log.%d','pos':4,'gtid':'%s','ts_ms':%d}}";
+    String event =
+        "{'op':'u','after':{'id':'a','title':'%s'},'source':{'file':'log.%d','pos':4,'gtid':'%s','ts_ms':%d}}";
     connect.commit("{'ts_sec':1,'gtids':'" + primary + ":1-7'}");
     start(owner);
     send(0, "a", event.formatted("old", 5, primary + ":7", 1001));
@@ -197,14 +203,18 @@ class DebeziumSnapshotsTest extends KafkaFixture {
     assertThat(rig.gaps()).noneMatch(gap -> gap.closes(rig.node.configuration()));
     connect.commit("{'ts_sec':9,'gtids':'" + primary + ":1-" + replicated + "'}");
 
-    Rig.eventually(() -> assertThat(rig.gaps()).map(Gap::kind).isEqualTo(replicated == 7 ? List.of() : List.of(Doubt.LOSS)));
+    Rig.eventually(() ->
+        assertThat(rig.gaps())
+            .map(Gap::kind)
+            .isEqualTo(replicated == 7 ? List.of() : List.of(Doubt.LOSS)));
   }
 
   @Test
   void ownerThatCannotTellAnIdsItemsApartIsRefusedUnlessItIsInForce() {
     Configuration unguarded = Configuration.parse(yaml("group: catalog, format: debezium"));
 
-    assertThatThrownBy(Sources.admit(null, unguarded)::join).hasMessageContaining("reuses_ids: false");
+    assertThatThrownBy(Sources.admit(null, unguarded)::join)
+        .hasMessageContaining("reuses_ids: false");
     assertThat(Sources.refusalAsFirst(unguarded, false)).isPresent();
     Sources.admit(unguarded, unguarded).join();
     Sources.admit(unguarded, Configuration.parse(yaml(owner))).join();
@@ -212,10 +222,14 @@ class DebeziumSnapshotsTest extends KafkaFixture {
 
   @Test
   void lossySettingsAreRefusedAndCloseASourceInForceUntilItIsVouchedFor() throws Exception {
-    connect.connectors = "{'db':{'info':{'config':{'topic.prefix':'db'}},'status':{'tasks':[{'state':'RUNNING'}]},'topics':['%s']}}".formatted(topic);
-    assertThatThrownBy(Sources.admit(null, Configuration.parse(yaml(owner)))::join).hasMessageContaining("skipped.operations=none");
+    connect.connectors =
+        "{'db':{'info':{'config':{'topic.prefix':'db'}},'status':{'tasks':[{'state':'RUNNING'}]},'topics':['%s']}}"
+            .formatted(topic);
+    assertThatThrownBy(Sources.admit(null, Configuration.parse(yaml(owner)))::join)
+        .hasMessageContaining("skipped.operations=none");
     start(owner);
-    Rig.eventually(() -> assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration())));
+    Rig.eventually(
+        () -> assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration())));
 
     rig.sources.resume("events").join();
     assertThat(rig.gaps()).isEmpty();
@@ -252,9 +266,11 @@ class DebeziumSnapshotsTest extends KafkaFixture {
   @ValueSource(strings = {"taken_down  ", "Taken_Down", "spam,taken_down", "[\"taken_down\"]"})
   void takedownInAnEarlierReleasesSpellingHidesItsItem(String spelling) throws Exception {
     rig = new Rig(yaml(owner.replace("catalog", "verdict")), folder);
-    List<Change> stored = List.of(
-        new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(1), Fields.EMPTY),
-        new Change.Put(ItemId.of("a"), rig.group("verdict"), Version.of(1), Fields.of(spelling)));
+    List<Change> stored =
+        List.of(
+            new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(1), Fields.EMPTY),
+            new Change.Put(
+                ItemId.of("a"), rig.group("verdict"), Version.of(1), Fields.of(spelling)));
     rig.staging.write(rig.node.configuration(), Origin.live("events"), stored).join();
     assertThat(rig.isServed("a")).isTrue();
     rig.start();
@@ -279,7 +295,8 @@ class DebeziumSnapshotsTest extends KafkaFixture {
   private void snapshot(String... ids) throws Exception {
     at += 10;
     for (int i = 0; i < ids.length; i++) {
-      rows("null", millis(), ids[i] + (i == 0 ? ":first" : i == ids.length - 1 ? ":last" : ":true"));
+      rows(
+          "null", millis(), ids[i] + (i == 0 ? ":first" : i == ids.length - 1 ? ":last" : ":true"));
     }
   }
 
@@ -287,20 +304,31 @@ class DebeziumSnapshotsTest extends KafkaFixture {
   private void rows(String lastCommit, long millis, String... rows) throws Exception {
     for (String row : rows) {
       List<String> parts = Splitter.on(':').splitToList(row);
-      send(0, "{'id':'" + parts.getFirst() + "'}",
-          ("{'op':'r','ts_ms':%d,'after':{'id':'%s','title':null,'state':'ok'},'source':{'snapshot':'%s',"
-              + "'ts_ms':%d,'lsn':%d,'txId':%5$d,'sequence':'[%6$s,\\'%5$d\\']'}}")
-              .formatted(millis + 20, parts.getFirst(), parts.getLast(), millis, at, lastCommit)).get();
+      send(
+              0,
+              "{'id':'" + parts.getFirst() + "'}",
+              ("{'op':'r','ts_ms':%d,'after':{'id':'%s','title':null,'state':'ok'},'source':{'snapshot':'%s',"
+                      + "'ts_ms':%d,'lsn':%d,'txId':%5$d,'sequence':'[%6$s,\\'%5$d\\']'}}")
+                  .formatted(
+                      millis + 20, parts.getFirst(), parts.getLast(), millis, at, lastCommit))
+          .get();
     }
   }
 
-  private void changeAt(int partition, String op, String id, String state, long millis) throws Exception {
- changeAt(partition, op, id, state, millis, "null");
- }
+  private void changeAt(int partition, String op, String id, String state, long millis)
+      throws Exception {
+    changeAt(partition, op, id, state, millis, "null");
+  }
 
- private void changeAt(int partition, String op, String id, String state, long millis, String title) throws Exception {
-    send(partition, "{'id':'" + id + "'}",
-        "{'op':'%s','%s':{'id':'%s','title':%s,'state':'%s'},'source':{'ts_ms':%d,'lsn':%d}}"
-            .formatted(op, op.equals("d") ? "before" : "after", id, title, state, millis, at + 1)).get();
+  private void changeAt(
+      int partition, String op, String id, String state, long millis, String title)
+      throws Exception {
+    send(
+            partition,
+            "{'id':'" + id + "'}",
+            "{'op':'%s','%s':{'id':'%s','title':%s,'state':'%s'},'source':{'ts_ms':%d,'lsn':%d}}"
+                .formatted(
+                    op, op.equals("d") ? "before" : "after", id, title, state, millis, at + 1))
+        .get();
   }
 }

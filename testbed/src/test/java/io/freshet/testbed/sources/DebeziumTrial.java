@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import io.freshet.cli.cluster.LocalCluster;
-import io.freshet.model.Doubt;
 import io.freshet.model.ItemId;
 import io.freshet.model.json.Json;
 import io.freshet.testbed.load.Http;
@@ -20,7 +19,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -45,8 +43,6 @@ final class DebeziumTrial {
     MOVE_TO_HIGHER_POSITIONS
   }
 
-  
-
   private interface Step {
     void run() throws Exception;
   }
@@ -60,9 +56,9 @@ final class DebeziumTrial {
   private final SplittableRandom random;
   private final RandomTables tables;
   private final Callable<CapturedDatabase> servers;
-  
+
   private final boolean namesConnect;
-  
+
   /** How many states each id's rows had had when the index last equalled the database. */
   private final Map<String, Integer> statesWhenEqual = new ConcurrentHashMap<>();
 
@@ -89,7 +85,11 @@ final class DebeziumTrial {
    * @param closer takes every process that the trial starts
    */
   DebeziumTrial(
-      long seed, boolean namesConnect, Callable<CapturedDatabase> servers, Path folder, Closer closer)
+      long seed,
+      boolean namesConnect,
+      Callable<CapturedDatabase> servers,
+      Path folder,
+      Closer closer)
       throws Exception {
     this.namesConnect = namesConnect;
     this.servers = servers;
@@ -136,27 +136,24 @@ final class DebeziumTrial {
           });
     }
     for (JudgedReads reads : List.of(searches, steps)) {
-      
+
       assertThat(reads.wrongById().values()).isEmpty();
       assertThat(reads.idsThatShowedOldStats()).isEmpty();
     }
-    
+
     Rig.eventually(() -> {
-      
       for (JsonNode source : http.get(0, "/v1/sources").require("list sources").path("sources")) {
         String letters = "/v1/sources/" + source.path("name").asString() + "/dead-letters";
         assertThat(http.get(0, letters).json().findValuesAsString("reason")).isEmpty();
-        
-        assertThat(source.path("state").asString())
-            .as("%s", source)
-            .isEqualTo("running");
+
+        assertThat(source.path("state").asString()).as("%s", source).isEqualTo("running");
       }
     });
   }
 
   private void cause(Fault fault) throws Exception {
     String[] all = TABLES.toArray(String[]::new);
- hasSnapshotSince |= fault == Fault.BLOCKING_SNAPSHOT;
+    hasSnapshotSince |= fault == Fault.BLOCKING_SNAPSHOT;
     switch (fault) {
       case CRASH_OF_CONNECT ->
           writingDuring(() -> {
@@ -219,7 +216,7 @@ final class DebeziumTrial {
    * sends the changes between the two.
    */
   private void capture() throws Exception {
- hasSnapshotSince = true;
+    hasSnapshotSince = true;
     Map<String, String> settings = new HashMap<>(KafkaConnect.LOSSLESS);
     settings.put("topic.prefix", "shop");
     settings.put("incremental.snapshot.chunk.size", "100");
@@ -276,8 +273,13 @@ final class DebeziumTrial {
           .path("hits")
           .forEach(hit -> served.put(hit.path("id").asString(), stampsOf(hit)));
       served.forEach((id, stamps) -> {
- boolean mayBeInDoubt = hasSnapshotSince && statesOf(id) != statesWhenEqual.getOrDefault(id, 0);
- if (mayBeInDoubt && (stamps.isEmpty() || stamps.containsValue(JudgedReads.PENDING))) { searches.addWithheld(id, stamps); } else { searches.add(id, stamps); }
+        boolean mayBeInDoubt =
+            hasSnapshotSince && statesOf(id) != statesWhenEqual.getOrDefault(id, 0);
+        if (mayBeInDoubt && (stamps.isEmpty() || stamps.containsValue(JudgedReads.PENDING))) {
+          searches.addWithheld(id, stamps);
+        } else {
+          searches.add(id, stamps);
+        }
       });
     } else {
       assertThat(maySearchesFail).as("a search may fail: %s", reply).isTrue();
@@ -308,10 +310,16 @@ final class DebeziumTrial {
     }
     boolean isServed =
         stamps.containsKey(ITEMS) && !rig.shown(id, VERDICTS).matches("pending|.*taken_down.*");
-    if (TABLES.stream().anyMatch(table -> rig.cell(id, table).isInDoubt())) { steps.addWithheld(id, stamps); } else { steps.add(id, isServed ? stamps : Map.of()); }
- }
+    if (TABLES.stream().anyMatch(table -> rig.cell(id, table).isInDoubt())) {
+      steps.addWithheld(id, stamps);
+    } else {
+      steps.add(id, isServed ? stamps : Map.of());
+    }
+  }
 
- private int statesOf(String id) { return TABLES.stream().mapToInt(table -> histories.of(table, id).size()).sum(); }
+  private int statesOf(String id) {
+    return TABLES.stream().mapToInt(table -> histories.of(table, id).size()).sum();
+  }
 
   private void awaitEqual() {
     Rig.eventually(() -> {
@@ -325,9 +333,10 @@ final class DebeziumTrial {
       assertThat(steps.differences()).as(() -> rig.sources.status().join().toString()).isEmpty();
       sayYesTo("once Debezium's snapshot is done");
       assertThat(reply.json().path("stale_sources").valueStream().map(JsonNode::asString))
-          .isEmpty(); });
- hasSnapshotSince = false;
- histories.ids().forEach(id -> statesWhenEqual.put(id, statesOf(id)));
+          .isEmpty();
+    });
+    hasSnapshotSince = false;
+    histories.ids().forEach(id -> statesWhenEqual.put(id, statesOf(id)));
     maySearchesFail = false;
   }
 

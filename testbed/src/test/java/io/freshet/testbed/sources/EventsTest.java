@@ -57,7 +57,9 @@ class EventsTest extends KafkaFixture {
 
     assertThat(rig.shown("0", "catalog")).isEqualTo("absent");
     rig.expect("4711", "catalog", "deleted");
- assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration()) && gap.reason().contains("REPLICA IDENTITY FULL"));
+    assertThat(rig.gaps())
+        .anyMatch(gap ->
+            gap.closes(rig.node.configuration()) && gap.reason().contains("REPLICA IDENTITY FULL"));
     assertThat(rig.shown("4712", "catalog")).isEqualTo("{}");
   }
 

@@ -56,7 +56,9 @@ final class JudgedReads {
     }
   }
 
-  /** A read that shows the item or a group as withheld, while its row is in doubt. It must not last. */
+  /**
+   * A read that shows the item or a group as withheld, while its row is in doubt. It must not last.
+   */
   synchronized void addWithheld(String id, Map<String, Long> stamps) {
     lastReads.put(id, stamps);
   }

@@ -347,7 +347,7 @@ class KafkaReloadTest extends KafkaFixture {
     settle();
     rig.write(new Change.Put(ItemId.of("c"), rig.group("tags"), Version.of(1), Fields.EMPTY));
     switch (when) {
- case "with an equal row" -> snapshotInLog("a", "b", "c");
+      case "with an equal row" -> snapshotInLog("a", "b", "c");
       case "in the snapshot" -> {
         columns = "'rev':2,'title':'another item'";
         snapshotInLog("a", "b", "c");

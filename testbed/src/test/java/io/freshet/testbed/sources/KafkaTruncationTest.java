@@ -132,8 +132,8 @@ class KafkaTruncationTest extends KafkaFixture {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
- void truncationWithholdsTheRowsOfOtherNamesUntilItIsTold(boolean areOneTable) {
+  @ValueSource(booleans = {false, true})
+  void truncationWithholdsTheRowsOfOtherNamesUntilItIsTold(boolean areOneTable) {
     start(CATALOG);
     event("c", "videos", "first");
     event("c", "films", "renamed");
@@ -146,10 +146,16 @@ class KafkaTruncationTest extends KafkaFixture {
         "{'op':'t','source':{'table':'videos','lsn':%d,'ts_ms':%1$d}}".formatted(truncated));
     settle();
 
-    assertThat(shown("first", "renamed", "copy", "later")).containsExactly("withdrawn", "pending", "pending", "{}");
+    assertThat(shown("first", "renamed", "copy", "later"))
+        .containsExactly("withdrawn", "pending", "pending", "{}");
     assertThat(rig.isServed("renamed")).isFalse();
-    if (areOneTable) { rig.sources.resume("events").join(); } else { discard(rig.letters("events").getFirst()); }
-    Stream.of("renamed", "copy").forEach(id -> rig.expect(id, "catalog", areOneTable ? "withdrawn" : "{}"));
+    if (areOneTable) {
+      rig.sources.resume("events").join();
+    } else {
+      discard(rig.letters("events").getFirst());
+    }
+    Stream.of("renamed", "copy")
+        .forEach(id -> rig.expect(id, "catalog", areOneTable ? "withdrawn" : "{}"));
     rig.expectState("events", "running", "");
     assertThat(rig.letters("events")).isEmpty();
   }

@@ -109,8 +109,8 @@ class LogOrderTest extends KafkaFixture {
     rig.expect("b", "catalog", "{'title':'later'}");
     // Connect may have crashed before it wrote to the row's own partition, and may stay down.
     Thread.sleep(Duration.ofSeconds(23));
- assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
- assertThat(rig.appliedTo("a")).noneMatch(change -> change.toString().contains("doubtful"));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+    assertThat(rig.appliedTo("a")).noneMatch(change -> change.toString().contains("doubtful"));
 
     event("c", "c", "later", 400, 9001);
     rig.expect("a", "catalog", "{'title':'doubtful'}");

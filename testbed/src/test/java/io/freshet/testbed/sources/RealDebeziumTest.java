@@ -47,8 +47,8 @@ class RealDebeziumTest {
       broker.createTopic(topic, 1);
       broker.createTopic("routed", 1);
       Run unchecked = check(topic, "");
- assertThat(unchecked.exit()).isOne();
- assertThat(unchecked.out())
+      assertThat(unchecked.exit()).isOne();
+      assertThat(unchecked.out())
           .contains("unchecked", "skipped.operations=none", "replace.null.with.default=false");
       assertThat(check(topic, address).out()).contains("no Debezium connector that writes");
       assertThat(check(topic, address.replace("/\"", "/elsewhere\"")).out())

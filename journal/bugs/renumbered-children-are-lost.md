@@ -1,0 +1,26 @@
+# renumbered-children-are-lost
+
+Status: fixed
+Rank: 2
+
+Renumbering children under a deferrable key lost all but the last.
+
+## Who found it, and how it showed
+
+An independent tester, a model that wrote none of the code. It showed on real processes, with real Debezium.
+
+## The cause
+
+A row's insert under its new key came before the delete of the row that had that key, and that delete then ended it.
+
+## The fix
+
+`SharedKeys` keeps back an insert of a changed key that finds its key taken, and stages it just after that delete, which so loses with all its copies. A plain insert before the delete of its key, under a deferred constraint, is not recognised. See [Debezium's rows](../debezium-rows.md).
+
+## The test
+
+`DebeziumKeysTest.renumberingUnderADeferrableKeyLosesNoChildNorDoesItsCopy`
+
+## The cost
+
+One read for each batch with changed keys.
