@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.sources.children.StrayCopies;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -409,6 +410,8 @@ public final class KafkaSource implements Source {
               new OldSpellings(this, cluster, activity).withhold();
               stored.watch(paddedIds.areRefused());
             });
+    StrayCopies strays = new StrayCopies(cluster, filled, activity);
+    Task mending = Task.heavy("kafka-children-" + name, activity, strays::removeOnce);
     FirstRead first = new FirstRead(this, filled, cluster, activity);
     Task topicReader =
         Task.heavy(
@@ -416,7 +419,8 @@ public final class KafkaSource implements Source {
             activity,
             () -> {
               reader.times.settle(cluster, filled);
-              first.awaitTurn();
+              strays.removeIfRestoring();
+first.awaitTurn();
               while (true) {
                 new TopicReader(
                         this, context, activity, checkpoint, sweeper, gaps, failovers, errands)
@@ -433,6 +437,7 @@ public final class KafkaSource implements Source {
       firstRead.close();
       asking.close();
       connectWatch.close();
+mending.close();
       sweeps.interrupt();
       idWatch.interrupt();
       topicReader.close();

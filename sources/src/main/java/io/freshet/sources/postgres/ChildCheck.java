@@ -41,7 +41,7 @@ record ChildCheck(PostgresSource source, Context context, GroupSpec group, Activ
   @Override
   public Page page(Place place, int rows, Mode mode) throws InterruptedException, SQLException {
     Slots slots = new Slots(context, activity.name());
-    Epoch epoch = slots.streaming();
+    Epoch epoch = slots.streaming(group.id());
     try (Connection connection =
         source.database.connect(activity.secrets(), Connector.QUERY_PATIENCE)) {
       Table table = source.table(connection, epoch, group.id());
@@ -95,14 +95,14 @@ record ChildCheck(PostgresSource source, Context context, GroupSpec group, Activ
     ChildReader.Families families = reader.of(suspects);
     fence.awaitStaging();
     // The children of a table that was truncated meanwhile are left to its sweep.
-    var _ = slots.streaming();
+    var _ = slots.streaming(group.id());
     Map<ItemId, Cell> cells = cells(families.asked());
     cells.values().removeIf(cell -> !mark.isAfter(cell.sourceVersion()));
     List<ItemId> wrong = differing(table, families, cells);
     var lodged = childrenIn(table).lodgeAll(families, wrong, mark);
     if (!wrong.isEmpty()) {
       fence.awaitStaging();
-      var _ = slots.streaming();
+      var _ = slots.streaming(group.id());
     }
     try (Sink sink = new Sink(context, origin(), activity)) {
       childrenIn(table).stageAll(families, wrong, lodged, mark, sink);

@@ -1,5 +1,8 @@
 package io.freshet.sources.postgres;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Change;
@@ -50,7 +53,7 @@ final class ChildHomes {
   private final Session session;
   private final Relations relations;
   private final TableNames names;
-  private final Deque<Departure> departures = new ArrayDeque<>();
+  private final Queue<Departure> departures = new PriorityQueue<>(Comparator.comparingLong(Departure::commit));
 
   /** By group and key, the items that may list a child after the changes taken so far. */
   private final Map<Target, List<ItemId>> homes = new HashMap<>();
@@ -141,7 +144,9 @@ final class ChildHomes {
     for (OwnRow row : OwnRow.read(session.plainContext(), group, round.sought).values()) {
       homes.put(new Target(row.key(), group), row.items());
       if (row.item() != null && !row.formerItems().isEmpty() && departures.size() < MOST_WAITING) {
-        departures.add(new Departure(transaction.commit(), row.withFormerItems(List.of())));
+        // When the log is read again, the row may know of a move that the reader has yet to reach.
+        long commit = Math.max(transaction.commit(), requireNonNull(row.cell().highestShown()).part(1));
+        departures.add(new Departure(commit, row.withFormerItems(List.of())));
       }
     }
   }

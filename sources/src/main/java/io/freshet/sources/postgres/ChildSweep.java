@@ -1,5 +1,7 @@
 package io.freshet.sources.postgres;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.sources.reload.Sweep;
 import com.google.common.collect.Lists;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
@@ -28,29 +30,21 @@ record ChildSweep(Session session, GroupSpec group, Version floor) {
 
   /**
    * @param pardons whether an operator has said that those which hide their items go too
-   * @param standing hears of the items that keep such a child
+   * @param standing gains the items that keep such a child
+   * @return where the next page begins; null after the last
    */
-  void run(boolean pardons, Consumer<List<ItemId>> standing) throws InterruptedException {
+  Sweep.@Nullable Cursor page(Sweep.Cursor cursor, boolean pardons, List<ItemId> standing) throws InterruptedException {
     Context context = session.context;
-    for (int shard = 0; context.hasShard(shard); shard++) {
-      ItemId from = null;
-      do {
-        Staging.Page page =
-            Task.await(context.staging().scanMarks(shard, group.id(), from, ROWS_PER_PAGE));
-        List<ItemId> items =
-            page.items().stream()
-                .filter(item -> item.parentName() == null && hasOlderChild(item.row()))
-                .map(Staging.Item::id)
-                .toList();
-        for (List<ItemId> some : Lists.partition(items, ITEMS_AT_ONCE)) {
-          List<ItemId> kept = sweep(some, pardons ? Extent.ALL : Extent.ALL_FOUND);
-          if (!kept.isEmpty()) {
-            standing.accept(kept);
-          }
-        }
-        from = page.next();
-      } while (from != null);
+    Staging.Page page = Task.await(context.staging().scanMarks(cursor.shard(), group.id(), cursor.from(), ROWS_PER_PAGE));
+    List<ItemId> items =
+        page.items().stream()
+            .filter(item -> item.parentName() == null && hasOlderChild(item.row()))
+            .map(Staging.Item::id)
+            .toList();
+    for (List<ItemId> some : Lists.partition(items, ITEMS_AT_ONCE)) {
+      standing.addAll(sweep(some, pardons ? Extent.ALL : Extent.ALL_FOUND));
     }
+    return cursor.after(page, context);
   }
 
   private boolean hasOlderChild(Row row) {

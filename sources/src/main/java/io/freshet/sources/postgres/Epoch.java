@@ -1,5 +1,9 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
@@ -57,10 +61,30 @@ record Epoch(
    * @param done the ids of the groups that are complete
    * @param after the last id read of the table that is being copied; null if none was
    * @param group that table's; release 0.4.0 did not name it
+   * @param interrupted by group, where an earlier epoch left a copy that this one goes on with
+   * @param sweeps by group
    */
-  record Cursor(List<Integer> done, @Nullable String after, @Nullable Integer group) {
-    Cursor(List<Integer> done) {
-      this(done, null, null);
+  record Cursor(List<Integer> done, @Nullable String after, @Nullable Integer group,
+      Map<Integer, String> interrupted, Map<Integer, TableSweep> sweeps) {
+    static final Cursor START = new Cursor(List.of(), null, null, Map.of(), Map.of());
+
+    // These are missing from what 0.5.0 stored.
+    Cursor {
+      interrupted = requireNonNullElse(interrupted, Map.of());
+      sweeps = requireNonNullElse(sweeps, Map.of());
+    }
+
+    Cursor copying(int copied, String reached) {
+      return new Cursor(done, reached, copied, interrupted, sweeps);
+    }
+
+    Cursor finishing(int copied) {
+      List<Integer> all = Stream.concat(done.stream(), Stream.of(copied)).distinct().toList();
+      return new Cursor(all, null, null, interrupted, sweeps);
+    }
+
+    private @Nullable String reachedIn(int copied) {
+      return Objects.equals(group, copied) ? after : interrupted.get(copied);
     }
 
     /** Where a table's copy goes on. 0.4.0 took the tables in their order, but the owner's last. */
@@ -74,7 +98,7 @@ record Epoch(
                   .orElse(table)
                   .group()
                   .id();
-      return table.group().id() == copied ? after : null;
+      return table.group().id() == copied && after != null ? after : reachedIn(table.group().id());
     }
   }
 
@@ -123,9 +147,9 @@ record Epoch(
     if (before != null && before.start > 0) {
       spans.add(new Span(before.number, before.start, before.storage, before.unreadAfter));
     }
-    Cursor none = new Cursor(List.of());
+    
     return new Epoch(
-        number, origin, 0, 0, Phase.VOID, none, "", Trail.NONE, spans, List.of(), List.of(), null);
+        number, origin, 0, 0, Phase.VOID, Cursor.START, "", Trail.NONE, spans, List.of(), List.of(), null);
   }
 
   /**
@@ -153,18 +177,32 @@ record Epoch(
   }
 
   /**
-   * Spares the snapshot the tables that are mapped and stored just as the last epoch left them.
-   * That one must have missed nothing up to where this one's slot begins.
+   * Spares the snapshot what the last epoch has copied and swept of the tables that are mapped and
+   * stored just as it left them. That one must have missed nothing up to where this one's slot begins.
    */
   Epoch keeping(Epoch last, List<Storage> now) {
     List<Truncation> floors = new ArrayList<>();
+    List<Integer> done = new ArrayList<>();
+    Map<Integer, String> interrupted = new TreeMap<>();
+    Map<Integer, TableSweep> sweeps = new TreeMap<>();
     for (Storage table : now) {
+      int group = table.group();
+      boolean isCopied = last.cursor.done().contains(group);
+      String reached = last.cursor.reachedIn(group);
       // A commit from before a table's last snapshot may count on that snapshot.
       if (last.storage.contains(table)
-          && last.cursor.done().contains(table.group())
-          && (last.keeps(table.group()) || !last.inherits(acknowledged))) {
-        Version floor = last.floor(table.group());
-        floors.add(new Truncation(table.group(), floor.part(1), floor.part(2), floor.part(0)));
+          && (isCopied || reached != null)
+          && (last.keeps(group) || !last.inherits(acknowledged))) {
+        Version floor = last.floor(group);
+        floors.add(new Truncation(group, floor.part(1), floor.part(2), floor.part(0)));
+        sweeps.put(group, last.sweepOf(group));
+        if (isCopied) {
+          done.add(group);
+        } else {
+          interrupted.put(group, requireNonNull(reached));
+        }
+      } else if (last.storage.stream().anyMatch(old -> old.group() == group && !old.isOutdated())) {
+        sweeps.put(group, last.sweepOf(group).beforeNewCopy());
       }
     }
     return new Epoch(
@@ -173,7 +211,7 @@ record Epoch(
         start,
         acknowledged,
         phase,
-        new Cursor(floors.stream().map(Truncation::group).toList()),
+        new Cursor(done, null, null, interrupted, sweeps),
         note,
         trail,
         earlier,
@@ -267,6 +305,71 @@ record Epoch(
         all,
         storage,
         unreadAfter);
+  }
+
+  /** Nothing is older than a cluster's first snapshot. An earlier release kept only the phase. */
+  TableSweep sweepOf(int group) {
+    Version floor = floor(group);
+    boolean isFirstSnapshot = phase == Phase.SNAPSHOT && floor.part(0) == 1 && floor.part(ORDINAL_PART) == 0;
+    return cursor.sweeps().getOrDefault(group,
+        isFirstSnapshot || phase == Phase.STREAM
+            ? new TableSweep(TableSweep.Pass.below(floor, false), null)
+            : TableSweep.NONE);
+  }
+
+  boolean isBehind(int group) {
+    return sweepOf(group).isBehind(floor(group));
+  }
+
+  Epoch with(int group, TableSweep sweep) {
+    Map<Integer, TableSweep> sweeps = new TreeMap<>(cursor.sweeps());
+    sweeps.put(group, sweep);
+    return at(new Cursor(cursor.done(), cursor.after(), cursor.group(), cursor.interrupted(), sweeps));
+  }
+
+  /** Ends the snapshot of these groups. */
+  Epoch copied(List<Integer> groups) {
+    Epoch next = this;
+    for (int group : groups) {
+      next = next.with(group, sweepOf(group));
+    }
+    return next.moved(Phase.SNAPSHOT, Phase.SWEEP, "");
+  }
+
+  /** Begins a pass over a group, unless one is under way. */
+  Epoch sweeping(int group) {
+    TableSweep sweep = sweepOf(group);
+    // Release 0.5.0 gives its yes for all tables, by the phase alone.
+    boolean pardons = phase == Phase.SWEEP_APPROVED && sweep.ended() == null;
+    return sweep.running() != null
+        ? this
+        : with(group, sweep.running(TableSweep.Pass.below(floor(group), pardons)));
+  }
+
+  /** Has a group swept again, since one of its takedowns has lost its row. */
+  Epoch unswept(int group) {
+    return phase == Phase.VOID || phase == Phase.SNAPSHOT
+        ? this
+        : with(group, TableSweep.NONE).moved(phase, Phase.SWEEP, "");
+  }
+
+  /** Whether an operator is asked about the group's takedowns, and can have seen all of them. */
+  boolean asksAbout(int group) {
+    TableSweep sweep = sweepOf(group);
+    return sweep.ended() == null
+        ? phase == Phase.SWEEP_PAUSED
+        : sweep.standing() > 0 && !isBehind(group);
+  }
+
+  /** With an operator's yes to all that it {@linkplain #asksAbout asks about}. */
+  Epoch approved(List<Integer> groups) {
+    Epoch next = this;
+    for (int group : groups) {
+      if (asksAbout(group)) {
+        next = next.with(group, sweepOf(group).running(TableSweep.Pass.below(floor(group), true)));
+      }
+    }
+    return next.moved(Phase.SWEEP_PAUSED, Phase.SWEEP_APPROVED, "");
   }
 
   Epoch readTo(long position, Trail reached) {

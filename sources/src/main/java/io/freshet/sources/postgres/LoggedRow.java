@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import java.util.Set;
 import io.freshet.model.Change;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
@@ -24,25 +25,30 @@ record LoggedRow(Table.Tuple row, long xid, boolean mustBeRead, @Nullable Change
    */
   Version versionToRead() {
     Table.Tuple verdict = verdict();
-    boolean isHarmless = verdict != null && !verdict.hides();
+    boolean isHarmless = verdict != null && !mayHideOnceDeleted(verdict);
     return row.place().withPart(RowFetcher.XID_PART, isHarmless ? xid | HarmlessDebts.MARK : xid);
   }
 
   /**
-   * The judged fields of a parent whose ban would outlast it, and whose row the log gives in part.
-   * Null for any other row, and if the log lacks one of them.
+   * The fields that would outlast a parent whose row the log gives in part. Null for any other row,
+   * and if the log lacks one of them.
    */
   Table.@Nullable Tuple verdict() {
     GroupSpec group = row.table().group();
-    if (!row.table().mapping().keepsBans() || !row.isPartial()) {
+    Set<Integer> outlasting = row.table().mapping().outlastingFields();
+    if (outlasting.isEmpty() || !row.isPartial()) {
       return null;
     }
     @Nullable Object[] values = row.values().clone();
     for (int i = 1; i < values.length; i++) {
-      values[i] = row.table().mapping().judges(group.fields().get(i - 1)) ? values[i] : null;
+      values[i] = outlasting.contains(group.fields().get(i - 1).id()) ? values[i] : null;
     }
     Table.Tuple verdict = new Table.Tuple(row.table(), row.place(), values, false);
     return !verdict.isPartial() && verdict.isUsable() ? verdict : null;
+  }
+
+  static boolean mayHideOnceDeleted(Table.Tuple verdict) {
+    return verdict.hides() || !verdict.table().mapping().leavesOnlyBans();
   }
 
   /** The position of its transaction's commit. */

@@ -186,10 +186,11 @@ public final class PostgresSource implements Source {
     }
     Slots slots = new Slots(context, name);
     Epoch epoch = slots.current();
-    if (epoch == null || epoch.phase() != Epoch.Phase.SWEEP_PAUSED) {
+    List<Integer> groups = groups().stream().map(GroupSpec::id).toList();
+if (epoch == null || groups.stream().noneMatch(epoch::asksAbout)) {
       throw new InvalidInputException("source " + name + " is not paused");
     }
-    slots.update(epoch, now -> now.moved(Epoch.Phase.SWEEP_PAUSED, Epoch.Phase.SWEEP_APPROVED, ""));
+    slots.update(epoch, now -> now.approved(groups));
   }
 
   Catalog catalog(Connection connection) throws SQLException {

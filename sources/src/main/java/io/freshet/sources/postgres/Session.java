@@ -124,7 +124,8 @@ final class Session {
 
   /** No change at or below it will reach staging for the first time; null during a snapshot. */
   @Nullable Version settled() {
-    return hasSwept() ? Version.of(epoch.number(), watermark.acknowledged(), 0) : null;
+    long position = watermark.acknowledged();
+    return holdsOnlyThisEpoch() && !epoch.inherits(position) ? Version.of(epoch.number(), position, 0) : null;
   }
 
   Table tableOf(int group) {

@@ -368,10 +368,14 @@ final class Slots {
         slot);
   }
 
-  /** The present epoch, if staging may be compared with the tables. */
-  Epoch streaming() throws InterruptedException {
+  /** The present epoch, if staging may be compared with a group's table. */
+  Epoch streaming(int group) throws InterruptedException {
     Epoch epoch = current();
-    if (epoch == null || epoch.phase() != Epoch.Phase.STREAM || epoch.wasGivenUp()) {
+    if (epoch == null
+        || (epoch.phase() != Epoch.Phase.STREAM && epoch.phase() != Epoch.Phase.SWEEP)
+        || epoch.wasGivenUp()
+        || epoch.isBehind(group)
+        || epoch.asksAbout(group)) {
       throw new UnavailableException("the source is taking a snapshot, or is paused");
     }
     return epoch;

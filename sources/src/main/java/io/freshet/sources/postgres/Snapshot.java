@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.Iterables;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
@@ -27,23 +28,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class Snapshot {
   private static final Duration PAUSE_POLL = Duration.ofMillis(500);
-  private static final long SHORTEST_SWEEP_GAP_NANOS = Duration.ofSeconds(2).toNanos();
+  
 
   private final Session session;
-  private long nextSweepAt = System.nanoTime();
-  private long standingTakedowns;
-  private String example = "";
+  private final Sweeps sweeps;
 
   Snapshot(Session session) {
     this.session = session;
+    sweeps = new Sweeps(session);
   }
 
   void run() throws SQLException, InterruptedException {
     // Each was opened before this epoch began.
     List<Gap> gaps =
         session.context.gaps().ofSource(session.activity.name()).stream()
-            .filter(this::isOfReadableTable)
-            .toList();
+            .filter(this::isOfReadableTable).collect(Collectors.toCollection(ArrayList::new));
     if (session.holdsOnlyThisEpoch()) {
       if (gaps.stream().anyMatch(gap -> gap.kind().isFirstRead())) {
         // A source that is brought back may find its slot, with all that it has missed.
@@ -58,35 +57,31 @@ final class Snapshot {
     }
     while (true) {
       Epoch epoch = session.update(same -> same);
-      if (!gaps.isEmpty()
-          && (epoch.phase() == Epoch.Phase.STREAM || epoch.phase() == Epoch.Phase.SWEEP_PAUSED)) {
-        for (Gap gap : gaps) {
-          session.context.awaitSearchable(gap.group());
-          session.context.gaps().end(Proof.RELOAD, gap.group(), gaps);
-        }
-        for (Table table : session.catalog.readable()) {
-          noteRead(table);
-        }
-        gaps = List.of();
-      }
       switch (epoch.phase()) {
         case SNAPSHOT -> {
           copyTables(epoch.cursor());
-          session.update(now -> now.moved(Epoch.Phase.SNAPSHOT, afterSnapshot(now), ""));
+          List<Integer> groups = session.catalog.readable().stream().map(table -> table.group().id()).toList();
+          session.update(now -> sweeps.settled(now.copied(groups)));
         }
         case SWEEP, SWEEP_APPROVED -> {
-          session.activity.enter("snapshot", "looking for rows that are gone");
-          sweep(epoch);
-        }
-        case SWEEP_PAUSED -> {
-          session.restAs("paused", epoch.note());
-          if (System.nanoTime() - nextSweepAt > 0) {
-            sweep(epoch);
-          } else {
-            Thread.sleep(PAUSE_POLL);
+          for (Table table : inOrderOfSweeps(epoch, gaps)) {
+            sweeps.catchUp(table);
+            endGaps(table, gaps);
+          }
+          Epoch swept = session.update(sweeps::settled);
+          if (swept.phase() == Epoch.Phase.SWEEP) {
+            sweeps.lookAgainIfDue(swept);
           }
         }
+        case SWEEP_PAUSED -> {
+          endAll(gaps);
+          session.restAs("paused", epoch.note());
+          Thread.sleep(PAUSE_POLL);
+          sweeps.lookAgainIfDue(epoch);
+          session.update(sweeps::settled);
+        }
         case STREAM -> {
+          endAll(gaps);
           session.restAs("running", "");
           session.awaitOtherPhase();
         }
@@ -101,16 +96,44 @@ final class Snapshot {
     return session.catalog.readable().stream().anyMatch(table -> table.group().id() == gap.group());
   }
 
-  /** Nothing is older than a cluster's first snapshot. */
-  private static Epoch.Phase afterSnapshot(Epoch epoch) {
-    return epoch.number() == 1 && epoch.truncations().isEmpty()
-        ? Epoch.Phase.STREAM
-        : Epoch.Phase.SWEEP;
+  /**
+   * Those whose gaps may close searches go first. Then the lowest floor does, or a table that
+   * starts epoch after epoch would take every turn.
+   */
+  private List<Table> inOrderOfSweeps(Epoch epoch, List<Gap> gaps) {
+    return session.catalog.readable().stream()
+        .sorted(
+            Comparator.comparing((Table table) -> gaps.stream().noneMatch(gap -> gap.group() == table.group().id() && gap.closes(session.context.configuration())))
+                .thenComparing(table -> epoch.floor(table.group().id())))
+        .toList();
+  }
+
+  private void endAll(List<Gap> gaps) throws SQLException, InterruptedException {
+    for (Table table : session.catalog.readable()) {
+      endGaps(table, gaps);
+    }
+  }
+
+  /** Ends a table's gaps, and takes them out of the list, if a sweep has followed its copy. */
+  private void endGaps(Table table, List<Gap> gaps) throws SQLException, InterruptedException {
+    int group = table.group().id();
+    if (gaps.stream().noneMatch(gap -> gap.group() == group)
+        || session.update(same -> same).sweepOf(group).ended() == null) {
+      return;
+    }
+    try (Connection connection = session.connect()) {
+      // A table that was kept has what it missed from the log alone.
+      session.watermark.catchUp(connection);
+    }
+    session.context.awaitSearchable(group);
+    session.context.gaps().end(Proof.RELOAD, group, List.copyOf(gaps));
+    noteRead(table);
+    gaps.removeIf(gap -> gap.group() == group);
   }
 
   private void copyTables(Epoch.Cursor from) throws SQLException, InterruptedException {
     try (Connection connection = session.connect()) {
-      List<Integer> done = new ArrayList<>(from.done());
+      
       // No item is served before its owner's row, so none is served without its other rows.
       for (Table table :
           session.catalog.readable().stream()
@@ -119,21 +142,22 @@ final class Snapshot {
         if (!canHide(table)) {
           session.newItems.awaitRelease(session);
         }
-        if (!done.contains(table.group().id())) {
+        int group = table.group().id();
+if (!from.done().contains(group)) {
           awaitOpenWriters(connection, table);
           String after = from.in(table, session.tables);
-          List<Integer> before = List.copyOf(done);
+          
           TableCopy.Checkpoint checkpoint =
               reached ->
                   session.update(
-                      epoch -> epoch.at(new Epoch.Cursor(before, reached, table.group().id())));
+                      epoch -> epoch.at(epoch.cursor().copying(group, reached)));
           if (table.childKey() == null) {
             new TableCopy(session, connection, table, after).run(checkpoint);
           } else {
             new ChildCopy(session, connection, table).run(after, checkpoint);
           }
-          done.add(table.group().id());
-          session.update(epoch -> epoch.at(new Epoch.Cursor(List.copyOf(done))));
+          
+          session.update(epoch -> epoch.at(epoch.cursor().finishing(group)));
         }
         noteRead(table);
       }
@@ -167,54 +191,5 @@ final class Snapshot {
     }
   }
 
-  /** Gives what the user has to decide; null if there is nothing. */
-  private @Nullable String sweepTables(Epoch epoch) throws InterruptedException {
-    standingTakedowns = 0;
-    for (Table table : session.catalog.readable()) {
-      if (table.childKey() != null) {
-        new ChildSweep(session, table.group(), epoch.floor(table.group().id()))
-            .run(epoch.phase() == Epoch.Phase.SWEEP_APPROVED, ids -> noteStanding(table, ids));
-        continue;
-      }
-      LeftBehind rows =
-          new LeftBehind(
-              epoch.floor(table.group().id()), Sweep.mayHide(session.context, table.group()));
-      Sweep.Standing standing =
-          takedowns -> {
-            if (epoch.phase() == Epoch.Phase.SWEEP_APPROVED) {
-              return takedowns.entrySet().stream()
-                  .map(each -> rows.pardon(each.getKey(), each.getValue()))
-                  .toList();
-            }
-            noteStanding(table, takedowns.keySet());
-            return List.of();
-          };
-      var _ =
-          new Sweep(session.context, session.activity, table.group(), rows, standing)
-              .run(Sweep.Scope.GONE);
-    }
-    return standingTakedowns == 0
-        ? null
-        : ("%d takedowns, such as that of %s, have lost their rows without a DELETE. They stand,"
-                + " and live changes go on. Put the rows back, or resume the source to lift them")
-            .formatted(standingTakedowns, example);
-  }
-
-  private void noteStanding(Table table, Collection<ItemId> takedowns) {
-    standingTakedowns += takedowns.size();
-    example = Names.quote(Iterables.getLast(takedowns).toString()) + " in " + table.name();
-  }
-
-  /** While it is paused it looks again now and then, since the rows may have come back. */
-  private void sweep(Epoch epoch) throws InterruptedException {
-    long began = System.nanoTime();
-    String question = sweepTables(epoch);
-    nextSweepAt =
-        System.nanoTime() + Math.max(SHORTEST_SWEEP_GAP_NANOS, 10 * (System.nanoTime() - began));
-    Epoch.Phase next = question == null ? Epoch.Phase.STREAM : Epoch.Phase.SWEEP_PAUSED;
-    session.update(now ->
-        now.truncations().equals(epoch.truncations())
-            ? now.moved(epoch.phase(), next, Objects.requireNonNullElse(question, ""))
-            : now);
-  }
+  
 }

@@ -70,6 +70,11 @@ record Storage(
     return new Storage(group, table, names, file, columns, fingerprint);
   }
 
+  /** Whether its epoch was {@linkplain Epoch#outdatedIn given up} over this table. */
+  boolean isOutdated() {
+    return "".equals(mapping);
+  }
+
   boolean mayHaveOtherValuesThan(Storage earlier) {
     return group == earlier.group && file != earlier.file && !columns.equals(earlier.columns);
   }

@@ -61,7 +61,7 @@ final class TableCheck implements Check {
 
   @Override
   public Page page(Place place, int rows, Mode mode) throws InterruptedException, SQLException {
-    Epoch epoch = slots.streaming();
+    Epoch epoch = slots.streaming(group.id());
     try (Connection connection =
         source.database.connect(activity.secrets(), Connector.QUERY_PATIENCE)) {
       Table table = source.table(connection, epoch, group.id());
@@ -141,7 +141,7 @@ final class TableCheck implements Check {
     sink.flush();
     context.deliver(origin, withdrawals, activity);
     if (takedownLostItsRow) {
-      slots.update(epoch, now -> now.moved(Epoch.Phase.STREAM, Epoch.Phase.SWEEP, ""));
+      slots.update(epoch, now -> now.unswept(group.id()));
     }
     return wrong.stream()
         .map(id -> new Missed(id.toString(), group.name(), mark.toString()))

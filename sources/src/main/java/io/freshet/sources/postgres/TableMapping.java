@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import java.util.Set;
 import io.freshet.model.Fields;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
@@ -40,6 +41,8 @@ record TableMapping(
     return configuration.isJudged(group);
   }
 
+  
+
   boolean judges(FieldSpec field) {
     return configuration.judgedFields(group).contains(field.id());
   }
@@ -50,6 +53,18 @@ record TableMapping(
 
   boolean keepsBans() {
     return configuration.keepsBans(group);
+  }
+
+  /** The ids of a parent's fields that may go on hiding its items when its row is deleted. */
+  Set<Integer> outlastingFields() {
+    return group.link() == null || group.deletePardons() ? Set.of() : configuration.hidingFields(group);
+  }
+
+  /** Whether a deleted parent that was not banned leaves nothing that could hide an item. */
+  boolean leavesOnlyBans() {
+    return keepsBans() && group.hideWhen().keySet().containsAll(outlastingFields())
+        && configuration.dependents().stream().filter(configuration::valueCanHide)
+            .noneMatch(other -> configuration.follows(other, group.id()));
   }
 
   static TableMapping read(Setting entry, Configuration configuration) {

@@ -78,6 +78,14 @@ public record Sweep(
   /** Where a page begins. */
   public record Cursor(int shard, @Nullable ItemId from) {
     public static final Cursor START = new Cursor(0, null);
+
+    /** Where the page begins that follows the one which was read from here; null if none does. */
+    public @Nullable Cursor after(Staging.Page rows, Context context) throws InterruptedException {
+      if (rows.next() != null) {
+        return new Cursor(shard, rows.next());
+      }
+      return context.hasShard(shard + 1) ? new Cursor(shard + 1, null) : null;
+    }
   }
 
   /**
@@ -112,7 +120,7 @@ public record Sweep(
         named.put(requireNonNullElse(item.parentName(), item.id()), item.row());
       }
     }
-    return new Page(sweep(named, cursor.shard(), scope), after(cursor.shard(), rows));
+    return new Page(sweep(named, cursor.shard(), scope), cursor.after(rows, context));
   }
 
   /** Withdraws what is gone among these ids alone. The evidence must not go by shards. */
@@ -154,12 +162,7 @@ public record Sweep(
         verdicts.count(Verdict.KEPT), verdicts.count(Verdict.GONE), verdicts.count(Verdict.UNSURE));
   }
 
-  private @Nullable Cursor after(int shard, Staging.Page rows) throws InterruptedException {
-    if (rows.next() != null) {
-      return new Cursor(shard, rows.next());
-    }
-    return context.hasShard(shard + 1) ? new Cursor(shard + 1, null) : null;
-  }
+  
 
   /**
    * The ban for whose sake a withdrawal kept these fields may have ended since. A withdrawn child's

@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.model.config.Restoring;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
@@ -80,6 +81,11 @@ public final class LoneSources implements ClusterView, AutoCloseable {
   public void apply(String yaml) {
     configuration = configuration.next(yaml).next();
     listeners.forEach(listener -> listener.accept(map()));
+  }
+
+  /** Call it before the sources start. */
+  public void restoring(Restoring step) {
+    configuration = configuration.restoring(step);
   }
 
   /** Puts in force the configuration whose index is being built, if there is one. */

@@ -1,5 +1,14 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.model.config.Restoring;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.Child;
+import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.Version;
+import io.freshet.model.ItemId;
+import io.freshet.staging.Origin;
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.json.Json;
@@ -180,6 +189,36 @@ class DebeziumChildrenTest {
         }
         assertThat(Set.copyOf(history)).hasSizeGreaterThan(10);
       });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CATCHING_UP", "NO"})
+  void listThatIsOlderThanItsChildrensOwnRowsLosesThoseThatLeft(Restoring step) {
+    String topic = "restored-" + step;
+    broker.createTopic(topic, 1);
+    try (Rig rig = new Rig(yaml(topic), folder)) {
+      Configuration items = rig.node.configuration();
+      int tags = rig.group("tags");
+      Version before = Version.of(1);
+      Version after = Version.of(2);
+      List<Change> ownRows = new ArrayList<>();
+      List<Child> listed = new ArrayList<>();
+      for (String key : List.of("1", "2", "3")) {
+        ownRows.add(new Change.Put(ItemId.of(key), tags, before, Fields.of("v0", "t" + key)));
+        listed.add(Child.live(key, before, Fields.of("v0", "t" + key)));
+      }
+      ownRows.add(new Change.Remove(ItemId.of("1"), tags, after));
+      ownRows.add(new Change.Put(ItemId.of("2"), tags, after, Fields.of("v1", "t2")));
+      for (String key : List.of("1", "2")) {
+        ownRows.add(new Change.FormerItems(ItemId.of(key), tags, after, List.of()));
+      }
+      Origin backup = Origin.live("backup");
+      rig.staging.write(items.ofChildRows(items.group("tags")), backup, ownRows).join();
+      rig.staging.write(items, backup, List.of(Change.Children.some(ItemId.of("v0"), tags, listed))).join();
+
+      rig.node.restoring(step);
+      rig.start().expect("v0", "tags", "{'tag':['t3']}");
     }
   }
 

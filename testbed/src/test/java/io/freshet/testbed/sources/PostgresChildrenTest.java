@@ -1,5 +1,10 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.staging.Origin;
+import io.freshet.model.Fields;
+import io.freshet.model.Version;
+import io.freshet.model.ItemId;
+import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
@@ -161,6 +166,27 @@ class PostgresChildrenTest extends PostgresFixture {
     catchUp();
     expectTags("a");
     assertThat(rig.shown("b", "tags")).isIn("{}", "absent");
+  }
+
+  @Test
+  void ownRowThatIsAheadOfTheLogKeepsItsFormerItemUntilTheMoveIsRead() throws SQLException {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "first");
+    startWithoutAudit(yaml);
+    rig.stop();
+    sql("update tags set tag = 'moving'");
+    for (int round = 0; round < 6; round++) {
+      sql("insert into videos select '%d-' || n, 'filler', '%s' from generate_series(1, 900) n".formatted(round, LONG_TEXT));
+    }
+    long position = Long.parseLong(query("select pg_current_wal_insert_lsn() - '0/0'").getFirst());
+    sql("update tags set video_id = 'b'");
+    Configuration now = rig.node.configuration();
+    Change ownRow = new Change.Put(ItemId.of("1"), rig.group("tags"), Version.of(1, position, 1), Fields.of("b"));
+    rig.staging.write(now.ofChildRows(now.group("tags")), Origin.live("db"), List.of(ownRow)).join();
+
+    rig.start();
+    catchUp();
+    assertThat(List.of("a", "b")).map(id -> rig.shown(id, "tags")).containsExactly("{}", "{'tag':['moving']}");
   }
 
   @Test

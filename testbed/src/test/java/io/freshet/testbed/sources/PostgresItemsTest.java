@@ -569,4 +569,35 @@ class PostgresItemsTest extends PostgresFixture {
       }
     });
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", hide_when: {state: [banned]}"})
+  void parentThatIsDeletedBeforeItsRowIsReadKeepsItsLastLinkToABan(String ownBans) {
+    sql(
+        """
+        create table networks (id text primary key, banned boolean);
+        create table creators (id text primary key, state text, network text,
+          slug text generated always as (upper(id)) stored);
+        insert into networks values ('sound', false), ('banned', true);
+        insert into creators values ('c', 'fine', 'sound')
+        """);
+    String groups =
+        """
+          creator: {link: catalog.body, fields: {state: keyword, network: keyword, slug: keyword}%s}
+          network: {link: creator.network, fields: {banned: boolean}, hide_when: {banned: true}}
+        """.formatted(ownBans);
+    String yaml =
+        yaml().replace("body: text", "body: keyword").replace("sources:", groups + "sources:")
+            + "      - {table: creators, group: creator}\n      - {table: networks, group: network}\n";
+    rig.close();
+    rig = new Rig(yaml, folder);
+    startWithoutAudit(yaml);
+    rig.stop();
+    sql("update creators set network = 'banned'");
+    sql("delete from creators");
+    rig.start();
+    catchUp();
+
+    assertThat(rig.shown("c", "creator")).isEqualTo("{'network':'banned'}");
+  }
 }
