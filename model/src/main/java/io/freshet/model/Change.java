@@ -1,5 +1,6 @@
 package io.freshet.model;
 
+import io.freshet.model.config.GroupSpec;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -250,6 +251,11 @@ public sealed interface Change {
           : new Announce(id(), group(), version());
     }
 
+    /** What is staged in its place if it is refused. */
+    default List<Versioned> asDebt() {
+      return List.of(asAnnouncement());
+    }
+
     /** What an event states, at another version. Any other change stays as it is. */
     default Versioned at(Version other) {
       return switch (this) {
@@ -427,6 +433,28 @@ public sealed interface Change {
 
     public Children settledUpTo(@Nullable Version other) {
       return new Children(id, group, version, children, extent, other);
+    }
+
+    public Children with(List<Child> others) {
+      return new Children(id, group, version, others, extent, settled);
+    }
+
+    /** No payment of a debt lifts a takedown, so the removals go with the announcement. */
+    @Override
+    public List<Versioned> asDebt() {
+      List<Child> removals = children.stream().filter(child -> child.state() == Child.State.REMOVED).toList();
+      return removals.isEmpty() ? List.of(asAnnouncement()) : List.of(asAnnouncement(), some(id, group, removals));
+    }
+
+    /** The line as a correction's value: a list, which has a floor if the line is complete. */
+    public Fields asValue(GroupSpec spec) {
+      return ChildList.write(spec, new ChildList.Header(extent == Extent.ALL ? version : null, null), children);
+    }
+
+    /** The line that a correction holds {@linkplain #asValue as its value}. */
+    public static Children of(Correct correct) {
+      boolean isComplete = new ChildList.Cursor(correct.fields()).header().floor() != null;
+      return new Children(correct.id(), correct.group(), correct.version(), ChildList.read(correct.fields()), isComplete ? Extent.ALL : Extent.SOME, null);
     }
 
     /** Whether it may leave its group owed. */

@@ -1,5 +1,9 @@
 package io.freshet.model;
 
+import com.google.common.collect.Comparators;
+import java.util.function.IntPredicate;
+import java.util.Comparator;
+import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -26,14 +30,67 @@ public final class ChildList {
   public static final int LEDGER = 0;
 
   private static final byte[] BREAK = String.valueOf(TextLists.BREAK).getBytes(UTF_8);
-  private static final List<Child.State> STATES = List.of(Child.State.values());
+  private static final Comparator<Child> BY_VALUES = Comparator.comparing(child -> child.key().getBytes(UTF_8), ChildOrder.BY_VALUES);
+private static final List<Child.State> STATES = List.of(Child.State.values());
+
+  /** Added to the state of an entry that a bulk row wrote. */
+  private static final int BULK = 4;
+
+  /** An entry's known width lies above its state and that bit. */
+  private static final int WIDTH_SHIFT = 3;
+
+  /** Which children without an entry apply at the very version of the floor. Its order is stored. */
+  public enum Ties {
+    NONE,
+    LIVE,
+    ALL;
+
+    /** Those that a client's complete line lets in. The stream wins a tie with a bulk row. */
+    public static Ties after(boolean bulkLine) {
+      return bulkLine ? ALL : LIVE;
+    }
+
+    public boolean admit(boolean bulk) {
+      return this == ALL || (this == LIVE && !bulk);
+    }
+  }
 
   /**
-   * @param floor a child that has no entry takes only a higher version
+   * @param floor a child that has no entry takes no lower version
    * @param debt the version at which all the children must be read again
    */
-  public record Header(@Nullable Version floor, @Nullable Version debt) {
+  public record Header(@Nullable Version floor, @Nullable Version debt, ChildOrder order, Ties ties) {
     public static final Header NONE = new Header(null, null);
+
+    private static final List<Ties> TIES = List.of(Ties.values());
+    private static final int HAS_FLOOR = 1;
+    private static final int IS_BY_VALUES = 2;
+    private static final int TIES_SHIFT = 2;
+
+    /** As release 0.5.0 writes it. */
+    public Header(@Nullable Version floor, @Nullable Version debt) {
+      this(floor, debt, ChildOrder.BY_RUNS_OF_DIGITS, Ties.NONE);
+    }
+
+    private static Header readFrom(ByteReader in) {
+      int flags = in.varint32();
+      return new Header(
+          (flags & HAS_FLOOR) == 0 ? null : Version.readFrom(in),
+          in.varint() == 0 ? null : Version.readFrom(in),
+          (flags & IS_BY_VALUES) == 0 ? ChildOrder.BY_RUNS_OF_DIGITS : ChildOrder.BY_VALUES,
+          TIES.get(flags >> TIES_SHIFT));
+    }
+
+    private void writeTo(ByteWriter out) {
+      out.varint((floor == null ? 0 : HAS_FLOOR) | (order == ChildOrder.BY_VALUES ? IS_BY_VALUES : 0) | ((long) TIES.indexOf(ties) << TIES_SHIFT));
+      if (floor != null) {
+        floor.writeTo(out);
+      }
+      out.varint(debt == null ? 0 : 1);
+      if (debt != null) {
+        debt.writeTo(out);
+      }
+    }
   }
 
   private ChildList() {}
@@ -58,37 +115,32 @@ public final class ChildList {
 
   /** The same children, each with its fields edited. */
   public static Fields edit(GroupSpec group, Fields value, UnaryOperator<Fields> edit) {
-    List<Child> children =
-        read(value).stream()
-            .map(it -> new Child(it.key(), it.version(), it.state(), edit.apply(it.fields())))
-            .toList();
-    return write(group, new Cursor(value).header(), children);
-  }
-
-  /** A run of digits counts as a number, so that child 10 follows child 9. */
-  public static int compareKeys(byte[] one, byte[] other) {
-    return compare(one, 0, one.length, other);
-  }
-
-  private static int compare(byte[] one, int from, int to, byte[] other) {
-    int at = Arrays.mismatch(one, from, to, other, 0, other.length);
-    if (at < 0) {
-      return 0;
+    Builder out = new Builder(group, new Cursor(Fields.EMPTY));
+    Cursor at = new Cursor(value);
+    while (at.next()) {
+      Child old = at.child();
+      out.add(new Child(old.key(), old.version(), old.state(), edit.apply(old.fields())), at.isBulk(), 0);
     }
-    int own = digitsFrom(one, from + at, to);
-    int others = digitsFrom(other, at, other.length);
-    boolean isInNumber = (own > 0 && others > 0) || (at > 0 && digitsFrom(other, at - 1, at) > 0);
-    return isInNumber && own != others
-        ? own - others
-        : Arrays.compareUnsigned(one, from + at, to, other, at, other.length);
+    return out.build(at.header());
   }
 
-  private static int digitsFrom(byte[] text, int from, int to) {
-    int end = from;
-    while (end < to && text[end] >= '0' && text[end] <= '9') {
-      end++;
+  /** Whether the children that are served stand in the order {@link ChildOrder#BY_VALUES}. */
+  public static boolean isInOrder(Fields value) {
+    return new Cursor(value).header().order() == ChildOrder.BY_VALUES
+        || Comparators.isInOrder(
+            read(value).stream().filter(child -> child.state() == Child.State.LIVE).toList(), BY_VALUES);
+  }
+
+  /** The same list in the order {@link ChildOrder#BY_VALUES}, with the fields that were removed. */
+  public static Fields inOrder(GroupSpec group, Fields value) {
+    Cursor old = new Cursor(value);
+    Header header = old.header();
+    if (header.order() == ChildOrder.BY_VALUES) {
+      return value;
     }
-    return end - from;
+    Builder out = new Builder(group, old);
+    read(value).stream().sorted(BY_VALUES).forEach(child -> out.add(child, false, 0, _ -> true));
+    return out.build(new Header(header.floor(), header.debt(), ChildOrder.BY_VALUES, header.ties()));
   }
 
   /** Steps over the entries of a value. A list that was left out of it counts as all nulls. */
@@ -113,6 +165,8 @@ public final class ChildList {
     private int versionEnd;
     private Version version = Version.of(0);
     private Child.State state = Child.State.REMOVED;
+private boolean isBulk;
+private int knownWidth;
 
     public Cursor(Fields value) {
       bytes = value.bytes();
@@ -139,12 +193,10 @@ public final class ChildList {
         }
       }
       end = ledgerEnd;
-      header = end == 0 ? Header.NONE : new Header(optional(ledger), optional(ledger));
+      header = end == 0 ? Header.NONE : Header.readFrom(ledger);
     }
 
-    private static @Nullable Version optional(ByteReader in) {
-      return in.varint() == 0 ? null : Version.readFrom(in);
-    }
+    
 
     public Header header() {
       return header;
@@ -163,8 +215,12 @@ public final class ChildList {
       keyAt = ledger.position();
       ledger.skip(keyBytes);
       readVersion();
-      state = STATES.get(ledger.varint32());
-      for (int field = 1, last = ledger.varint32(); field <= last; field++) {
+      int flags = ledger.varint32();
+      state = STATES.get(flags & (BULK - 1));
+      isBulk = (flags & BULK) != 0;
+      int last = ledger.varint32();
+knownWidth = (flags >> WIDTH_SHIFT) == 0 ? last + 1 : flags >> WIDTH_SHIFT;
+for (int field = 1; field <= last; field++) {
         int length = ledger.varint32();
         if (field < lengths.length && isText[field] != null) {
           lengths[field] = length;
@@ -188,9 +244,18 @@ public final class ChildList {
       versionEnd = ledger.position();
     }
 
-    /** As {@link #compareKeys}, with this entry's key first. */
+    /** Compares this entry's key with another, in the list's order. */
     public int compareKey(byte[] key) {
-      return compare(bytes, keyAt, keyEnd, key);
+      return header.order().compare(bytes, keyAt, keyEnd, key);
+    }
+
+    public boolean isBulk() {
+      return isBulk;
+    }
+
+    /** The child's sender is not known to have known any field from this id on. */
+    public int knownWidth() {
+      return knownWidth;
     }
 
     public Version version() {
@@ -235,8 +300,8 @@ public final class ChildList {
       int to;
     }
 
-    private final GroupSpec group;
-    private final Cursor old;
+    private final BitSet configured = new BitSet();
+private final Cursor old;
     private final ByteWriter entries;
     private final Column[] columns;
 
@@ -249,7 +314,6 @@ public final class ChildList {
      * @param old the cursor whose entries are copied
      */
     public Builder(GroupSpec group, Cursor old) {
-      this.group = group;
       this.old = old;
       entries = new ByteWriter(old.end + 64);
       columns = new Column[Math.max(group.fieldSlots(), old.tags.length)];
@@ -260,6 +324,7 @@ public final class ChildList {
       }
       for (FieldSpec field : group.fields()) {
         columns[field.id()].isText = field.type() == FieldType.TEXT;
+configured.set(field.id());
       }
     }
 
@@ -291,17 +356,28 @@ public final class ChildList {
 
     /** It drops a value of any field that the group lacks. */
     public void add(Child child) {
+      add(child, false, 0);
+    }
+
+    /**
+     * @param knownWidth as {@link Cursor#knownWidth}; 0 for that of the child's values
+     */
+    public void add(Child child, boolean bulk, int knownWidth) {
+      add(child, bulk, knownWidth, configured::get);
+    }
+
+    private void add(Child child, boolean bulk, int knownWidth, IntPredicate isKept) {
       endRun();
       child.version().writeTo(entries.string(child.key()));
-      entries.varint(STATES.indexOf(child.state()));
+      entries.varint(STATES.indexOf(child.state()) | (bulk ? BULK : 0) | ((long) knownWidth << WIDTH_SHIFT));
       @Nullable Object[] values = child.fields().toArray(columns.length);
       int[] lengths = new int[columns.length];
       int last = 0;
-      for (FieldSpec field : group.fields()) {
-        Object value = values[field.id()];
-        if (value != null) {
-          lengths[field.id()] = append(columns[field.id()], value);
-          last = Math.max(last, field.id());
+      for (int field = 1; field < columns.length; field++) {
+        Object value = values[field];
+        if (value != null && isKept.test(field)) {
+          lengths[field] = append(columns[field], value);
+          last = Math.max(last, field);
         }
       }
       entries.varint(last);
@@ -327,12 +403,7 @@ public final class ChildList {
     public Fields build(Header header) {
       endRun();
       ByteWriter head = new ByteWriter(32);
-      for (Version version : new @Nullable Version[] {header.floor(), header.debt()}) {
-        head.varint(version == null ? 0 : 1);
-        if (version != null) {
-          version.writeTo(head);
-        }
-      }
+      header.writeTo(head);
       int bytes = Arrays.stream(columns).mapToInt(column -> column.elements.size() + 16).sum();
       ByteWriter out = new ByteWriter(head.size() + entries.size() + bytes);
       out.varint(LEDGER << Fields.TAG_BITS | Fields.BYTES).varint(head.size() + entries.size());

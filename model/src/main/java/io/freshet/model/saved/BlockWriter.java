@@ -60,7 +60,7 @@ public final class BlockWriter {
   private Fields asConfigured(GroupSpec group, Fields value) {
     // A stored list of children keeps the fields that were removed.
     return group.many()
-        ? ChildList.write(group, new ChildList.Cursor(value).header(), ChildList.read(value))
+        ? ChildList.edit(group, value, fields -> fields)
         : Conversions.asConfigured(configuration, group, value);
   }
 

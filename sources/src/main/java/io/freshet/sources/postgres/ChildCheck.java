@@ -140,9 +140,11 @@ record ChildCheck(PostgresSource source, Context context, GroupSpec group, Activ
       Table table, ChildReader.Families families, Map<ItemId, Cell> cells) {
     List<ItemId> items = new ArrayList<>();
     cells.forEach((id, cell) -> {
-      List<Child> staged = ChildList.read(cell.valueOrEmpty(_ -> Fields.EMPTY));
+      Fields value = cell.valueOrEmpty(_ -> Fields.EMPTY);
+List<Child> staged = ChildList.read(value);
+boolean isOutOfOrder = context.isSince06() && !ChildList.isInOrder(value);
       List<Child> found = childrenIn(table).childrenOf(families.rows().get(id), Version.of(0));
-      if (cell.owed() == null && (families.isTooMany() || !byKey(staged).equals(byKey(found)))) {
+      if (cell.owed() == null && (families.isTooMany() || isOutOfOrder || !byKey(staged).equals(byKey(found)))) {
         items.add(id);
       }
     });

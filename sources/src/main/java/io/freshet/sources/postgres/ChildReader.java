@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import com.google.common.collect.Multimaps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -30,12 +31,16 @@ record ChildReader(TableReader reader) {
    * @param asked the items; one that has no row here has none in the table
    * @param isTooMany whether the one item that was asked for has more rows than can be read
    */
-  record Families(List<ItemId> asked, ListMultimap<ItemId, Table.Tuple> rows, boolean isTooMany) {
+  record Families(List<ItemId> asked, ListMultimap<ItemId, Line> lines, boolean isTooMany) {
+    ListMultimap<ItemId, Table.Tuple> rows() {
+      return Multimaps.transformValues(lines, Line::row);
+    }
+
     List<Table.Tuple> of(ItemId item) {
       if (isTooMany) {
         throw new InvalidInputException("it has more children than a group has room for");
       }
-      return rows.get(item);
+      return rows().get(item);
     }
   }
 
@@ -112,11 +117,11 @@ record ChildReader(TableReader reader) {
       }
       boolean isTooMany = lines.size() == MOST_ROWS || TableReader.isCut(lines);
       if (!isTooMany || asked.size() == 1) {
-        ListMultimap<ItemId, Table.Tuple> rows = ArrayListMultimap.create();
+        ListMultimap<ItemId, Line> rows = ArrayListMultimap.create();
         for (Line line : lines) {
           ItemId item = line.row().item();
           if (item != null) {
-            rows.put(item, line.row());
+            rows.put(item, line);
           }
         }
         return new Families(asked, rows, isTooMany);

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     {@linkplain #keeping kept}
  * @param storage that of each table that is not broken, when it was last looked at
  * @param unreadAfter if the server's log may have forked, a time after which it has read no commit
+ * @param takenSlot the earlier epoch whose very slot it reads, since there was no room for a copy
  */
 record Epoch(
     long number,
@@ -39,8 +40,7 @@ record Epoch(
     Trail trail,
     List<Span> earlier,
     List<Truncation> truncations,
-    List<Storage> storage,
-    @Nullable Long unreadAfter) {
+    List<Storage> storage, @Nullable Long unreadAfter, @Nullable Long takenSlot) {
   static final int PARTS_OF_A_VERSION = 3;
   static final int ORDINAL_PART = 2;
 
@@ -149,13 +149,14 @@ record Epoch(
     }
     
     return new Epoch(
-        number, origin, 0, 0, Phase.VOID, Cursor.START, "", Trail.NONE, spans, List.of(), List.of(), null);
+        number, origin, 0, 0, Phase.VOID, Cursor.START, "", Trail.NONE, spans, List.of(), List.of(), null, before == null ? null : before.takenSlot);
   }
 
   /**
    * @param slotAt from where its slot is read; before {@code position} if it took an old one over
+   * @param slot the epoch that its slot is named after
    */
-  Epoch startedAt(long position, long slotAt) {
+  Epoch startedAt(long position, long slotAt, long slot) {
     int first = slotAt < position ? 0 : earlier.size();
     while (first + 1 < earlier.size() && earlier.get(first + 1).start() <= slotAt) {
       first++;
@@ -172,8 +173,7 @@ record Epoch(
         trail,
         unread,
         truncations,
-        storage,
-        null);
+        storage, null, slot == number ? null : slot);
   }
 
   /**
@@ -217,12 +217,17 @@ record Epoch(
         earlier,
         floors,
         now,
-        unreadAfter);
+        unreadAfter, takenSlot);
   }
 
   /** Whether no snapshot of this epoch makes up for what an inherited commit leaves open. */
   boolean keeps(int group) {
     return truncations.stream().anyMatch(each -> each.group() == group && each.keptFrom() != null);
+  }
+
+  /** The epoch that its slot is named after. */
+  long slot() {
+    return requireNonNullElse(takenSlot, number);
   }
 
   Version snapshotVersion() {
@@ -304,7 +309,7 @@ record Epoch(
         earlier,
         all,
         storage,
-        unreadAfter);
+        unreadAfter, takenSlot);
   }
 
   /** Nothing is older than a cluster's first snapshot. An earlier release kept only the phase. */
@@ -386,7 +391,7 @@ record Epoch(
         earlier,
         truncations,
         storage,
-        unreadAfter);
+        unreadAfter, takenSlot);
   }
 
   Epoch at(Cursor next) {
@@ -402,7 +407,7 @@ record Epoch(
         earlier,
         truncations,
         storage,
-        unreadAfter);
+        unreadAfter, takenSlot);
   }
 
   /** Notes how the tables are stored now. It is outdated if one was rewritten with no event. */
@@ -452,7 +457,7 @@ record Epoch(
         earlier,
         truncations,
         tables,
-        unreadAfter);
+        unreadAfter, takenSlot);
   }
 
   /** Gives it up, and notes that it has read no commit from after this time. */
@@ -469,7 +474,7 @@ record Epoch(
         earlier,
         truncations,
         storage,
-        requireNonNullElse(unreadAfter, time));
+        requireNonNullElse(unreadAfter, time), takenSlot);
   }
 
   Epoch voided() {
@@ -491,7 +496,7 @@ record Epoch(
             earlier,
             truncations,
             storage,
-            unreadAfter)
+            unreadAfter, takenSlot)
         : this;
   }
 }

@@ -28,6 +28,9 @@ final class HeldChanges implements AutoCloseable {
   /** Past so many changes, an item's children are read from their tables instead. */
   private static final int MOST_OF_ONE_ID = 100_000;
 
+  /** So many removals are kept all the same. No reading would lift a takedown. */
+  private static final int MOST_REMOVALS = 90_000;
+
   /**
    * @param isLinked whether a group's ids are those of parents
    * @param maxWeight of the changes in memory
@@ -95,14 +98,18 @@ final class HeldChanges implements AutoCloseable {
     weight += child.weight();
     if (changes.size() > MOST_OF_ONE_ID) {
       Map<Integer, HeldChange> instead = new LinkedHashMap<>();
+      Map<Map.Entry<Integer, String>, HeldChange> removals = new LinkedHashMap<>();
       for (HeldChange each : changes) {
         if (each.child() != null) {
           weight -= each.weight();
-          instead.put(
-              each.group(), HeldChange.ofAllChildren(each.id(), each.group(), each.ordinal()));
+          instead.put(each.group(), HeldChange.ofAllChildren(each.id(), each.group(), each.ordinal()));
+          if (each.deletes() && !each.isOfAllChildren() && removals.size() < MOST_REMOVALS) {
+            removals.put(Map.entry(each.group(), each.child()), each);
+          }
         }
       }
       changes.removeIf(each -> each.child() != null);
+      removals.values().forEach(removal -> append(removal, changes));
       instead.values().forEach(all -> append(all, changes));
     }
   }

@@ -48,9 +48,9 @@ final class HotItems {
       this.sighting = sighting;
       firstCommit = sighted.commit();
       changes.addAll(before);
-      changes.add(sighted);
+      changes.add(sighting instanceof FamilySighting ? sighting.complete(sighted) : sighted);
       last = before.size();
-      weight = sighting.row().weight();
+      weight = sighting.weight();
       changes.forEach(change -> weight += change.row().weight());
     }
 
@@ -104,14 +104,19 @@ final class HotItems {
       settle(key, wait);
       return logged;
     }
-    if (logged.given() != null || isTakedown(logged)) {
+    if (logged.given() instanceof Change.Children && !isTakedown(logged)) {
+      // The sink joins them, so a child that is owed in one and whole in the next is never pending.
+      append(wait, wait.sighting.complete(logged));
+      return null;
+    }
+    if (logged.given() != null || isTakedown(logged) || wait.sighting instanceof FamilySighting) {
       release(key);
       return logged;
     }
     LoggedRow unread = new LoggedRow(logged.row(), logged.xid(), logged.row().isPartial());
     if (!unread.mustBeRead() || wait.sighting.completes(unread)) {
       release(key);
-      return unread.mustBeRead() ? unread.completedBy(wait.sighting.row()) : unread;
+      return unread.mustBeRead() ? wait.sighting.complete(unread) : unread;
     }
     if (wait.endsWithItsRowAlone()
         && !unread.row().isCreation()
@@ -208,8 +213,8 @@ final class HotItems {
   /** The row has no further change that the sighting showed. */
   private void settle(Key key, Wait wait) throws InterruptedException {
     LoggedRow last = wait.changes.get(wait.last);
-    if (wait.sighting.agreesWith(last)) {
-      wait.changes.set(wait.last, last.completedBy(wait.sighting.row()));
+    if (wait.sighting instanceof RowSighting row && row.agreesWith(last)) {
+      wait.changes.set(wait.last, row.complete(last));
     }
     release(key);
   }

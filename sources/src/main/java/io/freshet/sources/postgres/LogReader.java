@@ -338,9 +338,11 @@ final class LogReader implements AutoCloseable {
         !layout.isWhole() || epoch.inherits(transaction.commit()) || !session.holdsOnlyThisEpoch();
     try {
       for (HeldChange held :
-          standing == TableNames.Standing.LIVE && layout.namesChild(change)
-              ? children.of(layout, before, after, change.inserts(), lacksBase)
-              : LoggedChildren.toReadAgain(before, after)) {
+          standing != TableNames.Standing.LIVE
+              ? LoggedChildren.toReadAgain(before, after)
+              : layout.namesChild(change)
+                  ? children.of(layout, before, after, change.inserts(), lacksBase)
+                  : LoggedChildren.withoutKey(before, after)) {
         items.add(held);
       }
     } catch (InvalidInputException e) {

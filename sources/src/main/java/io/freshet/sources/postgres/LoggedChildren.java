@@ -1,5 +1,7 @@
 package io.freshet.sources.postgres;
 
+import com.google.common.collect.Lists;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Change;
@@ -27,6 +29,24 @@ record LoggedChildren(Session session, ChildHomes homes) {
         .distinct()
         .map(id -> HeldChange.ofAllChildren(id, row.table().group().id(), ordinal))
         .toList();
+  }
+
+  /**
+   * The same for a change that surely is the table's. No reading lifts a takedown from before the
+   * table's floor, so the old row is removed by its values, and comes back if it has a twin.
+   */
+  static List<HeldChange> withoutKey(Table.@Nullable Tuple before, Table.@Nullable Tuple after) {
+    ItemId item = before == null ? null : before.item();
+    if (before == null || item == null || before.isPartial() || !requireNonNull(before.table().childKey()).isMissing()) {
+      return toReadAgain(before, after);
+    }
+    if (after != null && Arrays.equals(before.values(), after.values())) {
+      return List.of();
+    }
+    List<HeldChange> changes = new ArrayList<>(toReadAgain(before, after));
+    long ordinal = before.place().part(Epoch.ORDINAL_PART);
+    changes.add(HeldChange.ofChild(item, before.table().group().id(), ordinal, before.keyByValues(0), null, false));
+    return changes;
   }
 
   /**
@@ -86,6 +106,7 @@ record LoggedChildren(Session session, ChildHomes homes) {
     List<Child> children = new ArrayList<>();
     List<LoggedRow> unfit = new ArrayList<>();
     boolean mustBeRead = false;
+boolean hides = false;
     for (HeldChange change : held) {
       String key = requireNonNull(change.child());
       Version version = session.epoch.versionOf(transaction, change.ordinal());
@@ -98,6 +119,7 @@ record LoggedChildren(Session session, ChildHomes homes) {
             new LoggedRow(
                 new Table.Tuple(table, version, change.values(), false), transaction.xid(), false);
         Child child = row.row().asChild(key, version);
+hides |= row.row().hides();
         if (child.state() == Child.State.OWED) {
           unfit.add(row);
         }
@@ -112,19 +134,34 @@ record LoggedChildren(Session session, ChildHomes homes) {
       Change.Children some = Change.Children.some(item, group, children);
       boolean fits = some.valueBytes() <= 2 * FieldsReader.MAX_GROUP_BYTES;
       mustBeRead |= !fits;
-      changes.addAll(fits ? List.of(some.settledUpTo(session.settled())) : List.of());
+      changes.addAll(fits ? List.of(some.settledUpTo(session.settled())) : removalsIn(some));
     }
     if (truncation != null) {
       Version floor = session.epoch.versionOf(transaction, truncation.ordinal());
       changes.add(new Change.Children(item, group, floor, List.of(), Extent.ALL_FOUND, null));
     }
     if (mustBeRead) {
-      changes.add(new Change.Announce(item, group, ReusedIds.askingAfter(last)));
+      changes.addFirst(new Change.Announce(item, group, ReusedIds.askingAfter(last)));
     }
+    // A takedown waits for no reading.
+    boolean mayBeSought = !mustBeRead && !hides && unfit.isEmpty() && requireNonNull(table.childKey()).findsChildren();
     List<LoggedRow> rows = new ArrayList<>();
     changes.forEach(change ->
-        rows.add(new LoggedRow(table.naming(item, last), transaction.xid(), false, change)));
+        rows.add(new LoggedRow(table.naming(item, last), transaction.xid(), mayBeSought && owesAChild(change), change)));
     rows.addAll(unfit);
     return rows;
+  }
+
+  static boolean owesAChild(Change change) {
+    return change instanceof Change.Children some
+        && some.children().stream().anyMatch(child -> child.state() == Child.State.OWED);
+  }
+
+  /** In parts that each fit a log entry. */
+  private static List<Change.Children> removalsIn(Change.Children all) {
+    List<Child> removals = all.children().stream().filter(child -> child.state() == Child.State.REMOVED).toList();
+    return Lists.partition(removals, FieldsReader.MAX_GROUP_BYTES / Child.MAX_KEY_BYTES).stream()
+        .map(some -> Change.Children.some(all.id(), all.group(), some))
+        .toList();
   }
 }

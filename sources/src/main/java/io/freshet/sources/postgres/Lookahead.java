@@ -30,7 +30,7 @@ final class Lookahead {
   private static final long SHOW_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** What a table showed. */
-  private record Look(TableReader.Found found, Set<ItemId> asked, Visibility visibility) {}
+  private record Look(Map<ItemId, Sighting> found, Set<ItemId> asked, Visibility visibility) {}
 
   private final Session session;
   private final HotItems next;
@@ -77,7 +77,7 @@ final class Lookahead {
         !session.epoch.inherits(logged.commit()) && !logged.row().table().isBroken();
     Sighting sighting = logged.mustBeRead() && mayBeSought ? sight(logged) : null;
     if (sighting != null && sighting.completes(logged)) {
-      next.add(logged.completedBy(sighting.row()), null);
+      next.add(sighting.complete(logged), null);
     } else {
       next.add(logged, sighting);
     }
@@ -85,14 +85,8 @@ final class Lookahead {
 
   /** The row as this change or a later one left it; null if that is not to be had. */
   private @Nullable Sighting sight(LoggedRow logged) throws InterruptedException {
-    ItemId id = logged.row().id();
     Look look = lookFor(logged);
-    Table.Tuple read = look == null ? null : look.found().rows().get(id);
-    if (look == null || read == null || !look.visibility().shows(logged)) {
-      return null;
-    }
-    long writer = requireNonNull(look.found().writers().get(id.toString()));
-    return new Sighting(read, writer, look.visibility(), session.tables.size() == 1);
+    return look == null || !look.visibility().shows(logged) ? null : look.found().get(logged.row().id());
   }
 
   /** Null if the table cannot be read at once, as under a lock, for which no stream may wait. */
@@ -145,9 +139,26 @@ final class Lookahead {
       visibility = Visibility.of(connection);
     }
     Table.Tuple row = first.row();
-    TableReader.Found found =
-        new TableReader(connection, row.table(), row.place()).firstAsSpelled(ids);
+    TableReader reader = new TableReader(connection, row.table(), row.place());
+    Look look = row.table().group().many() ? atChildren(reader, ids, visibility) : atRows(reader, ids, visibility);
     connection.rollback();
-    return new Look(found, new HashSet<>(found.asked()), visibility);
+    return look;
+  }
+
+  private Look atRows(TableReader reader, List<ItemId> ids, Visibility visibility) throws SQLException {
+    TableReader.Found found = reader.firstAsSpelled(ids);
+    Map<ItemId, Sighting> sightings = new HashMap<>();
+    found.rows().forEach((id, row) -> {
+      long writer = requireNonNull(found.writers().get(id.toString()));
+      sightings.put(id, new RowSighting(row, writer, visibility, session.tables.size() == 1));
+    });
+    return new Look(sightings, new HashSet<>(found.asked()), visibility);
+  }
+
+  private static Look atChildren(TableReader reader, List<ItemId> ids, Visibility visibility) throws SQLException {
+    ChildReader.Families families = new ChildReader(reader).of(ids);
+    Map<ItemId, Sighting> sightings = new HashMap<>();
+    families.lines().asMap().forEach((id, lines) -> sightings.put(id, FamilySighting.of(lines, visibility)));
+    return new Look(sightings, new HashSet<>(families.asked()), visibility);
   }
 }

@@ -1,5 +1,10 @@
 package io.freshet.sources.postgres;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import io.freshet.sources.support.Task;
+import io.freshet.model.ChildList;
+import io.freshet.model.Row;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -102,19 +107,34 @@ record ReadChildren(Context context, Activity activity, Origin origin, Table tab
   }
 
   /**
-   * The answers to some items' debts. In a table without a key, a debt is how the log states a
-   * delete.
+   * The answers to some items' debts.
+   *
+   * @param floor the table's, as it was after the reading; null if the log names each deleted takedown
    */
-  List<Change> paying(ChildReader.Families families, Map<ItemId, Version> debts)
-      throws InterruptedException {
-    Extent extent = key().isMissing() ? Extent.ALL : Extent.ALL_FOUND;
+  List<Change> paying(ChildReader.Families families, Map<ItemId, Version> debts, @Nullable Version floor) throws InterruptedException {
     ListMultimap<ItemId, Table.Tuple> rows = lodge(families.rows().values(), debts);
+    Map<ItemId, Row> staged =
+        floor != null && !debts.isEmpty()
+            ? Task.await(context.staging().rows(List.copyOf(debts.keySet()), row -> row))
+            : Map.of();
     List<Change> answers = new ArrayList<>();
-    debts.forEach((item, debt) ->
-        answers.add(
-            new Change.Children(
-                item, table.group().id(), debt, childrenOf(rows.get(item), debt), extent, null)));
+    debts.forEach((item, debt) -> {
+      List<Child> children = childrenOf(rows.get(item), debt);
+      if (floor != null) {
+children.addAll(deleted(requireNonNull(staged.get(item)), children, floor, debt));
+}
+      answers.add(new Change.Children(item, table.group().id(), debt, children, Extent.ALL_FOUND, null));
+    });
     return answers;
+  }
+
+  /** A row that was there after the table's floor, and is gone, has gone by a change in the log. */
+  private List<Child> deleted(Row staged, List<Child> found, Version floor, Version debt) {
+    Set<String> keys = found.stream().map(Child::key).collect(Collectors.toSet());
+    return ChildList.read(staged.cell(table.group().id()).valueOrEmpty(_ -> Fields.EMPTY)).stream()
+        .filter(child -> child.state() != Child.State.REMOVED && !keys.contains(child.key()) && !floor.isAfter(child.version()))
+        .map(child -> Child.removed(child.key(), debt))
+        .toList();
   }
 
   /** One for each row. A row that does not fit is owed. */
@@ -122,21 +142,13 @@ record ReadChildren(Context context, Activity activity, Origin origin, Table tab
     Multiset<String> seen = HashMultiset.create();
     List<Child> children = new ArrayList<>();
     for (Table.Tuple row : rows) {
-      String name = key().isMissing() ? nameByValues(row, seen) : row.childKey();
+      String name = key().isMissing() ? row.keyByValues(seen.add(row.keyByValues(0), 1)) : row.childKey();
       children.add(row.asChild(name, version));
     }
     return children;
   }
 
-  /** Equal rows are numbered. */
-  private static String nameByValues(Table.Tuple row, Multiset<String> seen) {
-    List<String> parts = new ArrayList<>();
-    Arrays.stream(row.values())
-        .skip(1)
-        .forEach(value -> parts.add(value == null ? "" : "=" + value));
-    parts.add(Integer.toString(seen.add(Child.keyOf(parts), 1)));
-    return Child.keyOf(parts);
-  }
+  
 
   /**
    * Writes each child's item to its own row, before the item lists it, so that the stream knows

@@ -166,7 +166,7 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
         answers.put(debt.id(), new Failing(e));
       }
     }
-    children.paying(families, payable).forEach(paid -> answers.put(paid.id(), () -> paid));
+    children.paying(families, payable, floorAfterReading()).forEach(paid -> answers.put(paid.id(), () -> paid));
     if (ChildHomes.areNeeded(table)) {
       // The answers go by the children's own rows too, which are ahead of their items.
       session.watermark.catchUp(reader.connection());
@@ -174,6 +174,15 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     List<Supplier<Change>> inOrder = new ArrayList<>();
     families.asked().forEach(id -> inOrder.add(requireNonNull(answers.get(id))));
     return filledUp(inOrder, debts.size());
+  }
+
+  /** Tells a deleted takedown without a key from one that went with its table; else null. */
+  private @Nullable Version floorAfterReading() throws InterruptedException {
+    if (!requireNonNull(table.childKey()).isMissing() || !table.mapping().valueCanHide()) {
+      return null;
+    }
+    session.requireSameTables();
+    return session.update(same -> same).floor(table.group().id());
   }
 
   private Change answer(Staging.Debt debt, Table.@Nullable Tuple row, Unshown open) {

@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.model.ItemId;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Version;
@@ -41,6 +42,17 @@ final class Scout {
           < current_setting('max_replication_slots')::int
         and (select count(*) from pg_stat_replication) < current_setting('max_wal_senders')::int
       """;
+
+  /**
+   * @param child tells it from its item's other rows in the table; empty if it has none
+   */
+  private record HidingRow(ItemId id, int group, String child) {
+    static HidingRow of(Table.Tuple row) {
+      ChildKey key = row.table().childKey();
+      String child = key == null ? "" : key.isMissing() ? row.keyByValues(0) : row.childKey();
+      return new HidingRow(row.id(), row.table().group().id(), child);
+    }
+  }
 
   private final Session session;
   private final Connector connector;
@@ -112,7 +124,7 @@ final class Scout {
     Relations relations = new Relations(session.tables);
     PgOutput log = new PgOutput(stream, session.catalog.text(), relations::mappedColumns);
     List<Change> announcements = new ArrayList<>();
-    Set<Target> hidden = new HashSet<>();
+    Set<HidingRow> hidden = new HashSet<>();
     long rows = 0;
     long readTo = Long.MAX_VALUE;
     while (session.watermark.acknowledged() < readTo) {
@@ -150,7 +162,7 @@ final class Scout {
   }
 
   /** Keeps the rows whose last change in the transaction hides an item or deletes it. */
-  private void note(Layout layout, PgOutput.RowChange change, Set<Target> hidden) {
+  private void note(Layout layout, PgOutput.RowChange change, Set<HidingRow> hidden) {
     Table table = layout.table();
     Version nowhere = session.epoch.snapshotVersion();
     Table.Tuple before = layout.tuple(change.before(), null, nowhere);
@@ -162,9 +174,12 @@ final class Scout {
     try {
       if (before != null && table.mapping().owns()) {
         // A change of key deletes the old id. If the id stays, it is taken out again below.
-        hidden.add(new Target(before.id(), table.group().id()));
+        hidden.add(HidingRow.of(before));
       }
-      Target target = new Target(row.id(), table.group().id());
+      if (before != null && table.childKey() != null && before.item() != null) {
+        hidden.remove(HidingRow.of(before));
+      }
+      HidingRow target = HidingRow.of(row);
       hidden.remove(target);
       if (after == null
           ? table.mapping().owns()

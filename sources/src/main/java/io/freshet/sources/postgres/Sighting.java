@@ -1,50 +1,14 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.model.config.GroupSpec;
-import java.util.Objects;
+/** What a table showed of an item, for the changes that the log gives only in part. */
+sealed interface Sighting permits RowSighting, FamilySighting {
+  Visibility visibility();
 
-/**
- * A row as its table showed it. A row's changes show in their order, so it is exactly what the last
- * of those that showed has left.
- *
- * @param writer the transaction, or the part of one, that wrote it
- * @param isOfSoleTable whether its source has no other table, whose changes could hide the item
- */
-record Sighting(Table.Tuple row, long writer, Visibility visibility, boolean isOfSoleTable) {
-  /**
-   * Whether it can stand for a change that showed, though later ones may have shown too. A value
-   * that the log left out is taken from a row of the change's own transaction.
-   */
-  boolean completes(LoggedRow logged) {
-    for (int i = 0; i < row.values().length && writer != logged.xid(); i++) {
-      if (Table.UNCHANGED.equals(logged.row().values()[i]) && !mayComeEarly(i)) {
-        return false;
-      }
-    }
-    return agreesWith(logged);
-  }
+  /** About what it takes on the heap. */
+  long weight();
 
-  /**
-   * A savepoint's row does not name its transaction, and so looks like a later one. It may give a
-   * generated value, of which the log never gives an older one afterwards, but only if no takedown
-   * can lie between: neither one in another table, nor one that this value would lift.
-   */
-  private boolean mayComeEarly(int column) {
-    GroupSpec group = row.table().group();
-    boolean isVerdict = column > 0 && row.table().mapping().judges(group.fields().get(column - 1));
-    return isOfSoleTable
-        && row.table().columns().get(column).attribute().isGenerated()
-        && (!isVerdict || row.hides());
-  }
+  /** Whether it has all that a change which showed lacks, though later ones may have shown too. */
+  boolean completes(LoggedRow logged);
 
-  /** Whether it has every value that the log gives. */
-  boolean agreesWith(LoggedRow logged) {
-    for (int i = 0; i < row.values().length; i++) {
-      Object given = logged.row().values()[i];
-      if (!Table.UNCHANGED.equals(given) && !Objects.equals(given, row.values()[i])) {
-        return false;
-      }
-    }
-    return true;
-  }
+  LoggedRow complete(LoggedRow logged);
 }

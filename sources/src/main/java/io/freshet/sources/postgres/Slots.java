@@ -1,5 +1,7 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -34,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * epoch, so a node with an old epoch cannot read from a new slot.
  *
  * <p>A new epoch starts with a copy of the last one's slot, if that is whole. So the stream goes on
- * at once, and no stated delete or insert falls between the two.
+ * at once, and no stated delete or insert falls between the two. If there is no room for a copy, it takes that slot over. A reader looks at the stored epoch after it has opened the slot, so one of an earlier epoch stages nothing from it either.
  */
 final class Slots {
   private static final Logger LOG = LoggerFactory.getLogger(Slots.class);
@@ -68,13 +70,15 @@ final class Slots {
   private final SourceGaps gaps;
   private final Stored<Long> lastEpoch;
   private final Stored<Epoch> stored;
-  private final String source;
+  private final BooleanSupplier isSince06;
+private final String source;
   private final String prefix;
 
   Slots(Context context, String source) {
     this.source = source;
     metadata = context.metadata();
     gaps = context.gaps();
+isSince06 = context::isSince06;
     lastEpoch = new Stored<>(metadata, "sources/last-epoch", Long.class);
     stored = new Stored<>(metadata, EPOCHS + source, Epoch.class);
     prefix =
@@ -102,7 +106,7 @@ final class Slots {
   }
 
   String name(Epoch epoch) {
-    return prefix + epoch.number();
+    return prefix + epoch.slot();
   }
 
   /** For a slot that ends with its connection. */
@@ -141,7 +145,7 @@ final class Slots {
       // Its last reader may have recorded more on its way out.
       epoch = current();
     }
-    Long slotAt = epoch == null ? null : wholeSlots(replication).get(epoch.number());
+    Long slotAt = epoch == null ? null : wholeSlots(replication).get(epoch.slot());
     boolean rewound =
         epoch != null
             && position(system.get(2)) < Math.max(epoch.acknowledged(), epoch.trail().commit());
@@ -158,14 +162,7 @@ final class Slots {
     if (epoch != null
         && epoch.start() > 0
         && (rewound || slotAt == null || slotAt > epoch.acknowledged())) {
-      for (Table table : catalog.tables()) {
-        gaps.open(
-            Doubt.LOSS,
-            source,
-            table.group().id(),
-            name(epoch),
-            "its slot no longer has every unread change; a new snapshot will make up for that");
-      }
+      openGaps(catalog, name(epoch));
     }
     if (epoch != null && (rewound || wasOnAnotherServer(epoch, system, server))) {
       noteLastCommitTime(replication, epoch, rewound);
@@ -177,6 +174,12 @@ final class Slots {
                 || epoch.trail().commit() < requireNonNull(slotAt));
     Epoch next = begin(replication, origin, isWhole ? epoch : null, catalog, activity);
     return new Opened(next, next.acknowledged(), server);
+  }
+
+  private void openGaps(Catalog catalog, String slot) throws InterruptedException {
+    for (Table table : catalog.tables()) {
+      gaps.open(Doubt.LOSS, source, table.group().id(), slot, "its slot no longer has every unread change; a new snapshot will make up for that");
+    }
   }
 
   /**
@@ -270,24 +273,30 @@ final class Slots {
     long number = lastEpoch.update(last -> sound(last, inUse) + 1);
     Epoch unborn = Epoch.unborn(number, origin, current());
     stored.update(old -> old != null && old.number() > number ? old : unborn);
-    boolean copied = copyLastSlot(replication, unborn);
-    dropBefore(replication, number);
-    if (!copied) {
+    Long last = lastSlot(replication, unborn);
+    Long inherited = last == null ? null : inherit(replication, last, unborn);
+    if (last != null && inherited == null) {
+      openGaps(catalog, prefix + last);
+    }
+    boolean goesOn = inherited != null;
+    long slot = requireNonNullElse(inherited, number);
+    dropBefore(replication, slot);
+    if (!goesOn) {
       activity.enter("starting", "creating a slot, which waits for the open transactions to end");
       Database.column(
-          replication, "select pg_create_logical_replication_slot(?, 'pgoutput')", name(unborn));
+          replication, "select pg_create_logical_replication_slot(?, 'pgoutput')", prefix + number);
     }
-    Long slotAt = wholeSlots(replication).get(number);
+    Long slotAt = wholeSlots(replication).get(slot);
     if (slotAt == null) {
       throw new UnavailableException("the new slot was lost at once");
     }
     // No reader of an earlier epoch is left, so none has staged a commit past this mark.
-    long start = copied ? Watermark.mark(replication) : slotAt;
+    long start = goesOn ? Watermark.mark(replication) : slotAt;
     return update(
         unborn,
         epoch -> {
-          Epoch started = epoch.startedAt(start, slotAt);
-          return copied && whole != null ? started.keeping(whole, catalog.storage()) : started;
+          Epoch started = epoch.startedAt(start, slotAt, slot);
+          return goesOn && whole != null ? started.keeping(whole, catalog.storage()) : started;
         });
   }
 
@@ -303,21 +312,20 @@ final class Slots {
   }
 
   /** A slot from before the epochs that it remembers would give old changes new versions. */
-  private boolean copyLastSlot(Connection replication, Epoch unborn) throws SQLException {
+  private @Nullable Long lastSlot(Connection replication, Epoch unborn) throws SQLException {
     Long last = wholeSlots(replication).lowerKey(unborn.number());
-    if (last == null
-        || unborn.earlier().isEmpty()
-        || last < unborn.earlier().getFirst().number()
-        || Database.column(replication, ROOM_FOR_A_SLOT).contains("f")) {
-      return false;
-    }
+    return last == null || unborn.earlier().isEmpty() || last < Math.min(unborn.slot(), unborn.earlier().getFirst().number()) ? null : last;
+  }
+
+  /** Gives the number of the slot that goes on from the last one; null if none can. */
+  private @Nullable Long inherit(Connection replication, long last, Epoch unborn) throws SQLException {
     release(replication, prefix + last);
-    Database.column(
-        replication,
-        "select pg_copy_logical_replication_slot(?::name, ?::name, false)",
-        prefix + last,
-        name(unborn));
-    return true;
+    if (Database.column(replication, ROOM_FOR_A_SLOT).contains("f")) {
+      // Release 0.5.0 finds a slot by its epoch's number alone.
+      return isSince06.getAsBoolean() ? last : null;
+    }
+    Database.column(replication, "select pg_copy_logical_replication_slot(?::name, ?::name, false)", prefix + last, prefix + unborn.number());
+    return unborn.number();
   }
 
   /** By epoch, the confirmed positions of the source's slots that can be read. */

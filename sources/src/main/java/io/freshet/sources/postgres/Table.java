@@ -186,6 +186,14 @@ record Table(
       return Child.keyOf(parts);
     }
 
+    /** What tells a child of a table without a key from the others. Equal rows are numbered. */
+    String keyByValues(int twin) {
+      List<String> parts = new ArrayList<>();
+      Arrays.stream(values).skip(1).forEach(value -> parts.add(value == null ? "" : "=" + value));
+      parts.add(Integer.toString(twin));
+      return Child.keyOf(parts);
+    }
+
     /** It is owed if it does not fit. */
     Child asChild(String key, Version version) {
       try {

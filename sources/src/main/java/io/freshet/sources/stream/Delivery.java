@@ -47,7 +47,7 @@ final class Delivery {
       if (result.outcome().isFailure()
           && entry.change() instanceof Change.Versioned change
           && (!event.leavesOutValues() || event.canBeReadAgain())) {
-        withheld.add(event.placed(change.asAnnouncement()));
+        change.asDebt().forEach(owing -> withheld.add(event.placed(owing)));
       }
       if (result.outcome() == Outcome.SUPERSEDED && event.inStream() != null) {
         rejections.computeIfPresent(event, (_, unfit) -> unfit.as(Rejection.Kind.NOT_HIGHER));

@@ -21,7 +21,7 @@ class EpochTest {
           "phase":"TRUNCATED","cursor":{"done":[0],"after":null},"note":"t was truncated"}}
         """;
     Epoch old = Stored.decode("epoch", ByteString.copyFromUtf8(stored), Epoch.class);
-    Epoch next = Epoch.unborn(5, "1/1/g", old).startedAt(200, 150);
+    Epoch next = Epoch.unborn(5, "1/1/g", old).startedAt(200, 150, 5);
 
     assertThat(old.phase()).isEqualTo(Epoch.Phase.VOID);
     assertThat(versionAt(next, 160)).isBetween(Version.of(4, 160, 1), Version.of(4, 160, 2));
@@ -30,27 +30,27 @@ class EpochTest {
 
   @Test
   void unreadCommitsKeepTheirOwnEpochsThroughSeveralNewOnes() {
-    Epoch first = Epoch.unborn(1, "", null).startedAt(100, 100);
-    Epoch second = Epoch.unborn(2, "", first).startedAt(200, 150);
+    Epoch first = Epoch.unborn(1, "", null).startedAt(100, 100, 1);
+    Epoch second = Epoch.unborn(2, "", first).startedAt(200, 150, 2);
     Epoch stillborn = Epoch.unborn(3, "", second);
-    Epoch last = Epoch.unborn(4, "", stillborn).startedAt(300, 150);
+    Epoch last = Epoch.unborn(4, "", stillborn).startedAt(300, 150, 4);
 
     assertThat(versionAt(last, 199).part(0)).isEqualTo(1);
     assertThat(versionAt(last, 200).part(0)).isEqualTo(2);
     assertThat(versionAt(last, 300)).isEqualTo(Version.of(4, 300, 1));
     assertThat(versionAt(last, 199)).isGreaterThan(versionAt(second, 199));
-    assertThat(Epoch.unborn(5, "", last).startedAt(400, 350).earlier())
+    assertThat(Epoch.unborn(5, "", last).startedAt(400, 350, 5).earlier())
         .containsExactly(new Epoch.Span(4, 300, List.of(), null));
   }
 
   @Test
   void sweepsGoOnInTheNextEpochButAYesHoldsOnlyForATableThatIsKept() {
-    Epoch last = Epoch.unborn(2, "1/1/f", null).startedAt(100, 100).storedAs(tables("old"));
+    Epoch last = Epoch.unborn(2, "1/1/f", null).startedAt(100, 100, 2).storedAs(tables("old"));
     for (int group = 0; group < 3; group++) {
       Pass halfway = Pass.below(last.floor(group), group != 1).at(new Sweep.Cursor(4, ItemId.apart(1, new byte[] {7})));
       last = last.at(last.cursor().finishing(group)).with(group, TableSweep.NONE.running(halfway));
     }
-    Epoch next = Epoch.unborn(3, "1/1/g", last).startedAt(200, 150).keeping(last, tables("new"));
+    Epoch next = Epoch.unborn(3, "1/1/g", last).startedAt(200, 150, 3).keeping(last, tables("new"));
 
     assertThat(Stored.decode("epoch", Stored.encode(next), Epoch.class)).isEqualTo(next);
     assertThat(List.of(0, 1, 2)).map(next::sweepOf).containsExactly(last.sweepOf(0), last.sweepOf(1), TableSweep.NONE);

@@ -1,5 +1,13 @@
 package io.freshet.staging.rules;
 
+import static java.util.Objects.requireNonNullElseGet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.function.IntPredicate;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.ChildOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -42,6 +50,9 @@ public final class ChildRules {
   private final GroupSpec group;
   private final Cell cell;
 
+  /** Whether two writes at one version are judged as those of a plain group are. */
+  private final boolean judgesTies;
+
   // What the pass over the children has found so far.
   private @Nullable Version floor;
   private @Nullable Version owed;
@@ -53,9 +64,17 @@ public final class ChildRules {
   private @Nullable String contested;
 
   ChildRules(Step step, GroupSpec group) {
+    this(step, group, step.row().cell(group.id()));
+  }
+
+  /**
+   * @param cell what the change starts from, in place of the row's
+   */
+  ChildRules(Step step, GroupSpec group, Cell cell) {
     this.step = step;
     this.group = group;
-    this.cell = step.row().cell(group.id());
+    this.cell = cell;
+    judgesTies = step.edition().isSince06() && step.configuration().connectorOf(group) == null;
   }
 
   /**
@@ -78,7 +97,9 @@ public final class ChildRules {
     }
     Decision decision =
         switch (change.unplaced()) {
-          case Change.Children children -> write(children, null);
+          case Change.Children children -> requireNonNullElseGet(new ChildCorrections(step, group, cell).refusal(children), () -> write(children));
+          case Change.Correct correct when judgesTies -> new ChildCorrections(step, group, cell).correct(correct);
+          case Change.Correct _ -> Decision.invalid("children can be corrected only in a group that no source fills, and after `freshet upgrade finish`");
           case Change.Announce(var id, _, Version version) ->
               write(
                   new Change.Children(id, group.id(), version, List.of(), Extent.SOME, null),
@@ -95,17 +116,31 @@ public final class ChildRules {
         : step.changed(Outcome.DELETED, deletedAt, row);
   }
 
+  Decision write(Change.Children change) {
+    return write(change, null);
+  }
+
+  /** As {@link #write}, but it stores the cell even if the change adds nothing. */
+  Decision rewrite(Change.Children change) {
+    hasChanged = true;
+    return write(change);
+  }
+
   /**
    * @param announced the version at which all the children must be read again
    */
   private Decision write(Change.Children change, @Nullable Version announced) {
     Fields stored = step.valueOf(cell);
+    if (step.edition().isSince06()) {
+      hasChanged |= !ChildList.isInOrder(stored);
+      stored = ChildList.inOrder(group, stored);
+    }
     ChildList.Cursor old = new ChildList.Cursor(stored);
     ChildList.Builder out = new ChildList.Builder(group, old);
     Version bar = cell.version() == null ? cell.statedVersion() : old.header().floor();
     floor = bar;
     Pass pass = new Pass(change, old, out, bar, copiesToForget(stored));
-    sortedByKey(change.children()).forEach(pass::write);
+    sortedByKey(change.children(), old.header().order()).forEach(pass::write);
     pass.keepUpTo(null);
     if (contested != null) {
       return new Decision(Outcome.CONFLICT, cell.sourceVersion(), null, List.of(), null, contested);
@@ -114,6 +149,11 @@ public final class ChildRules {
     Version debt = old.header().debt();
     if (announced != null && announced.isAfter(Version.max(debt, bar)) && !announced.equals(owed)) {
       debt = announced;
+    }
+    ChildList.Ties ties = old.header().ties();
+    if (judgesTies && change.extent() == Extent.ALL && pass.passesFloor(change.version())) {
+      ties = ChildList.Ties.after(step.bulk());
+      hasChanged |= ties != old.header().ties();
     }
     if (change.extent() != Extent.SOME) {
       debt = debt != null && debt.isAfter(change.version()) ? debt : null;
@@ -128,7 +168,7 @@ public final class ChildRules {
     if (debt != null) {
       note(debt, Child.State.OWED);
     }
-    Fields value = out.build(new ChildList.Header(floor, debt));
+    Fields value = out.build(new ChildList.Header(floor, debt, old.header().order(), judgesTies ? ties : ChildList.Ties.NONE));
     return store(change, hasGrown ? withinLimit(value, stored) : value);
   }
 
@@ -142,8 +182,8 @@ public final class ChildRules {
     return step.store(new SourceRules(step, cell).valued(highest, value, owed, false, 0, marks));
   }
 
-  private static Map<byte[], List<Child>> sortedByKey(List<Child> children) {
-    Map<byte[], List<Child>> byKey = new TreeMap<>(ChildList::compareKeys);
+  private static Map<byte[], List<Child>> sortedByKey(List<Child> children, ChildOrder order) {
+    Map<byte[], List<Child>> byKey = new TreeMap<>(order);
     for (Child child : children) {
       byKey.computeIfAbsent(child.key().getBytes(UTF_8), _ -> new ArrayList<>(1)).add(child);
     }
@@ -186,7 +226,8 @@ public final class ChildRules {
     private final @Nullable Version forgotten;
     private final boolean feedsATakedown;
     private final Set<Integer> linksToBounds;
-    private boolean hasMore;
+    private final Supplier<Set<Fields>> currentVerdicts = Suppliers.memoize(this::currentVerdicts);
+private boolean hasMore;
 
     Pass(
         Change.Children change,
@@ -219,14 +260,14 @@ public final class ChildRules {
 
     private boolean stays() {
       Version version = old.version();
-      boolean isPassed = change.extent() != Extent.SOME && change.version().isAfter(version);
+      boolean isPassed = change.extent() != Extent.SOME && (change.version().isAfter(version) || (change.version().equals(version) && takesOver()));
       if (old.state() != Child.State.REMOVED) {
         boolean goes =
             isPassed
                 && !(change.extent() == Extent.ALL_FOUND
                     && (feedsATakedown
                         || namesBoundingParent()
-                        || (group.hasHideWhen() && mayHide(group, old.child()))));
+                        || (group.hasHideWhen() && mayHide(group, old.child()) && !isReloaded())));
         hasChanged |= goes;
         return !goes;
       }
@@ -236,6 +277,32 @@ public final class ChildRules {
         return false;
       }
       return !isPassed && version.isAfter(forgotten);
+    }
+
+    /** The stream wins a tie with a bulk row. */
+    private boolean takesOver() {
+      return old.isBulk() && !step.bulk();
+    }
+
+    /** Whether a child that still has its row hides the item by the very same values. */
+    private boolean isReloaded() {
+      return step.edition().isSince06() && old.state() == Child.State.LIVE && currentVerdicts.get().contains(verdictOf(old.child()));
+    }
+
+    private Set<Fields> currentVerdicts() {
+      return Stream.concat(ChildList.read(step.valueOf(cell)).stream(), change.children().stream())
+          .filter(child -> child.state() == Child.State.LIVE && !change.version().isAfter(child.version()))
+          .map(this::verdictOf)
+          .collect(Collectors.toSet());
+    }
+
+    private Fields verdictOf(Child child) {
+      return FieldEdits.only(child.fields(), group.hideWhen().keySet());
+    }
+
+    /** Whether a child that has no entry applies at this version. */
+    boolean passesFloor(Version version) {
+      return version.isAfter(bar) || (version.equals(bar) && old.header().ties().admit(step.bulk()));
     }
 
     private boolean namesBoundingParent() {
@@ -262,14 +329,25 @@ public final class ChildRules {
         hasChanged = true;
         hasGrown |= requireNonNull(child).state() == Child.State.LIVE;
         note(child.version(), child.state());
-        out.add(child);
+        add(child, isStored && child.version().equals(old.version()));
         hasMore = isStored ? old.next() : hasMore;
+      }
+    }
+
+    /** One that fills a field keeps its width, so that a resend of its first write is no conflict. */
+    private void add(Child child, boolean isTie) {
+      if (!judgesTies) {
+        out.add(child);
+      } else if (isTie && !takesOver()) {
+        out.add(child, old.isBulk(), old.knownWidth());
+      } else {
+        out.add(child, step.bulk(), step.knownToSender(cell).width());
       }
     }
 
     private boolean replaces(Child next, @Nullable Child stored) {
       if (stored == null || !next.version().equals(stored.version())) {
-        boolean isNewer = next.version().isAfter(stored == null ? bar : stored.version());
+        boolean isNewer = stored == null ? passesFloor(next.version()) : next.version().isAfter(stored.version());
         hasLost |= !isNewer;
         return isNewer;
       }
@@ -277,19 +355,33 @@ public final class ChildRules {
         return next.state() != Child.State.OWED && !next.isPartial();
       }
       // A connector may read a row twice at one version. Its log then has a higher one.
-      if (step.configuration().connectorOf(group) == null && !isAlike(next, stored)) {
-        contested =
-            "child %s is stored at version %s with other content"
-                .formatted(Names.quote(next.key()), next.version());
+      return step.configuration().connectorOf(group) == null && winsTie(next, stored);
+    }
+
+    /** Two at one version may differ only in fields that the sender of one did not know. */
+    private boolean winsTie(Child next, Child stored) {
+      if (judgesTies && takesOver()) {
+        return true;
+      }
+      boolean losesToStream = judgesTies && step.bulk() && !old.isBulk();
+      hasLost |= losesToStream;
+      if (onlyAdds(next, stored, id -> judgesTies && (id >= old.knownWidth() || step.knownToSender(cell).lacks(id)))) {
+        return false;
+      }
+      if (judgesTies && onlyAdds(stored, next, id -> id >= old.knownWidth())) {
+        return true;
+      }
+      if (!losesToStream) {
+        contested = "child %s is stored at version %s with other content".formatted(Names.quote(next.key()), next.version());
       }
       return false;
     }
 
-    private boolean isAlike(Child one, Child other) {
-      return one.state() == other.state()
+    private boolean onlyAdds(Child lesser, Child greater, IntPredicate isOpen) {
+      return lesser.state() == greater.state()
           && group.fields().stream()
-              .allMatch(field ->
-                  Objects.equals(one.fields().get(field.id()), other.fields().get(field.id())));
+              .map(FieldSpec::id)
+              .allMatch(id -> Objects.equals(lesser.fields().get(id), greater.fields().get(id)) || (lesser.fields().get(id) == null && isOpen.test(id)));
     }
 
     private static Child filled(Child next, @Nullable Child stored) {

@@ -112,7 +112,9 @@ final class BatchApplier {
   private Decision applyOrOwe(Change change) {
     Decision decision = applyUncut(change);
     if (decision.outcome().isFailure() && change.stated() instanceof Change.Versioned failed) {
-      var _ = applyUncut(change.around(failed.asAnnouncement()));
+      for (Change owing : edition.isSince06() ? failed.asDebt() : List.of(failed.asAnnouncement())) {
+        var _ = applyUncut(change.around(owing));
+      }
     }
     return decision;
   }

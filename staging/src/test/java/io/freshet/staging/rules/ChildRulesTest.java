@@ -1,5 +1,11 @@
 package io.freshet.staging.rules;
 
+import java.util.stream.Stream;
+import io.freshet.model.KnownFields;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.freshet.model.ChildOrder;
 import static io.freshet.model.Outcome.APPLIED;
 import static io.freshet.model.Outcome.CONFLICT;
 import static io.freshet.model.Outcome.DELETED;
@@ -158,23 +164,24 @@ class ChildRulesTest {
     }
   }
 
-  @Test
-  void keysAreInOneTotalOrder() {
+  @ParameterizedTest
+@EnumSource
+void keysAreInOneTotalOrder(ChildOrder byKey) {
     Random random = new Random(1);
     for (int round = 0; round < 200; round++) {
       List<byte[]> keys = new ArrayList<>();
       for (int i = 0; i < 30; i++) {
         StringBuilder key = new StringBuilder();
-        random.ints(random.nextInt(5), 0, 6).forEach(at -> key.append("-019aé".charAt(at)));
+        random.ints(random.nextInt(5), 0, 10).forEach(at -> key.append("-019aé.e\"\u001f".charAt(at)));
         keys.add(key.toString().getBytes(UTF_8));
       }
-      keys.sort(ChildList::compareKeys);
+      keys.sort(byKey);
       for (int i = 0; i < keys.size(); i++) {
         for (int j = i; j < keys.size(); j++) {
-          int order = ChildList.compareKeys(keys.get(i), keys.get(j));
+          int order = byKey.compare(keys.get(i), keys.get(j));
           assertThat(order).isNotPositive();
           assertThat(order == 0).isEqualTo(Arrays.equals(keys.get(i), keys.get(j)));
-          assertThat(ChildList.compareKeys(keys.get(j), keys.get(i))).isNotNegative();
+          assertThat(byKey.compare(keys.get(j), keys.get(i))).isNotNegative();
         }
       }
     }
@@ -298,5 +305,69 @@ class ChildRulesTest {
 
     item.live(new Change.FormerItems(key, TAGS, Version.of(3), List.of()));
     assertThat(item.cell(TAGS).marks().lineage().formerItems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "-10|-2|-1.5|0|1.25|1.5|2|9|10|1e+20",
+    "01941f29-7c00|01941f2a-7c00|01941f30-7c00",
+    "2026-03-01 09:30:00+00|2026-03-01 09:30:00.123456+00|2026-03-01 09:30:00.98765+00",
+    "2026-03-01T09:30:00Z|2026-03-01T09:30:00.1Z|2026-03-01T09:30:00.12Z",
+    "[\"a\",\"9\"]|[\"a\",\"10\"]|[\"a b\",\"-2\"]|[\"a b\",\"-1\"]"})
+  void listOfRelease05GetsTheOrderOfItsKeysValuesFromAnyWrite(String keys) {
+    Child[] children = Stream.of(keys.split("\\|")).map(key -> live(key, 1, "name")).toArray(Child[]::new);
+    item.row = new WriteRules(CONFIGURATION, item.row, _ -> Fields.EMPTY, false, 1, Edition.WITH_LIVES).decide(some(PARTS, children)).row();
+    item.live(some(PARTS, children[0]));
+    assertThat(stored(PARTS)).containsExactly(children);
+  }
+
+  @Test
+  void blockThatWasReloadedUnderAnotherKeyGoesWithItsNewRow() {
+    item.live(some(BLOCKS, live("1", 1, "down", "old")));
+    item.live(some(BLOCKS, live("2", 6, "down", "new")));
+    item.live(all(BLOCKS, 5, Extent.ALL_FOUND));
+    assertThat(stored(BLOCKS)).containsExactly(live("2", 6, "down", "new"));
+  }
+
+  @Test
+  void linesOfOneVersionLeaveTheSameInAnyOrderAndTheStreamWins() {
+    for (int seed = 0; seed < 200; seed++) {
+      item = newItem();
+      List<Runnable> lines = new ArrayList<>(List.of(
+          () -> item.bulk(all(PARTS, 5, Extent.ALL, live("x", 5, "bulk"), live("z", 5, "bulk"))),
+          () -> item.live(all(PARTS, 5, Extent.ALL, live("x", 5, "live"))),
+          () -> item.live(some(PARTS, live("y", 5, "block"))),
+          () -> item.live(some(PARTS, live("old", 4, "gone"))),
+          () -> restoreFromABackup(A)));
+      Collections.shuffle(lines, new Random(seed));
+      lines.forEach(Runnable::run);
+      assertThat(served(PARTS)).as("seed %d", seed).isEqualTo("{'name':['live','block']}");
+    }
+  }
+
+  @Test
+  void fieldThatItsSenderDidNotKnowIsFilledAtTheChildsOwnVersion() {
+    Change first = some(PARTS, live("1", 5, "name"));
+    item.row = new WriteRules(CONFIGURATION, item.row, _ -> Fields.EMPTY, false, 1).sentWith(new KnownFields(3, List.of())).decide(first).row();
+    assertThat(item.live(some(PARTS, live("1", 5, "name", "known")))).isEqualTo(CONFLICT);
+    assertThat(item.live(some(PARTS, live("1", 5, "name", null, 7L)))).isEqualTo(APPLIED);
+    assertThat(item.live(first)).isEqualTo(DUPLICATE);
+    assertThat(served(PARTS)).isEqualTo("{'name':['name'],'count':[7]}");
+  }
+
+  @Test
+  void correctionUndoesAMistypedVersionOfChildrenAndOfTheirFloor() {
+    Change mistyped = all(PARTS, 700, Extent.ALL, live("x", 700, "wrong"), live("z", 700, "wrong"));
+    item.live(mistyped);
+    Version served = item.cell(PARTS).version();
+    Fields right = ((Change.Children) all(PARTS, 7, Extent.ALL, live("x", 7, "right"))).asValue(CONFIGURATION.group(PARTS));
+    Change correction = new Change.Correct(A, PARTS, Version.of(7), right, item.row.sequence(), Version.of(700));
+
+    assertThat(item.live(correction)).isEqualTo(APPLIED);
+    assertThat(item.cell(PARTS).version()).isGreaterThan(served);
+    assertThat(item.live(some(PARTS, live("y", 8, "next")))).isEqualTo(APPLIED);
+    assertThat(item.live(correction)).isEqualTo(DUPLICATE);
+    assertThat(item.live(mistyped)).isEqualTo(CONFLICT);
+    assertThat(served(PARTS)).isEqualTo("{'name':['right','next']}");
   }
 }

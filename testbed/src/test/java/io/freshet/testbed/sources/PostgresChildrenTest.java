@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.freshet.staging.Origin;
 import io.freshet.model.Fields;
 import io.freshet.model.Version;
@@ -25,7 +26,9 @@ class PostgresChildrenTest extends PostgresFixture {
   private static final String SERIAL =
       "(id serial primary key, video_id text, tag text, note text)";
 
-  private String yamlWithTags(String table) {
+  private static final String KEYLESS = "(video_id text, tag text, note text, hits int); alter table tags replica identity full";
+
+private String yamlWithTags(String table) {
     sql("create table tags " + table + "; alter table tags alter note set storage external");
     sql("insert into videos values ('a', 'A'), ('b', 'B')");
     String group = "  tags: {fields: {tag: keyword, note: text}, hide_when: {tag: [blocked]}}\n";
@@ -255,6 +258,66 @@ class PostgresChildrenTest extends PostgresFixture {
 
     rig.sources.resume("db").join();
     expectTags("a");
+  }
+
+  @Test
+  void blockWithoutAKeyIsLiftedByItsDeleteButByNoOtherRowsInsert() {
+    String yaml = yamlWithTags(KEYLESS);
+    tag("a", "blocked");
+    startWithoutAudit(yaml);
+    sql("truncate tags");
+    tag("a", "harmless");
+    tag("b", "blocked");
+    tag("b", "blocked");
+    expectTags("b", "blocked", "blocked");
+    sql("delete from tags where video_id = 'b'");
+    expectTags("b");
+    expectTags("a", "blocked", "harmless");
+  }
+
+  @Test
+  void blockWithoutAKeyThatIsDeletedBeforeANewSnapshotReachesItIsLifted() {
+    String yaml = yamlWithTags(KEYLESS);
+    tag("a", "blocked");
+    tag("b", "other");
+    startWithoutAudit(yaml);
+    loseSlot();
+    startWithSnapshotHeld();
+    sql("delete from tags where video_id = 'a'");
+    expectTags("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void deleteCountsThoughItsTransactionAddsMoreChildrenThanFit(int added) {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "blocked");
+    startWithoutAudit(yaml);
+    sql("""
+        delete from tags;
+        insert into tags (video_id, tag, note) select 'a', 'long', repeat('word ', 150000) from generate_series(1, %d)
+        """.formatted(added));
+    catchUp();
+    sql("delete from tags");
+    expectTags("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {KEYLESS, "(id serial primary key, video_id text, tag text, hits int, note text generated always as (hits::text) stored)"})
+  void busyChildIsNeverPending(String table) {
+    String yaml = yamlWithTags(table);
+    tag("a", "busy");
+    startWithoutAudit(yaml);
+    Set<String> shown = ConcurrentHashMap.newKeySet();
+    rig.stop();
+    for (int hits = 0; hits < 20; hits++) {
+      sql("update tags set hits = " + hits);
+    }
+    rig.afterEachChange = _ -> shown.add(rig.shown("a", "tags"));
+    rig.start();
+    catchUp();
+    assertThat(shown).doesNotContain("pending");
+    assertThat(rig.shown("a", "tags")).isEqualTo(table.equals(KEYLESS) ? "{'tag':['busy']}" : "{'tag':['busy'],'note':['19']}");
   }
 
   @Test

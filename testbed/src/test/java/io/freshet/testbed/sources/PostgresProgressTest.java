@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Nothing that happens to one table sets another's copy, sweep, gap or question back. */
+/** Nothing that happens to one table sets another's copy, sweep, gap or question back, and no new epoch loses anything. */
 class PostgresProgressTest extends PostgresFixture {
   private static final Duration LONGER_THAN_BETWEEN_CHECKPOINTS = Duration.ofMillis(1100);
 
@@ -86,5 +86,42 @@ class PostgresProgressTest extends PostgresFixture {
     expectTitle("0", "T");
     rig.expect("1001", "catalog", "deleted");
     rig.expect("a", "trending", "{}");
+  }
+
+  @Test
+  void epochsWithNoRoomToCopyTheirSlotMissNoDelete() {
+    sql("insert into videos values ('1', 'A'), ('2', 'B')");
+    startWithoutAudit(yaml());
+    sql("""
+        select pg_create_physical_replication_slot('standby' || n) from generate_series(1,
+          current_setting('max_replication_slots')::int - (select count(*) from pg_replication_slots)) n
+        """);
+    try {
+      for (String id : List.of("1", "2")) {
+        awaitSlot();
+        rig.stop();
+        sql("delete from videos where id = '%s'".formatted(id));
+        sql("alter table videos alter name type varchar(9%s)".formatted(id));
+        startStreaming();
+        catchUp();
+        assertThat(rig.shown(id, "catalog")).isEqualTo("deleted");
+      }
+    } finally {
+      sql("select pg_drop_replication_slot(slot_name) from pg_replication_slots where slot_type = 'physical'");
+    }
+  }
+
+  @Test
+  void sweepReachesARowThatWaitsForADeletedIdsNextItem() {
+    startWithoutAudit(withTrending(yaml()));
+    sql("insert into videos values ('b', 'B')");
+    sql("delete from videos");
+    sql("insert into trending values ('b', 2)");
+    catchUp();
+    assertThat(rig.cell("b", "trending").hasRow()).isTrue();
+    loseSlot();
+    sql("delete from trending");
+    startStreaming();
+    assertThat(rig.cell("b", "trending").hasRow()).isFalse();
   }
 }

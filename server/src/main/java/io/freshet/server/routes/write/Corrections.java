@@ -15,7 +15,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** Makes corrections of the puts of a request that has {@code correct=FENCE}. */
+/** Makes corrections of the puts and the children of a request that has {@code correct=FENCE}. */
 final class Corrections implements UnaryOperator<Change> {
   private final Configuration configuration;
   private final ToLongFunction<ItemId> fence;
@@ -43,7 +43,11 @@ final class Corrections implements UnaryOperator<Change> {
 
   @Override
   public Change apply(Change change) {
-    if (!(change.lifeless() instanceof Change.Put put)) {
+    Change line = change.lifeless();
+    if (line instanceof Change.Children some) {
+      line = new Change.Put(some.id(), some.group(), some.version(), some.asValue(requireNonNull(configuration.group(some.group()))));
+    }
+    if (!(line instanceof Change.Put put)) {
       return change;
     }
     boolean linked = requireNonNull(configuration.group(put.group())).link() != null;
