@@ -442,19 +442,29 @@ public sealed interface Change {
     /** No payment of a debt lifts a takedown, so the removals go with the announcement. */
     @Override
     public List<Versioned> asDebt() {
-      List<Child> removals = children.stream().filter(child -> child.state() == Child.State.REMOVED).toList();
-      return removals.isEmpty() ? List.of(asAnnouncement()) : List.of(asAnnouncement(), some(id, group, removals));
+      List<Child> removals =
+          children.stream().filter(child -> child.state() == Child.State.REMOVED).toList();
+      return removals.isEmpty()
+          ? List.of(asAnnouncement())
+          : List.of(asAnnouncement(), some(id, group, removals));
     }
 
     /** The line as a correction's value: a list, which has a floor if the line is complete. */
     public Fields asValue(GroupSpec spec) {
-      return ChildList.write(spec, new ChildList.Header(extent == Extent.ALL ? version : null, null), children);
+      return ChildList.write(
+          spec, new ChildList.Header(extent == Extent.ALL ? version : null, null), children);
     }
 
     /** The line that a correction holds {@linkplain #asValue as its value}. */
     public static Children of(Correct correct) {
       boolean isComplete = new ChildList.Cursor(correct.fields()).header().floor() != null;
-      return new Children(correct.id(), correct.group(), correct.version(), ChildList.read(correct.fields()), isComplete ? Extent.ALL : Extent.SOME, null);
+      return new Children(
+          correct.id(),
+          correct.group(),
+          correct.version(),
+          ChildList.read(correct.fields()),
+          isComplete ? Extent.ALL : Extent.SOME,
+          null);
     }
 
     /** Whether it may leave its group owed. */

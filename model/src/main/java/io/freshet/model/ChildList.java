@@ -1,18 +1,18 @@
 package io.freshet.model;
 
-import com.google.common.collect.Comparators;
-import java.util.function.IntPredicate;
-import java.util.Comparator;
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +30,9 @@ public final class ChildList {
   public static final int LEDGER = 0;
 
   private static final byte[] BREAK = String.valueOf(TextLists.BREAK).getBytes(UTF_8);
-  private static final Comparator<Child> BY_VALUES = Comparator.comparing(child -> child.key().getBytes(UTF_8), ChildOrder.BY_VALUES);
-private static final List<Child.State> STATES = List.of(Child.State.values());
+  private static final Comparator<Child> BY_VALUES =
+      Comparator.comparing(child -> child.key().getBytes(UTF_8), ChildOrder.BY_VALUES);
+  private static final List<Child.State> STATES = List.of(Child.State.values());
 
   /** Added to the state of an entry that a bulk row wrote. */
   private static final int BULK = 4;
@@ -39,7 +40,9 @@ private static final List<Child.State> STATES = List.of(Child.State.values());
   /** An entry's known width lies above its state and that bit. */
   private static final int WIDTH_SHIFT = 3;
 
-  /** Which children without an entry apply at the very version of the floor. Its order is stored. */
+  /**
+   * Which children without an entry apply at the very version of the floor. Its order is stored.
+   */
   public enum Ties {
     NONE,
     LIVE,
@@ -59,7 +62,8 @@ private static final List<Child.State> STATES = List.of(Child.State.values());
    * @param floor a child that has no entry takes no lower version
    * @param debt the version at which all the children must be read again
    */
-  public record Header(@Nullable Version floor, @Nullable Version debt, ChildOrder order, Ties ties) {
+  public record Header(
+      @Nullable Version floor, @Nullable Version debt, ChildOrder order, Ties ties) {
     public static final Header NONE = new Header(null, null);
 
     private static final List<Ties> TIES = List.of(Ties.values());
@@ -82,7 +86,10 @@ private static final List<Child.State> STATES = List.of(Child.State.values());
     }
 
     private void writeTo(ByteWriter out) {
-      out.varint((floor == null ? 0 : HAS_FLOOR) | (order == ChildOrder.BY_VALUES ? IS_BY_VALUES : 0) | ((long) TIES.indexOf(ties) << TIES_SHIFT));
+      out.varint(
+          (floor == null ? 0 : HAS_FLOOR)
+              | (order == ChildOrder.BY_VALUES ? IS_BY_VALUES : 0)
+              | ((long) TIES.indexOf(ties) << TIES_SHIFT));
       if (floor != null) {
         floor.writeTo(out);
       }
@@ -119,7 +126,10 @@ private static final List<Child.State> STATES = List.of(Child.State.values());
     Cursor at = new Cursor(value);
     while (at.next()) {
       Child old = at.child();
-      out.add(new Child(old.key(), old.version(), old.state(), edit.apply(old.fields())), at.isBulk(), 0);
+      out.add(
+          new Child(old.key(), old.version(), old.state(), edit.apply(old.fields())),
+          at.isBulk(),
+          0);
     }
     return out.build(at.header());
   }
@@ -128,7 +138,8 @@ private static final List<Child.State> STATES = List.of(Child.State.values());
   public static boolean isInOrder(Fields value) {
     return new Cursor(value).header().order() == ChildOrder.BY_VALUES
         || Comparators.isInOrder(
-            read(value).stream().filter(child -> child.state() == Child.State.LIVE).toList(), BY_VALUES);
+            read(value).stream().filter(child -> child.state() == Child.State.LIVE).toList(),
+            BY_VALUES);
   }
 
   /** The same list in the order {@link ChildOrder#BY_VALUES}, with the fields that were removed. */
@@ -140,7 +151,8 @@ private static final List<Child.State> STATES = List.of(Child.State.values());
     }
     Builder out = new Builder(group, old);
     read(value).stream().sorted(BY_VALUES).forEach(child -> out.add(child, false, 0, _ -> true));
-    return out.build(new Header(header.floor(), header.debt(), ChildOrder.BY_VALUES, header.ties()));
+    return out.build(
+        new Header(header.floor(), header.debt(), ChildOrder.BY_VALUES, header.ties()));
   }
 
   /** Steps over the entries of a value. A list that was left out of it counts as all nulls. */
@@ -165,8 +177,8 @@ private static final List<Child.State> STATES = List.of(Child.State.values());
     private int versionEnd;
     private Version version = Version.of(0);
     private Child.State state = Child.State.REMOVED;
-private boolean isBulk;
-private int knownWidth;
+    private boolean isBulk;
+    private int knownWidth;
 
     public Cursor(Fields value) {
       bytes = value.bytes();
@@ -196,8 +208,6 @@ private int knownWidth;
       header = end == 0 ? Header.NONE : Header.readFrom(ledger);
     }
 
-    
-
     public Header header() {
       return header;
     }
@@ -219,8 +229,8 @@ private int knownWidth;
       state = STATES.get(flags & (BULK - 1));
       isBulk = (flags & BULK) != 0;
       int last = ledger.varint32();
-knownWidth = (flags >> WIDTH_SHIFT) == 0 ? last + 1 : flags >> WIDTH_SHIFT;
-for (int field = 1; field <= last; field++) {
+      knownWidth = (flags >> WIDTH_SHIFT) == 0 ? last + 1 : flags >> WIDTH_SHIFT;
+      for (int field = 1; field <= last; field++) {
         int length = ledger.varint32();
         if (field < lengths.length && isText[field] != null) {
           lengths[field] = length;
@@ -301,7 +311,7 @@ for (int field = 1; field <= last; field++) {
     }
 
     private final BitSet configured = new BitSet();
-private final Cursor old;
+    private final Cursor old;
     private final ByteWriter entries;
     private final Column[] columns;
 
@@ -324,7 +334,7 @@ private final Cursor old;
       }
       for (FieldSpec field : group.fields()) {
         columns[field.id()].isText = field.type() == FieldType.TEXT;
-configured.set(field.id());
+        configured.set(field.id());
       }
     }
 
@@ -369,7 +379,8 @@ configured.set(field.id());
     private void add(Child child, boolean bulk, int knownWidth, IntPredicate isKept) {
       endRun();
       child.version().writeTo(entries.string(child.key()));
-      entries.varint(STATES.indexOf(child.state()) | (bulk ? BULK : 0) | ((long) knownWidth << WIDTH_SHIFT));
+      entries.varint(
+          STATES.indexOf(child.state()) | (bulk ? BULK : 0) | ((long) knownWidth << WIDTH_SHIFT));
       @Nullable Object[] values = child.fields().toArray(columns.length);
       int[] lengths = new int[columns.length];
       int last = 0;

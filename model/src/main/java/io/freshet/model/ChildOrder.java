@@ -78,13 +78,16 @@ public enum ChildOrder implements Comparator<byte[]> {
     }
 
     private int compareBytes(Part other) {
-      return Arrays.compareUnsigned(text, from, endOfValue(), other.text, other.from, other.endOfValue());
+      return Arrays.compareUnsigned(
+          text, from, endOfValue(), other.text, other.from, other.endOfValue());
     }
 
     /** A time's {@code Z} would put a whole second after its fractions. */
     private int endOfValue() {
       int hour = from + HOUR_OF_A_TIME;
-      return hour + 2 < to && text[hour - 1] == 'T' && text[hour + 2] == ':' && text[to - 1] == 'Z' ? to - 1 : to;
+      return hour + 2 < to && text[hour - 1] == 'T' && text[hour + 2] == ':' && text[to - 1] == 'Z'
+          ? to - 1
+          : to;
     }
 
     private boolean isCount() {

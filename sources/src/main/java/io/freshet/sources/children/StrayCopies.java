@@ -9,7 +9,6 @@ import io.freshet.model.Child;
 import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
-import io.freshet.staging.Origin;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Restoring;
@@ -17,6 +16,7 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
+import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import io.freshet.staging.rules.ChildRules;
 import java.util.ArrayList;
@@ -91,7 +91,8 @@ public record StrayCopies(Context items, GroupSpec group, Activity activity) {
   private List<Copy> copiesIn(List<ItemId> ids) throws InterruptedException {
     List<Copy> copies = new ArrayList<>();
     Task.await(items.staging().rows(ids, row -> row))
-        .forEach((item, row) -> ChildList.read(row.cell(group.id()).valueOrEmpty(_ -> Fields.EMPTY)).stream()
+        .forEach((item, row) ->
+            ChildList.read(row.cell(group.id()).valueOrEmpty(_ -> Fields.EMPTY)).stream()
                 .filter(child -> child.state() != Child.State.REMOVED)
                 .forEach(child -> copies.add(new Copy(item, child))));
     return copies;

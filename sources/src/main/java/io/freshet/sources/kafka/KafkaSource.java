@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.children.StrayCopies;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +11,7 @@ import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.children.ChildCopier;
+import io.freshet.sources.children.StrayCopies;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LaterItems;
 import io.freshet.sources.stream.Letter;
@@ -420,7 +420,7 @@ public final class KafkaSource implements Source {
             () -> {
               reader.times.settle(cluster, filled);
               strays.removeIfRestoring();
-first.awaitTurn();
+              first.awaitTurn();
               while (true) {
                 new TopicReader(
                         this, context, activity, checkpoint, sweeper, gaps, failovers, errands)
@@ -437,7 +437,7 @@ first.awaitTurn();
       firstRead.close();
       asking.close();
       connectWatch.close();
-mending.close();
+      mending.close();
       sweeps.interrupt();
       idWatch.interrupt();
       topicReader.close();

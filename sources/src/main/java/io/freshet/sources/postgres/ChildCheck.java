@@ -141,10 +141,11 @@ record ChildCheck(PostgresSource source, Context context, GroupSpec group, Activ
     List<ItemId> items = new ArrayList<>();
     cells.forEach((id, cell) -> {
       Fields value = cell.valueOrEmpty(_ -> Fields.EMPTY);
-List<Child> staged = ChildList.read(value);
-boolean isOutOfOrder = context.isSince06() && !ChildList.isInOrder(value);
+      List<Child> staged = ChildList.read(value);
+      boolean isOutOfOrder = context.isSince06() && !ChildList.isInOrder(value);
       List<Child> found = childrenIn(table).childrenOf(families.rows().get(id), Version.of(0));
-      if (cell.owed() == null && (families.isTooMany() || isOutOfOrder || !byKey(staged).equals(byKey(found)))) {
+      if (cell.owed() == null
+          && (families.isTooMany() || isOutOfOrder || !byKey(staged).equals(byKey(found)))) {
         items.add(id);
       }
     });

@@ -1,8 +1,5 @@
 package io.freshet.sources.postgres;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Change;
@@ -16,14 +13,15 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.WriteStep;
 import io.freshet.staging.Origin;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +51,8 @@ final class ChildHomes {
   private final Session session;
   private final Relations relations;
   private final TableNames names;
-  private final Queue<Departure> departures = new PriorityQueue<>(Comparator.comparingLong(Departure::commit));
+  private final Queue<Departure> departures =
+      new PriorityQueue<>(Comparator.comparingLong(Departure::commit));
 
   /** By group and key, the items that may list a child after the changes taken so far. */
   private final Map<Target, List<ItemId>> homes = new HashMap<>();
@@ -145,7 +144,8 @@ final class ChildHomes {
       homes.put(new Target(row.key(), group), row.items());
       if (row.item() != null && !row.formerItems().isEmpty() && departures.size() < MOST_WAITING) {
         // When the log is read again, the row may know of a move that the reader has yet to reach.
-        long commit = Math.max(transaction.commit(), requireNonNull(row.cell().highestShown()).part(1));
+        long commit =
+            Math.max(transaction.commit(), requireNonNull(row.cell().highestShown()).part(1));
         departures.add(new Departure(commit, row.withFormerItems(List.of())));
       }
     }

@@ -1,10 +1,10 @@
 package io.freshet.sources.postgres;
 
-import com.google.common.collect.Multimaps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.json.FieldsReader;

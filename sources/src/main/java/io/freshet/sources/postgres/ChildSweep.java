@@ -1,7 +1,5 @@
 package io.freshet.sources.postgres;
 
-import org.jspecify.annotations.Nullable;
-import io.freshet.sources.reload.Sweep;
 import com.google.common.collect.Lists;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
@@ -9,6 +7,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
@@ -16,7 +15,7 @@ import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import io.freshet.staging.rules.ChildRules;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the children that have lost their rows. Each cell knows its oldest child's version, so
@@ -33,9 +32,12 @@ record ChildSweep(Session session, GroupSpec group, Version floor) {
    * @param standing gains the items that keep such a child
    * @return where the next page begins; null after the last
    */
-  Sweep.@Nullable Cursor page(Sweep.Cursor cursor, boolean pardons, List<ItemId> standing) throws InterruptedException {
+  Sweep.@Nullable Cursor page(Sweep.Cursor cursor, boolean pardons, List<ItemId> standing)
+      throws InterruptedException {
     Context context = session.context;
-    Staging.Page page = Task.await(context.staging().scanMarks(cursor.shard(), group.id(), cursor.from(), ROWS_PER_PAGE));
+    Staging.Page page =
+        Task.await(
+            context.staging().scanMarks(cursor.shard(), group.id(), cursor.from(), ROWS_PER_PAGE));
     List<ItemId> items =
         page.items().stream()
             .filter(item -> item.parentName() == null && hasOlderChild(item.row()))

@@ -1,15 +1,15 @@
 package io.freshet.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import io.freshet.model.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,9 @@ record Epoch(
     Trail trail,
     List<Span> earlier,
     List<Truncation> truncations,
-    List<Storage> storage, @Nullable Long unreadAfter, @Nullable Long takenSlot) {
+    List<Storage> storage,
+    @Nullable Long unreadAfter,
+    @Nullable Long takenSlot) {
   static final int PARTS_OF_A_VERSION = 3;
   static final int ORDINAL_PART = 2;
 
@@ -64,8 +66,12 @@ record Epoch(
    * @param interrupted by group, where an earlier epoch left a copy that this one goes on with
    * @param sweeps by group
    */
-  record Cursor(List<Integer> done, @Nullable String after, @Nullable Integer group,
-      Map<Integer, String> interrupted, Map<Integer, TableSweep> sweeps) {
+  record Cursor(
+      List<Integer> done,
+      @Nullable String after,
+      @Nullable Integer group,
+      Map<Integer, String> interrupted,
+      Map<Integer, TableSweep> sweeps) {
     static final Cursor START = new Cursor(List.of(), null, null, Map.of(), Map.of());
 
     // These are missing from what 0.5.0 stored.
@@ -147,9 +153,21 @@ record Epoch(
     if (before != null && before.start > 0) {
       spans.add(new Span(before.number, before.start, before.storage, before.unreadAfter));
     }
-    
+
     return new Epoch(
-        number, origin, 0, 0, Phase.VOID, Cursor.START, "", Trail.NONE, spans, List.of(), List.of(), null, before == null ? null : before.takenSlot);
+        number,
+        origin,
+        0,
+        0,
+        Phase.VOID,
+        Cursor.START,
+        "",
+        Trail.NONE,
+        spans,
+        List.of(),
+        List.of(),
+        null,
+        before == null ? null : before.takenSlot);
   }
 
   /**
@@ -173,12 +191,15 @@ record Epoch(
         trail,
         unread,
         truncations,
-        storage, null, slot == number ? null : slot);
+        storage,
+        null,
+        slot == number ? null : slot);
   }
 
   /**
    * Spares the snapshot what the last epoch has copied and swept of the tables that are mapped and
-   * stored just as it left them. That one must have missed nothing up to where this one's slot begins.
+   * stored just as it left them. That one must have missed nothing up to where this one's slot
+   * begins.
    */
   Epoch keeping(Epoch last, List<Storage> now) {
     List<Truncation> floors = new ArrayList<>();
@@ -217,7 +238,8 @@ record Epoch(
         earlier,
         floors,
         now,
-        unreadAfter, takenSlot);
+        unreadAfter,
+        takenSlot);
   }
 
   /** Whether no snapshot of this epoch makes up for what an inherited commit leaves open. */
@@ -309,17 +331,22 @@ record Epoch(
         earlier,
         all,
         storage,
-        unreadAfter, takenSlot);
+        unreadAfter,
+        takenSlot);
   }
 
   /** Nothing is older than a cluster's first snapshot. An earlier release kept only the phase. */
   TableSweep sweepOf(int group) {
     Version floor = floor(group);
-    boolean isFirstSnapshot = phase == Phase.SNAPSHOT && floor.part(0) == 1 && floor.part(ORDINAL_PART) == 0;
-    return cursor.sweeps().getOrDefault(group,
-        isFirstSnapshot || phase == Phase.STREAM
-            ? new TableSweep(TableSweep.Pass.below(floor, false), null)
-            : TableSweep.NONE);
+    boolean isFirstSnapshot =
+        phase == Phase.SNAPSHOT && floor.part(0) == 1 && floor.part(ORDINAL_PART) == 0;
+    return cursor
+        .sweeps()
+        .getOrDefault(
+            group,
+            isFirstSnapshot || phase == Phase.STREAM
+                ? new TableSweep(TableSweep.Pass.below(floor, false), null)
+                : TableSweep.NONE);
   }
 
   boolean isBehind(int group) {
@@ -329,7 +356,8 @@ record Epoch(
   Epoch with(int group, TableSweep sweep) {
     Map<Integer, TableSweep> sweeps = new TreeMap<>(cursor.sweeps());
     sweeps.put(group, sweep);
-    return at(new Cursor(cursor.done(), cursor.after(), cursor.group(), cursor.interrupted(), sweeps));
+    return at(
+        new Cursor(cursor.done(), cursor.after(), cursor.group(), cursor.interrupted(), sweeps));
   }
 
   /** Ends the snapshot of these groups. */
@@ -391,7 +419,8 @@ record Epoch(
         earlier,
         truncations,
         storage,
-        unreadAfter, takenSlot);
+        unreadAfter,
+        takenSlot);
   }
 
   Epoch at(Cursor next) {
@@ -407,7 +436,8 @@ record Epoch(
         earlier,
         truncations,
         storage,
-        unreadAfter, takenSlot);
+        unreadAfter,
+        takenSlot);
   }
 
   /** Notes how the tables are stored now. It is outdated if one was rewritten with no event. */
@@ -457,7 +487,8 @@ record Epoch(
         earlier,
         truncations,
         tables,
-        unreadAfter, takenSlot);
+        unreadAfter,
+        takenSlot);
   }
 
   /** Gives it up, and notes that it has read no commit from after this time. */
@@ -474,7 +505,8 @@ record Epoch(
         earlier,
         truncations,
         storage,
-        requireNonNullElse(unreadAfter, time), takenSlot);
+        requireNonNullElse(unreadAfter, time),
+        takenSlot);
   }
 
   Epoch voided() {
@@ -496,7 +528,8 @@ record Epoch(
             earlier,
             truncations,
             storage,
-            unreadAfter, takenSlot)
+            unreadAfter,
+            takenSlot)
         : this;
   }
 }

@@ -1,17 +1,17 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.model.InvalidInputException;
-import java.util.HashMap;
-import java.util.Collection;
 import io.freshet.model.Change;
 import io.freshet.model.Child;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.FieldsReader;
 import io.freshet.sources.postgres.TableReader.Line;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
- * An item's children as their table showed them. Commits of different rows may show in any order, so
- * a row stands only for a change of the very transaction that wrote it.
+ * An item's children as their table showed them. Commits of different rows may show in any order,
+ * so a row stands only for a change of the very transaction that wrote it.
  *
  * @param rows by their keys
  */
@@ -46,7 +46,7 @@ record FamilySighting(Map<String, Line> rows, Visibility visibility) implements 
     }
     Change.Children filled =
         some.with(some.children().stream().map(child -> asRead(child, logged.xid())).toList());
-    
+
     return filled.valueBytes() > FieldsReader.MAX_GROUP_BYTES
         ? logged
         : new LoggedRow(logged.row(), logged.xid(), LoggedChildren.owesAChild(filled), filled);

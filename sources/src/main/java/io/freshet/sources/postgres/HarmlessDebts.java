@@ -22,7 +22,8 @@ import java.util.Map;
  * The row can never be read, and the delete would keep the debt as a possible ban. The debt's own
  * version says so, so this holds for any number of parents, and after a crash.
  *
- * @param groups those of which only a ban outlasts a row. A link, a bound or an input must keep its value, which only {@link LastVerdicts} has
+ * @param groups those of which only a ban outlasts a row. A link, a bound or an input must keep its
+ *     value, which only {@link LastVerdicts} has
  */
 record HarmlessDebts(Context context, List<Integer> groups) implements WriteStep {
   /** Set beside the transaction's id, which has 32 bits. */

@@ -102,7 +102,8 @@ final class HeldChanges implements AutoCloseable {
       for (HeldChange each : changes) {
         if (each.child() != null) {
           weight -= each.weight();
-          instead.put(each.group(), HeldChange.ofAllChildren(each.id(), each.group(), each.ordinal()));
+          instead.put(
+              each.group(), HeldChange.ofAllChildren(each.id(), each.group(), each.ordinal()));
           if (each.deletes() && !each.isOfAllChildren() && removals.size() < MOST_REMOVALS) {
             removals.put(Map.entry(each.group(), each.child()), each);
           }

@@ -1,9 +1,8 @@
 package io.freshet.sources.postgres;
 
-import com.google.common.collect.Lists;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Child;
@@ -11,6 +10,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.json.FieldsReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +37,10 @@ record LoggedChildren(Session session, ChildHomes homes) {
    */
   static List<HeldChange> withoutKey(Table.@Nullable Tuple before, Table.@Nullable Tuple after) {
     ItemId item = before == null ? null : before.item();
-    if (before == null || item == null || before.isPartial() || !requireNonNull(before.table().childKey()).isMissing()) {
+    if (before == null
+        || item == null
+        || before.isPartial()
+        || !requireNonNull(before.table().childKey()).isMissing()) {
       return toReadAgain(before, after);
     }
     if (after != null && Arrays.equals(before.values(), after.values())) {
@@ -45,7 +48,9 @@ record LoggedChildren(Session session, ChildHomes homes) {
     }
     List<HeldChange> changes = new ArrayList<>(toReadAgain(before, after));
     long ordinal = before.place().part(Epoch.ORDINAL_PART);
-    changes.add(HeldChange.ofChild(item, before.table().group().id(), ordinal, before.keyByValues(0), null, false));
+    changes.add(
+        HeldChange.ofChild(
+            item, before.table().group().id(), ordinal, before.keyByValues(0), null, false));
     return changes;
   }
 
@@ -106,7 +111,7 @@ record LoggedChildren(Session session, ChildHomes homes) {
     List<Child> children = new ArrayList<>();
     List<LoggedRow> unfit = new ArrayList<>();
     boolean mustBeRead = false;
-boolean hides = false;
+    boolean hides = false;
     for (HeldChange change : held) {
       String key = requireNonNull(change.child());
       Version version = session.epoch.versionOf(transaction, change.ordinal());
@@ -119,7 +124,7 @@ boolean hides = false;
             new LoggedRow(
                 new Table.Tuple(table, version, change.values(), false), transaction.xid(), false);
         Child child = row.row().asChild(key, version);
-hides |= row.row().hides();
+        hides |= row.row().hides();
         if (child.state() == Child.State.OWED) {
           unfit.add(row);
         }
@@ -144,10 +149,19 @@ hides |= row.row().hides();
       changes.addFirst(new Change.Announce(item, group, ReusedIds.askingAfter(last)));
     }
     // A takedown waits for no reading.
-    boolean mayBeSought = !mustBeRead && !hides && unfit.isEmpty() && requireNonNull(table.childKey()).findsChildren();
+    boolean mayBeSought =
+        !mustBeRead
+            && !hides
+            && unfit.isEmpty()
+            && requireNonNull(table.childKey()).findsChildren();
     List<LoggedRow> rows = new ArrayList<>();
     changes.forEach(change ->
-        rows.add(new LoggedRow(table.naming(item, last), transaction.xid(), mayBeSought && owesAChild(change), change)));
+        rows.add(
+            new LoggedRow(
+                table.naming(item, last),
+                transaction.xid(),
+                mayBeSought && owesAChild(change),
+                change)));
     rows.addAll(unfit);
     return rows;
   }
@@ -159,7 +173,8 @@ hides |= row.row().hides();
 
   /** In parts that each fit a log entry. */
   private static List<Change.Children> removalsIn(Change.Children all) {
-    List<Child> removals = all.children().stream().filter(child -> child.state() == Child.State.REMOVED).toList();
+    List<Child> removals =
+        all.children().stream().filter(child -> child.state() == Child.State.REMOVED).toList();
     return Lists.partition(removals, FieldsReader.MAX_GROUP_BYTES / Child.MAX_KEY_BYTES).stream()
         .map(some -> Change.Children.some(all.id(), all.group(), some))
         .toList();

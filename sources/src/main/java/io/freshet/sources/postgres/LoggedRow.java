@@ -1,10 +1,10 @@
 package io.freshet.sources.postgres;
 
-import java.util.Set;
 import io.freshet.model.Change;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.stream.Reading;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -86,7 +86,9 @@ final class Lookahead {
   /** The row as this change or a later one left it; null if that is not to be had. */
   private @Nullable Sighting sight(LoggedRow logged) throws InterruptedException {
     Look look = lookFor(logged);
-    return look == null || !look.visibility().shows(logged) ? null : look.found().get(logged.row().id());
+    return look == null || !look.visibility().shows(logged)
+        ? null
+        : look.found().get(logged.row().id());
   }
 
   /** Null if the table cannot be read at once, as under a lock, for which no stream may wait. */
@@ -140,25 +142,35 @@ final class Lookahead {
     }
     Table.Tuple row = first.row();
     TableReader reader = new TableReader(connection, row.table(), row.place());
-    Look look = row.table().group().many() ? atChildren(reader, ids, visibility) : atRows(reader, ids, visibility);
+    Look look =
+        row.table().group().many()
+            ? atChildren(reader, ids, visibility)
+            : atRows(reader, ids, visibility);
     connection.rollback();
     return look;
   }
 
-  private Look atRows(TableReader reader, List<ItemId> ids, Visibility visibility) throws SQLException {
+  private Look atRows(TableReader reader, List<ItemId> ids, Visibility visibility)
+      throws SQLException {
     TableReader.Found found = reader.firstAsSpelled(ids);
     Map<ItemId, Sighting> sightings = new HashMap<>();
-    found.rows().forEach((id, row) -> {
-      long writer = requireNonNull(found.writers().get(id.toString()));
-      sightings.put(id, new RowSighting(row, writer, visibility, session.tables.size() == 1));
-    });
+    found
+        .rows()
+        .forEach((id, row) -> {
+          long writer = requireNonNull(found.writers().get(id.toString()));
+          sightings.put(id, new RowSighting(row, writer, visibility, session.tables.size() == 1));
+        });
     return new Look(sightings, new HashSet<>(found.asked()), visibility);
   }
 
-  private static Look atChildren(TableReader reader, List<ItemId> ids, Visibility visibility) throws SQLException {
+  private static Look atChildren(TableReader reader, List<ItemId> ids, Visibility visibility)
+      throws SQLException {
     ChildReader.Families families = new ChildReader(reader).of(ids);
     Map<ItemId, Sighting> sightings = new HashMap<>();
-    families.lines().asMap().forEach((id, lines) -> sightings.put(id, FamilySighting.of(lines, visibility)));
+    families
+        .lines()
+        .asMap()
+        .forEach((id, lines) -> sightings.put(id, FamilySighting.of(lines, visibility)));
     return new Look(sightings, new HashSet<>(families.asked()), visibility);
   }
 }

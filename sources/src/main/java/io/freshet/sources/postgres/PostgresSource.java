@@ -187,7 +187,7 @@ public final class PostgresSource implements Source {
     Slots slots = new Slots(context, name);
     Epoch epoch = slots.current();
     List<Integer> groups = groups().stream().map(GroupSpec::id).toList();
-if (epoch == null || groups.stream().noneMatch(epoch::asksAbout)) {
+    if (epoch == null || groups.stream().noneMatch(epoch::asksAbout)) {
       throw new InvalidInputException("source " + name + " is not paused");
     }
     slots.update(epoch, now -> now.approved(groups));

@@ -1,10 +1,5 @@
 package io.freshet.sources.postgres;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import io.freshet.sources.support.Task;
-import io.freshet.model.ChildList;
-import io.freshet.model.Row;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -15,9 +10,11 @@ import com.google.common.collect.Multiset;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Child;
+import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
+import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.sources.children.OwnRow;
@@ -25,14 +22,16 @@ import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes changes of children that were read from their table. Call it only once staging has every
@@ -109,9 +108,12 @@ record ReadChildren(Context context, Activity activity, Origin origin, Table tab
   /**
    * The answers to some items' debts.
    *
-   * @param floor the table's, as it was after the reading; null if the log names each deleted takedown
+   * @param floor the table's, as it was after the reading; null if the log names each deleted
+   *     takedown
    */
-  List<Change> paying(ChildReader.Families families, Map<ItemId, Version> debts, @Nullable Version floor) throws InterruptedException {
+  List<Change> paying(
+      ChildReader.Families families, Map<ItemId, Version> debts, @Nullable Version floor)
+      throws InterruptedException {
     ListMultimap<ItemId, Table.Tuple> rows = lodge(families.rows().values(), debts);
     Map<ItemId, Row> staged =
         floor != null && !debts.isEmpty()
@@ -121,9 +123,10 @@ record ReadChildren(Context context, Activity activity, Origin origin, Table tab
     debts.forEach((item, debt) -> {
       List<Child> children = childrenOf(rows.get(item), debt);
       if (floor != null) {
-children.addAll(deleted(requireNonNull(staged.get(item)), children, floor, debt));
-}
-      answers.add(new Change.Children(item, table.group().id(), debt, children, Extent.ALL_FOUND, null));
+        children.addAll(deleted(requireNonNull(staged.get(item)), children, floor, debt));
+      }
+      answers.add(
+          new Change.Children(item, table.group().id(), debt, children, Extent.ALL_FOUND, null));
     });
     return answers;
   }
@@ -132,7 +135,10 @@ children.addAll(deleted(requireNonNull(staged.get(item)), children, floor, debt)
   private List<Child> deleted(Row staged, List<Child> found, Version floor, Version debt) {
     Set<String> keys = found.stream().map(Child::key).collect(Collectors.toSet());
     return ChildList.read(staged.cell(table.group().id()).valueOrEmpty(_ -> Fields.EMPTY)).stream()
-        .filter(child -> child.state() != Child.State.REMOVED && !keys.contains(child.key()) && !floor.isAfter(child.version()))
+        .filter(child ->
+            child.state() != Child.State.REMOVED
+                && !keys.contains(child.key())
+                && !floor.isAfter(child.version()))
         .map(child -> Child.removed(child.key(), debt))
         .toList();
   }
@@ -142,13 +148,12 @@ children.addAll(deleted(requireNonNull(staged.get(item)), children, floor, debt)
     Multiset<String> seen = HashMultiset.create();
     List<Child> children = new ArrayList<>();
     for (Table.Tuple row : rows) {
-      String name = key().isMissing() ? row.keyByValues(seen.add(row.keyByValues(0), 1)) : row.childKey();
+      String name =
+          key().isMissing() ? row.keyByValues(seen.add(row.keyByValues(0), 1)) : row.childKey();
       children.add(row.asChild(name, version));
     }
     return children;
   }
-
-  
 
   /**
    * Writes each child's item to its own row, before the item lists it, so that the stream knows

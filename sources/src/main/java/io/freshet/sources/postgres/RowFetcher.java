@@ -166,7 +166,9 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
         answers.put(debt.id(), new Failing(e));
       }
     }
-    children.paying(families, payable, floorAfterReading()).forEach(paid -> answers.put(paid.id(), () -> paid));
+    children
+        .paying(families, payable, floorAfterReading())
+        .forEach(paid -> answers.put(paid.id(), () -> paid));
     if (ChildHomes.areNeeded(table)) {
       // The answers go by the children's own rows too, which are ahead of their items.
       session.watermark.catchUp(reader.connection());

@@ -10,7 +10,8 @@ import java.util.Objects;
  * @param writer the transaction, or the part of one, that wrote it
  * @param isOfSoleTable whether its source has no other table, whose changes could hide the item
  */
-record RowSighting(Table.Tuple row, long writer, Visibility visibility, boolean isOfSoleTable) implements Sighting {
+record RowSighting(Table.Tuple row, long writer, Visibility visibility, boolean isOfSoleTable)
+    implements Sighting {
 
   @Override
   public long weight() {
@@ -21,6 +22,7 @@ record RowSighting(Table.Tuple row, long writer, Visibility visibility, boolean 
   public LoggedRow complete(LoggedRow logged) {
     return logged.completedBy(row);
   }
+
   /** A value that the log left out is taken from a row of the change's own transaction. */
   @Override
   public boolean completes(LoggedRow logged) {

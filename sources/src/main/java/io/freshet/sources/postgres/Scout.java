@@ -1,11 +1,10 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.model.ItemId;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.sources.sql.Database;
-import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;

@@ -125,7 +125,9 @@ final class Session {
   /** No change at or below it will reach staging for the first time; null during a snapshot. */
   @Nullable Version settled() {
     long position = watermark.acknowledged();
-    return holdsOnlyThisEpoch() && !epoch.inherits(position) ? Version.of(epoch.number(), position, 0) : null;
+    return holdsOnlyThisEpoch() && !epoch.inherits(position)
+        ? Version.of(epoch.number(), position, 0)
+        : null;
   }
 
   Table tableOf(int group) {

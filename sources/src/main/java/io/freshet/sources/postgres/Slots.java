@@ -1,9 +1,8 @@
 package io.freshet.sources.postgres;
 
-import static java.util.Objects.requireNonNullElse;
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
@@ -24,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -36,7 +36,9 @@ import org.slf4j.LoggerFactory;
  * epoch, so a node with an old epoch cannot read from a new slot.
  *
  * <p>A new epoch starts with a copy of the last one's slot, if that is whole. So the stream goes on
- * at once, and no stated delete or insert falls between the two. If there is no room for a copy, it takes that slot over. A reader looks at the stored epoch after it has opened the slot, so one of an earlier epoch stages nothing from it either.
+ * at once, and no stated delete or insert falls between the two. If there is no room for a copy, it
+ * takes that slot over. A reader looks at the stored epoch after it has opened the slot, so one of
+ * an earlier epoch stages nothing from it either.
  */
 final class Slots {
   private static final Logger LOG = LoggerFactory.getLogger(Slots.class);
@@ -71,14 +73,14 @@ final class Slots {
   private final Stored<Long> lastEpoch;
   private final Stored<Epoch> stored;
   private final BooleanSupplier isSince06;
-private final String source;
+  private final String source;
   private final String prefix;
 
   Slots(Context context, String source) {
     this.source = source;
     metadata = context.metadata();
     gaps = context.gaps();
-isSince06 = context::isSince06;
+    isSince06 = context::isSince06;
     lastEpoch = new Stored<>(metadata, "sources/last-epoch", Long.class);
     stored = new Stored<>(metadata, EPOCHS + source, Epoch.class);
     prefix =
@@ -178,7 +180,12 @@ isSince06 = context::isSince06;
 
   private void openGaps(Catalog catalog, String slot) throws InterruptedException {
     for (Table table : catalog.tables()) {
-      gaps.open(Doubt.LOSS, source, table.group().id(), slot, "its slot no longer has every unread change; a new snapshot will make up for that");
+      gaps.open(
+          Doubt.LOSS,
+          source,
+          table.group().id(),
+          slot,
+          "its slot no longer has every unread change; a new snapshot will make up for that");
     }
   }
 
@@ -314,17 +321,26 @@ isSince06 = context::isSince06;
   /** A slot from before the epochs that it remembers would give old changes new versions. */
   private @Nullable Long lastSlot(Connection replication, Epoch unborn) throws SQLException {
     Long last = wholeSlots(replication).lowerKey(unborn.number());
-    return last == null || unborn.earlier().isEmpty() || last < Math.min(unborn.slot(), unborn.earlier().getFirst().number()) ? null : last;
+    return last == null
+            || unborn.earlier().isEmpty()
+            || last < Math.min(unborn.slot(), unborn.earlier().getFirst().number())
+        ? null
+        : last;
   }
 
   /** Gives the number of the slot that goes on from the last one; null if none can. */
-  private @Nullable Long inherit(Connection replication, long last, Epoch unborn) throws SQLException {
+  private @Nullable Long inherit(Connection replication, long last, Epoch unborn)
+      throws SQLException {
     release(replication, prefix + last);
     if (Database.column(replication, ROOM_FOR_A_SLOT).contains("f")) {
       // Release 0.5.0 finds a slot by its epoch's number alone.
       return isSince06.getAsBoolean() ? last : null;
     }
-    Database.column(replication, "select pg_copy_logical_replication_slot(?::name, ?::name, false)", prefix + last, prefix + unborn.number());
+    Database.column(
+        replication,
+        "select pg_copy_logical_replication_slot(?::name, ?::name, false)",
+        prefix + last,
+        prefix + unborn.number());
     return unborn.number();
   }
 

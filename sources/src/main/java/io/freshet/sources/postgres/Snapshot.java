@@ -1,26 +1,19 @@
 package io.freshet.sources.postgres;
 
-import java.util.stream.Collectors;
-import com.google.common.collect.Iterables;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
-import io.freshet.model.ItemId;
 import io.freshet.model.Proof;
-import io.freshet.model.config.Names;
-import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Backoff;
 import io.freshet.sources.support.FirstReads;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
  * Copies the tables as bulk work, in short queries that resume after a crash, and then sweeps away
@@ -28,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Snapshot {
   private static final Duration PAUSE_POLL = Duration.ofMillis(500);
-  
 
   private final Session session;
   private final Sweeps sweeps;
@@ -42,7 +34,8 @@ final class Snapshot {
     // Each was opened before this epoch began.
     List<Gap> gaps =
         session.context.gaps().ofSource(session.activity.name()).stream()
-            .filter(this::isOfReadableTable).collect(Collectors.toCollection(ArrayList::new));
+            .filter(this::isOfReadableTable)
+            .collect(Collectors.toCollection(ArrayList::new));
     if (session.holdsOnlyThisEpoch()) {
       if (gaps.stream().anyMatch(gap -> gap.kind().isFirstRead())) {
         // A source that is brought back may find its slot, with all that it has missed.
@@ -60,7 +53,8 @@ final class Snapshot {
       switch (epoch.phase()) {
         case SNAPSHOT -> {
           copyTables(epoch.cursor());
-          List<Integer> groups = session.catalog.readable().stream().map(table -> table.group().id()).toList();
+          List<Integer> groups =
+              session.catalog.readable().stream().map(table -> table.group().id()).toList();
           session.update(now -> sweeps.settled(now.copied(groups)));
         }
         case SWEEP, SWEEP_APPROVED -> {
@@ -103,7 +97,11 @@ final class Snapshot {
   private List<Table> inOrderOfSweeps(Epoch epoch, List<Gap> gaps) {
     return session.catalog.readable().stream()
         .sorted(
-            Comparator.comparing((Table table) -> gaps.stream().noneMatch(gap -> gap.group() == table.group().id() && gap.closes(session.context.configuration())))
+            Comparator.comparing((Table table) ->
+                    gaps.stream()
+                        .noneMatch(gap ->
+                            gap.group() == table.group().id()
+                                && gap.closes(session.context.configuration())))
                 .thenComparing(table -> epoch.floor(table.group().id())))
         .toList();
   }
@@ -133,7 +131,7 @@ final class Snapshot {
 
   private void copyTables(Epoch.Cursor from) throws SQLException, InterruptedException {
     try (Connection connection = session.connect()) {
-      
+
       // No item is served before its owner's row, so none is served without its other rows.
       for (Table table :
           session.catalog.readable().stream()
@@ -143,20 +141,18 @@ final class Snapshot {
           session.newItems.awaitRelease(session);
         }
         int group = table.group().id();
-if (!from.done().contains(group)) {
+        if (!from.done().contains(group)) {
           awaitOpenWriters(connection, table);
           String after = from.in(table, session.tables);
-          
+
           TableCopy.Checkpoint checkpoint =
-              reached ->
-                  session.update(
-                      epoch -> epoch.at(epoch.cursor().copying(group, reached)));
+              reached -> session.update(epoch -> epoch.at(epoch.cursor().copying(group, reached)));
           if (table.childKey() == null) {
             new TableCopy(session, connection, table, after).run(checkpoint);
           } else {
             new ChildCopy(session, connection, table).run(after, checkpoint);
           }
-          
+
           session.update(epoch -> epoch.at(epoch.cursor().finishing(group)));
         }
         noteRead(table);
@@ -190,6 +186,4 @@ if (!from.done().contains(group)) {
       open.retainAll(table.openWriters(connection));
     }
   }
-
-  
 }

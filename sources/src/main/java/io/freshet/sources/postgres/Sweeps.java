@@ -50,18 +50,22 @@ final class Sweeps {
         pass(table);
       }
     }
-    nextLookAt = System.nanoTime() + Math.max(SHORTEST_REST_NANOS, 10 * (System.nanoTime() - began));
+    nextLookAt =
+        System.nanoTime() + Math.max(SHORTEST_REST_NANOS, 10 * (System.nanoTime() - began));
   }
 
   /** The epoch in the phase that its tables are in. All of them must have been copied. */
   Epoch settled(Epoch epoch) {
     if (epoch.phase() == Epoch.Phase.VOID
-        || session.catalog.readable().stream().anyMatch(table -> epoch.isBehind(table.group().id()))) {
+        || session.catalog.readable().stream()
+            .anyMatch(table -> epoch.isBehind(table.group().id()))) {
       return epoch;
     }
     String question = question(epoch);
     return epoch.moved(
-        epoch.phase(), question.isEmpty() ? Epoch.Phase.STREAM : Epoch.Phase.SWEEP_PAUSED, question);
+        epoch.phase(),
+        question.isEmpty() ? Epoch.Phase.STREAM : Epoch.Phase.SWEEP_PAUSED,
+        question);
   }
 
   /** What the user has to decide; empty if there is nothing. */
@@ -92,7 +96,8 @@ final class Sweeps {
       List<ItemId> standing = new ArrayList<>();
       Sweep.Cursor next = page(table, pass, standing);
       if (!standing.isEmpty()) {
-        String example = Names.quote(Iterables.getLast(standing).toString()) + " in " + table.name();
+        String example =
+            Names.quote(Iterables.getLast(standing).toString()) + " in " + table.name();
         pass = pass.finding(standing.size(), example);
       }
       if (next == null) {

@@ -1,6 +1,5 @@
 package io.freshet.sources.postgres;
 
-import java.util.Set;
 import io.freshet.model.Fields;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
@@ -11,6 +10,7 @@ import io.freshet.model.config.Setting;
 import io.freshet.sources.support.Settings;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +41,6 @@ record TableMapping(
     return configuration.isJudged(group);
   }
 
-  
-
   boolean judges(FieldSpec field) {
     return configuration.judgedFields(group).contains(field.id());
   }
@@ -57,13 +55,17 @@ record TableMapping(
 
   /** The ids of a parent's fields that may go on hiding its items when its row is deleted. */
   Set<Integer> outlastingFields() {
-    return group.link() == null || group.deletePardons() ? Set.of() : configuration.hidingFields(group);
+    return group.link() == null || group.deletePardons()
+        ? Set.of()
+        : configuration.hidingFields(group);
   }
 
   /** Whether a deleted parent that was not banned leaves nothing that could hide an item. */
   boolean leavesOnlyBans() {
-    return keepsBans() && group.hideWhen().keySet().containsAll(outlastingFields())
-        && configuration.dependents().stream().filter(configuration::valueCanHide)
+    return keepsBans()
+        && group.hideWhen().keySet().containsAll(outlastingFields())
+        && configuration.dependents().stream()
+            .filter(configuration::valueCanHide)
             .noneMatch(other -> configuration.follows(other, group.id()));
   }
 

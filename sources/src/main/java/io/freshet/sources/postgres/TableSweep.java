@@ -36,7 +36,12 @@ record TableSweep(@Nullable Pass ended, @Nullable Pass running) {
    * @param example names one of them
    */
   record Pass(
-      Floor floor, boolean pardons, int shard, @Nullable String from, long standing, String example) {
+      Floor floor,
+      boolean pardons,
+      int shard,
+      @Nullable String from,
+      long standing,
+      String example) {
 
     static Pass below(Version floor, boolean pardons) {
       return new Pass(Floor.of(floor), pardons, 0, null, 0, "");

@@ -162,8 +162,6 @@ public record Sweep(
         verdicts.count(Verdict.KEPT), verdicts.count(Verdict.GONE), verdicts.count(Verdict.UNSURE));
   }
 
-  
-
   /**
    * The ban for whose sake a withdrawal kept these fields may have ended since. A withdrawn child's
    * item may not have heard yet.

@@ -1,15 +1,15 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.sources.postgres.TableSweep.Pass;
-import io.freshet.sources.reload.Sweep;
-import io.freshet.model.ItemId;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.sources.postgres.TableSweep.Pass;
+import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Stored;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EpochTest {
@@ -47,19 +47,26 @@ class EpochTest {
   void sweepsGoOnInTheNextEpochButAYesHoldsOnlyForATableThatIsKept() {
     Epoch last = Epoch.unborn(2, "1/1/f", null).startedAt(100, 100, 2).storedAs(tables("old"));
     for (int group = 0; group < 3; group++) {
-      Pass halfway = Pass.below(last.floor(group), group != 1).at(new Sweep.Cursor(4, ItemId.apart(1, new byte[] {7})));
+      Pass halfway =
+          Pass.below(last.floor(group), group != 1)
+              .at(new Sweep.Cursor(4, ItemId.apart(1, new byte[] {7})));
       last = last.at(last.cursor().finishing(group)).with(group, TableSweep.NONE.running(halfway));
     }
     Epoch next = Epoch.unborn(3, "1/1/g", last).startedAt(200, 150, 3).keeping(last, tables("new"));
 
     assertThat(Stored.decode("epoch", Stored.encode(next), Epoch.class)).isEqualTo(next);
-    assertThat(List.of(0, 1, 2)).map(next::sweepOf).containsExactly(last.sweepOf(0), last.sweepOf(1), TableSweep.NONE);
-    assertThat(next.sweepOf(0).running().cursor().from()).isEqualTo(ItemId.apart(1, new byte[] {7}));
+    assertThat(List.of(0, 1, 2))
+        .map(next::sweepOf)
+        .containsExactly(last.sweepOf(0), last.sweepOf(1), TableSweep.NONE);
+    assertThat(next.sweepOf(0).running().cursor().from())
+        .isEqualTo(ItemId.apart(1, new byte[] {7}));
   }
 
   private static List<Storage> tables(String mappingOfAllButTheFirst) {
     return IntStream.range(0, 3)
-        .mapToObj(group -> new Storage(group, 1L, List.of(), 1, List.of(), group == 0 ? "same" : mappingOfAllButTheFirst))
+        .mapToObj(group ->
+            new Storage(
+                group, 1L, List.of(), 1, List.of(), group == 0 ? "same" : mappingOfAllButTheFirst))
         .toList();
   }
 

@@ -32,7 +32,10 @@ record ChildCorrections(Step step, GroupSpec group, Cell cell) {
       return Decision.invalid("the fence is ahead of this cluster, so it was taken on another");
     }
     Change.Children line = Change.Children.of(correct);
-    Cell undone = cell.writtenAt() > correct.fence() ? null : cell.version() == null ? withoutFloor(correct) : undone(correct, line);
+    Cell undone =
+        cell.writtenAt() > correct.fence()
+            ? null
+            : cell.version() == null ? withoutFloor(correct) : undone(correct, line);
     if (undone == null) {
       Decision copy = correct.fence() < cell.changedAt() ? refusal(line) : null;
       return copy != null ? copy : new ChildRules(step, group, cell).write(line);
@@ -55,7 +58,10 @@ record ChildCorrections(Step step, GroupSpec group, Cell cell) {
       }
       if (isWrong && correct.replaces() != null && child.version().isAfter(line.version())) {
         // Another line had the same mistake, and its own correction would come after this fence.
-        out.add(new Child(child.key(), line.version(), child.state(), child.fields()), old.isBulk(), old.knownWidth());
+        out.add(
+            new Child(child.key(), line.version(), child.state(), child.fields()),
+            old.isBulk(),
+            old.knownWidth());
       } else {
         out.copy();
         highest = Version.max(highest, child.version());
@@ -69,7 +75,9 @@ record ChildCorrections(Step step, GroupSpec group, Cell cell) {
         // The line would lose to that complete list, and leave nothing in the children's place.
         return null;
       }
-      header = new ChildList.Header(line.version(), header.debt(), header.order(), ChildList.Ties.after(step.bulk()));
+      header =
+          new ChildList.Header(
+              line.version(), header.debt(), header.order(), ChildList.Ties.after(step.bulk()));
     }
     highest = Version.max(highest, header.floor());
     Fields value = out.build(header);
@@ -79,7 +87,9 @@ record ChildCorrections(Step step, GroupSpec group, Cell cell) {
     Marks marks = cell.marks().withVersions(highest, cell.marks().shown());
     Version wrong = cell.sourceVersion();
     if (wrong != null && wrong.isAfter(highest)) {
-      marks = marks.withReplaced(new Marks.Replaced(wrong, digest(ChildList.read(stored), wrong), null));
+      marks =
+          marks.withReplaced(
+              new Marks.Replaced(wrong, digest(ChildList.read(stored), wrong), null));
     }
     return cell.withFields(value).withMarks(marks);
   }
@@ -93,7 +103,8 @@ record ChildCorrections(Step step, GroupSpec group, Cell cell) {
   }
 
   private static boolean isWrong(Version version, Change.Correct correct) {
-    return !correct.version().isAfter(version) && version.equals(Objects.requireNonNullElse(correct.replaces(), version));
+    return !correct.version().isAfter(version)
+        && version.equals(Objects.requireNonNullElse(correct.replaces(), version));
   }
 
   /** The answer to what may be a copy of the replaced line; null for any other. */
@@ -110,7 +121,9 @@ record ChildCorrections(Step step, GroupSpec group, Cell cell) {
     return new Decision(Outcome.CONFLICT, cell.sourceVersion(), null, List.of(), null, reason);
   }
 
-  /** Of the children at one version, in any order. It is negative, as it goes by the fields' names. */
+  /**
+   * Of the children at one version, in any order. It is negative, as it goes by the fields' names.
+   */
   private int digest(List<Child> children, Version version) {
     int sum = 0;
     for (Child child : children) {

@@ -1,26 +1,22 @@
 package io.freshet.staging.rules;
 
-import static java.util.Objects.requireNonNullElseGet;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.function.IntPredicate;
-import io.freshet.model.config.FieldSpec;
-import io.freshet.model.ChildOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.base.Suppliers;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Child;
 import io.freshet.model.ChildList;
+import io.freshet.model.ChildOrder;
 import io.freshet.model.Fields;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.FieldsReader;
@@ -32,6 +28,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,9 +97,14 @@ public final class ChildRules {
     }
     Decision decision =
         switch (change.unplaced()) {
-          case Change.Children children -> requireNonNullElseGet(new ChildCorrections(step, group, cell).refusal(children), () -> write(children));
-          case Change.Correct correct when judgesTies -> new ChildCorrections(step, group, cell).correct(correct);
-          case Change.Correct _ -> Decision.invalid("children can be corrected only in a group that no source fills, and after `freshet upgrade finish`");
+          case Change.Children children ->
+              requireNonNullElseGet(
+                  new ChildCorrections(step, group, cell).refusal(children), () -> write(children));
+          case Change.Correct correct when judgesTies ->
+              new ChildCorrections(step, group, cell).correct(correct);
+          case Change.Correct _ ->
+              Decision.invalid(
+                  "children can be corrected only in a group that no source fills, and after `freshet upgrade finish`");
           case Change.Announce(var id, _, Version version) ->
               write(
                   new Change.Children(id, group.id(), version, List.of(), Extent.SOME, null),
@@ -168,7 +173,10 @@ public final class ChildRules {
     if (debt != null) {
       note(debt, Child.State.OWED);
     }
-    Fields value = out.build(new ChildList.Header(floor, debt, old.header().order(), judgesTies ? ties : ChildList.Ties.NONE));
+    Fields value =
+        out.build(
+            new ChildList.Header(
+                floor, debt, old.header().order(), judgesTies ? ties : ChildList.Ties.NONE));
     return store(change, hasGrown ? withinLimit(value, stored) : value);
   }
 
@@ -227,7 +235,7 @@ public final class ChildRules {
     private final boolean feedsATakedown;
     private final Set<Integer> linksToBounds;
     private final Supplier<Set<Fields>> currentVerdicts = Suppliers.memoize(this::currentVerdicts);
-private boolean hasMore;
+    private boolean hasMore;
 
     Pass(
         Change.Children change,
@@ -260,7 +268,10 @@ private boolean hasMore;
 
     private boolean stays() {
       Version version = old.version();
-      boolean isPassed = change.extent() != Extent.SOME && (change.version().isAfter(version) || (change.version().equals(version) && takesOver()));
+      boolean isPassed =
+          change.extent() != Extent.SOME
+              && (change.version().isAfter(version)
+                  || (change.version().equals(version) && takesOver()));
       if (old.state() != Child.State.REMOVED) {
         boolean goes =
             isPassed
@@ -286,12 +297,15 @@ private boolean hasMore;
 
     /** Whether a child that still has its row hides the item by the very same values. */
     private boolean isReloaded() {
-      return step.edition().isSince06() && old.state() == Child.State.LIVE && currentVerdicts.get().contains(verdictOf(old.child()));
+      return step.edition().isSince06()
+          && old.state() == Child.State.LIVE
+          && currentVerdicts.get().contains(verdictOf(old.child()));
     }
 
     private Set<Fields> currentVerdicts() {
       return Stream.concat(ChildList.read(step.valueOf(cell)).stream(), change.children().stream())
-          .filter(child -> child.state() == Child.State.LIVE && !change.version().isAfter(child.version()))
+          .filter(child ->
+              child.state() == Child.State.LIVE && !change.version().isAfter(child.version()))
           .map(this::verdictOf)
           .collect(Collectors.toSet());
     }
@@ -302,7 +316,8 @@ private boolean hasMore;
 
     /** Whether a child that has no entry applies at this version. */
     boolean passesFloor(Version version) {
-      return version.isAfter(bar) || (version.equals(bar) && old.header().ties().admit(step.bulk()));
+      return version.isAfter(bar)
+          || (version.equals(bar) && old.header().ties().admit(step.bulk()));
     }
 
     private boolean namesBoundingParent() {
@@ -334,7 +349,9 @@ private boolean hasMore;
       }
     }
 
-    /** One that fills a field keeps its width, so that a resend of its first write is no conflict. */
+    /**
+     * One that fills a field keeps its width, so that a resend of its first write is no conflict.
+     */
     private void add(Child child, boolean isTie) {
       if (!judgesTies) {
         out.add(child);
@@ -347,7 +364,8 @@ private boolean hasMore;
 
     private boolean replaces(Child next, @Nullable Child stored) {
       if (stored == null || !next.version().equals(stored.version())) {
-        boolean isNewer = stored == null ? passesFloor(next.version()) : next.version().isAfter(stored.version());
+        boolean isNewer =
+            stored == null ? passesFloor(next.version()) : next.version().isAfter(stored.version());
         hasLost |= !isNewer;
         return isNewer;
       }
@@ -365,14 +383,19 @@ private boolean hasMore;
       }
       boolean losesToStream = judgesTies && step.bulk() && !old.isBulk();
       hasLost |= losesToStream;
-      if (onlyAdds(next, stored, id -> judgesTies && (id >= old.knownWidth() || step.knownToSender(cell).lacks(id)))) {
+      if (onlyAdds(
+          next,
+          stored,
+          id -> judgesTies && (id >= old.knownWidth() || step.knownToSender(cell).lacks(id)))) {
         return false;
       }
       if (judgesTies && onlyAdds(stored, next, id -> id >= old.knownWidth())) {
         return true;
       }
       if (!losesToStream) {
-        contested = "child %s is stored at version %s with other content".formatted(Names.quote(next.key()), next.version());
+        contested =
+            "child %s is stored at version %s with other content"
+                .formatted(Names.quote(next.key()), next.version());
       }
       return false;
     }
@@ -381,7 +404,9 @@ private boolean hasMore;
       return lesser.state() == greater.state()
           && group.fields().stream()
               .map(FieldSpec::id)
-              .allMatch(id -> Objects.equals(lesser.fields().get(id), greater.fields().get(id)) || (lesser.fields().get(id) == null && isOpen.test(id)));
+              .allMatch(id ->
+                  Objects.equals(lesser.fields().get(id), greater.fields().get(id))
+                      || (lesser.fields().get(id) == null && isOpen.test(id)));
     }
 
     private static Child filled(Child next, @Nullable Child stored) {

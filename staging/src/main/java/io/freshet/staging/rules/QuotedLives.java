@@ -192,11 +192,17 @@ record QuotedLives(Step step) {
     if (mayBeOfNextItem(change, cell)) {
       return quoting(Life.NEXT, cell, change);
     }
-    if (isSince06() && step.row().isDeleted() && Life.ANY.equals(cell.life()) && change instanceof Change.Withdraw) {
-      // The row waits for whichever item comes next, which must not get one that its table has lost.
+    if (isSince06()
+        && step.row().isDeleted()
+        && Life.ANY.equals(cell.life())
+        && change instanceof Change.Withdraw) {
+      // The row waits for whichever item comes next, which must not get one that its table has
+      // lost.
       return quoting(Life.ANY, cell, change);
     }
-    boolean waits = lives().isOfNextItem(cell) && !(change.stated() instanceof Change.Correct)
+    boolean waits =
+        lives().isOfNextItem(cell)
+            && !(change.stated() instanceof Change.Correct)
             && (step.row().isDeleted() || !(change instanceof Change.Expect));
     boolean mayHide = waits && lives().mayHide(change);
     if (waits && !mayHide && step.row().isDeleted()) {

@@ -112,7 +112,8 @@ final class BatchApplier {
   private Decision applyOrOwe(Change change) {
     Decision decision = applyUncut(change);
     if (decision.outcome().isFailure() && change.stated() instanceof Change.Versioned failed) {
-      for (Change owing : edition.isSince06() ? failed.asDebt() : List.of(failed.asAnnouncement())) {
+      for (Change owing :
+          edition.isSince06() ? failed.asDebt() : List.of(failed.asAnnouncement())) {
         var _ = applyUncut(change.around(owing));
       }
     }

@@ -1,11 +1,5 @@
 package io.freshet.staging.rules;
 
-import java.util.stream.Stream;
-import io.freshet.model.KnownFields;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.freshet.model.ChildOrder;
 import static io.freshet.model.Outcome.APPLIED;
 import static io.freshet.model.Outcome.CONFLICT;
 import static io.freshet.model.Outcome.DELETED;
@@ -20,8 +14,10 @@ import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Child;
 import io.freshet.model.ChildList;
+import io.freshet.model.ChildOrder;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.KnownFields;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
@@ -37,8 +33,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChildRulesTest {
   private static final Configuration CONFIGURATION =
@@ -165,14 +165,16 @@ class ChildRulesTest {
   }
 
   @ParameterizedTest
-@EnumSource
-void keysAreInOneTotalOrder(ChildOrder byKey) {
+  @EnumSource
+  void keysAreInOneTotalOrder(ChildOrder byKey) {
     Random random = new Random(1);
     for (int round = 0; round < 200; round++) {
       List<byte[]> keys = new ArrayList<>();
       for (int i = 0; i < 30; i++) {
         StringBuilder key = new StringBuilder();
-        random.ints(random.nextInt(5), 0, 10).forEach(at -> key.append("-019aé.e\"\u001f".charAt(at)));
+        random
+            .ints(random.nextInt(5), 0, 10)
+            .forEach(at -> key.append("-019aé.e\"\u001f".charAt(at)));
         keys.add(key.toString().getBytes(UTF_8));
       }
       keys.sort(byKey);
@@ -308,15 +310,21 @@ void keysAreInOneTotalOrder(ChildOrder byKey) {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "-10|-2|-1.5|0|1.25|1.5|2|9|10|1e+20",
-    "01941f29-7c00|01941f2a-7c00|01941f30-7c00",
-    "2026-03-01 09:30:00+00|2026-03-01 09:30:00.123456+00|2026-03-01 09:30:00.98765+00",
-    "2026-03-01T09:30:00Z|2026-03-01T09:30:00.1Z|2026-03-01T09:30:00.12Z",
-    "[\"a\",\"9\"]|[\"a\",\"10\"]|[\"a b\",\"-2\"]|[\"a b\",\"-1\"]"})
+  @ValueSource(
+      strings = {
+        "-10|-2|-1.5|0|1.25|1.5|2|9|10|1e+20",
+        "01941f29-7c00|01941f2a-7c00|01941f30-7c00",
+        "2026-03-01 09:30:00+00|2026-03-01 09:30:00.123456+00|2026-03-01 09:30:00.98765+00",
+        "2026-03-01T09:30:00Z|2026-03-01T09:30:00.1Z|2026-03-01T09:30:00.12Z",
+        "[\"a\",\"9\"]|[\"a\",\"10\"]|[\"a b\",\"-2\"]|[\"a b\",\"-1\"]"
+      })
   void listOfRelease05GetsTheOrderOfItsKeysValuesFromAnyWrite(String keys) {
-    Child[] children = Stream.of(keys.split("\\|")).map(key -> live(key, 1, "name")).toArray(Child[]::new);
-    item.row = new WriteRules(CONFIGURATION, item.row, _ -> Fields.EMPTY, false, 1, Edition.WITH_LIVES).decide(some(PARTS, children)).row();
+    Child[] children =
+        Stream.of(keys.split("\\|")).map(key -> live(key, 1, "name")).toArray(Child[]::new);
+    item.row =
+        new WriteRules(CONFIGURATION, item.row, _ -> Fields.EMPTY, false, 1, Edition.WITH_LIVES)
+            .decide(some(PARTS, children))
+            .row();
     item.live(some(PARTS, children[0]));
     assertThat(stored(PARTS)).containsExactly(children);
   }
@@ -333,12 +341,16 @@ void keysAreInOneTotalOrder(ChildOrder byKey) {
   void linesOfOneVersionLeaveTheSameInAnyOrderAndTheStreamWins() {
     for (int seed = 0; seed < 200; seed++) {
       item = newItem();
-      List<Runnable> lines = new ArrayList<>(List.of(
-          () -> item.bulk(all(PARTS, 5, Extent.ALL, live("x", 5, "bulk"), live("z", 5, "bulk"))),
-          () -> item.live(all(PARTS, 5, Extent.ALL, live("x", 5, "live"))),
-          () -> item.live(some(PARTS, live("y", 5, "block"))),
-          () -> item.live(some(PARTS, live("old", 4, "gone"))),
-          () -> restoreFromABackup(A)));
+      List<Runnable> lines =
+          new ArrayList<>(
+              List.of(
+                  () ->
+                      item.bulk(
+                          all(PARTS, 5, Extent.ALL, live("x", 5, "bulk"), live("z", 5, "bulk"))),
+                  () -> item.live(all(PARTS, 5, Extent.ALL, live("x", 5, "live"))),
+                  () -> item.live(some(PARTS, live("y", 5, "block"))),
+                  () -> item.live(some(PARTS, live("old", 4, "gone"))),
+                  () -> restoreFromABackup(A)));
       Collections.shuffle(lines, new Random(seed));
       lines.forEach(Runnable::run);
       assertThat(served(PARTS)).as("seed %d", seed).isEqualTo("{'name':['live','block']}");
@@ -348,7 +360,11 @@ void keysAreInOneTotalOrder(ChildOrder byKey) {
   @Test
   void fieldThatItsSenderDidNotKnowIsFilledAtTheChildsOwnVersion() {
     Change first = some(PARTS, live("1", 5, "name"));
-    item.row = new WriteRules(CONFIGURATION, item.row, _ -> Fields.EMPTY, false, 1).sentWith(new KnownFields(3, List.of())).decide(first).row();
+    item.row =
+        new WriteRules(CONFIGURATION, item.row, _ -> Fields.EMPTY, false, 1)
+            .sentWith(new KnownFields(3, List.of()))
+            .decide(first)
+            .row();
     assertThat(item.live(some(PARTS, live("1", 5, "name", "known")))).isEqualTo(CONFLICT);
     assertThat(item.live(some(PARTS, live("1", 5, "name", null, 7L)))).isEqualTo(APPLIED);
     assertThat(item.live(first)).isEqualTo(DUPLICATE);
@@ -360,8 +376,11 @@ void keysAreInOneTotalOrder(ChildOrder byKey) {
     Change mistyped = all(PARTS, 700, Extent.ALL, live("x", 700, "wrong"), live("z", 700, "wrong"));
     item.live(mistyped);
     Version served = item.cell(PARTS).version();
-    Fields right = ((Change.Children) all(PARTS, 7, Extent.ALL, live("x", 7, "right"))).asValue(CONFIGURATION.group(PARTS));
-    Change correction = new Change.Correct(A, PARTS, Version.of(7), right, item.row.sequence(), Version.of(700));
+    Fields right =
+        ((Change.Children) all(PARTS, 7, Extent.ALL, live("x", 7, "right")))
+            .asValue(CONFIGURATION.group(PARTS));
+    Change correction =
+        new Change.Correct(A, PARTS, Version.of(7), right, item.row.sequence(), Version.of(700));
 
     assertThat(item.live(correction)).isEqualTo(APPLIED);
     assertThat(item.cell(PARTS).version()).isGreaterThan(served);

@@ -1,6 +1,5 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.model.config.Restoring;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
@@ -8,6 +7,7 @@ import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.control.Role;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Restoring;
 import io.freshet.model.config.Transition;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.NodeId;

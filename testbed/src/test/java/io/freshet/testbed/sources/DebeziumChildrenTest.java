@@ -1,17 +1,16 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.model.config.Restoring;
-import io.freshet.model.config.Configuration;
-import io.freshet.model.Child;
-import io.freshet.model.Change;
-import io.freshet.model.Fields;
-import io.freshet.model.Version;
-import io.freshet.model.ItemId;
-import io.freshet.staging.Origin;
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.model.Change;
+import io.freshet.model.Child;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Restoring;
 import io.freshet.model.json.Json;
+import io.freshet.staging.Origin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
 /** Child tables, through a real Debezium. */
@@ -215,7 +215,9 @@ class DebeziumChildrenTest {
       }
       Origin backup = Origin.live("backup");
       rig.staging.write(items.ofChildRows(items.group("tags")), backup, ownRows).join();
-      rig.staging.write(items, backup, List.of(Change.Children.some(ItemId.of("v0"), tags, listed))).join();
+      rig.staging
+          .write(items, backup, List.of(Change.Children.some(ItemId.of("v0"), tags, listed)))
+          .join();
 
       rig.node.restoring(step);
       rig.start().expect("v0", "tags", "{'tag':['t3']}");

@@ -1,22 +1,22 @@
 package io.freshet.testbed.sources;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.freshet.staging.Origin;
-import io.freshet.model.Fields;
-import io.freshet.model.Version;
-import io.freshet.model.ItemId;
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.ChildList;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.sources.Finding;
 import io.freshet.sources.Sources;
 import io.freshet.sources.audit.SourceAudits;
+import io.freshet.staging.Origin;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,9 +26,10 @@ class PostgresChildrenTest extends PostgresFixture {
   private static final String SERIAL =
       "(id serial primary key, video_id text, tag text, note text)";
 
-  private static final String KEYLESS = "(video_id text, tag text, note text, hits int); alter table tags replica identity full";
+  private static final String KEYLESS =
+      "(video_id text, tag text, note text, hits int); alter table tags replica identity full";
 
-private String yamlWithTags(String table) {
+  private String yamlWithTags(String table) {
     sql("create table tags " + table + "; alter table tags alter note set storage external");
     sql("insert into videos values ('a', 'A'), ('b', 'B')");
     String group = "  tags: {fields: {tag: keyword, note: text}, hide_when: {tag: [blocked]}}\n";
@@ -179,17 +180,25 @@ private String yamlWithTags(String table) {
     rig.stop();
     sql("update tags set tag = 'moving'");
     for (int round = 0; round < 6; round++) {
-      sql("insert into videos select '%d-' || n, 'filler', '%s' from generate_series(1, 900) n".formatted(round, LONG_TEXT));
+      sql(
+          "insert into videos select '%d-' || n, 'filler', '%s' from generate_series(1, 900) n"
+              .formatted(round, LONG_TEXT));
     }
     long position = Long.parseLong(query("select pg_current_wal_insert_lsn() - '0/0'").getFirst());
     sql("update tags set video_id = 'b'");
     Configuration now = rig.node.configuration();
-    Change ownRow = new Change.Put(ItemId.of("1"), rig.group("tags"), Version.of(1, position, 1), Fields.of("b"));
-    rig.staging.write(now.ofChildRows(now.group("tags")), Origin.live("db"), List.of(ownRow)).join();
+    Change ownRow =
+        new Change.Put(
+            ItemId.of("1"), rig.group("tags"), Version.of(1, position, 1), Fields.of("b"));
+    rig.staging
+        .write(now.ofChildRows(now.group("tags")), Origin.live("db"), List.of(ownRow))
+        .join();
 
     rig.start();
     catchUp();
-    assertThat(List.of("a", "b")).map(id -> rig.shown(id, "tags")).containsExactly("{}", "{'tag':['moving']}");
+    assertThat(List.of("a", "b"))
+        .map(id -> rig.shown(id, "tags"))
+        .containsExactly("{}", "{'tag':['moving']}");
   }
 
   @Test
@@ -293,17 +302,23 @@ private String yamlWithTags(String table) {
     String yaml = yamlWithTags(SERIAL);
     tag("a", "blocked");
     startWithoutAudit(yaml);
-    sql("""
+    sql(
+        """
         delete from tags;
         insert into tags (video_id, tag, note) select 'a', 'long', repeat('word ', 150000) from generate_series(1, %d)
-        """.formatted(added));
+        """
+            .formatted(added));
     catchUp();
     sql("delete from tags");
     expectTags("a");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {KEYLESS, "(id serial primary key, video_id text, tag text, hits int, note text generated always as (hits::text) stored)"})
+  @ValueSource(
+      strings = {
+        KEYLESS,
+        "(id serial primary key, video_id text, tag text, hits int, note text generated always as (hits::text) stored)"
+      })
   void busyChildIsNeverPending(String table) {
     String yaml = yamlWithTags(table);
     tag("a", "busy");
@@ -317,7 +332,8 @@ private String yamlWithTags(String table) {
     rig.start();
     catchUp();
     assertThat(shown).doesNotContain("pending");
-    assertThat(rig.shown("a", "tags")).isEqualTo(table.equals(KEYLESS) ? "{'tag':['busy']}" : "{'tag':['busy'],'note':['19']}");
+    assertThat(rig.shown("a", "tags"))
+        .isEqualTo(table.equals(KEYLESS) ? "{'tag':['busy']}" : "{'tag':['busy'],'note':['19']}");
   }
 
   @Test

@@ -585,7 +585,8 @@ class PostgresItemsTest extends PostgresFixture {
         """
           creator: {link: catalog.body, fields: {state: keyword, network: keyword, slug: keyword}%s}
           network: {link: creator.network, fields: {banned: boolean}, hide_when: {banned: true}}
-        """.formatted(ownBans);
+        """
+            .formatted(ownBans);
     String yaml =
         yaml().replace("body: text", "body: keyword").replace("sources:", groups + "sources:")
             + "      - {table: creators, group: creator}\n      - {table: networks, group: network}\n";

@@ -80,7 +80,9 @@ class PostgresLargeTransactionTest extends PostgresFixture {
   void blockIsAnnouncedThoughAHarmlessChildOfItsItemFollowsIt() {
     sql("create table blocks (n serial primary key, id text, region text)");
     String group = "  blocks: {fields: {region: keyword}, hide_when: {region: [world]}}\n";
-    startWithoutAudit(yaml().replace("sources:", group + "sources:") + "      - {table: blocks, group: blocks, many: true}\n");
+    startWithoutAudit(
+        yaml().replace("sources:", group + "sources:")
+            + "      - {table: blocks, group: blocks, many: true}\n");
     CompletableFuture<Void> gate = rig.holdBack(change -> change.id().toString().startsWith("big"));
     sql("insert into videos select 'big' || n, 'new' from generate_series(1, 60000) n");
     sql("insert into blocks (id, region) values ('a', 'world'), ('a', 'DE')");

@@ -9,12 +9,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Nothing that happens to one table sets another's copy, sweep, gap or question back, and no new epoch loses anything. */
+/**
+ * Nothing that happens to one table sets another's copy, sweep, gap or question back, and no new
+ * epoch loses anything.
+ */
 class PostgresProgressTest extends PostgresFixture {
   private static final Duration LONGER_THAN_BETWEEN_CHECKPOINTS = Duration.ofMillis(1100);
 
   private String withTrending(String yaml) {
-    sql("create table trending (id text primary key, rank int); insert into trending values ('a', 1)");
+    sql(
+        "create table trending (id text primary key, rank int); insert into trending values ('a', 1)");
     return yaml.replace("sources:", "  trending: {fields: {rank: long}}\nsources:")
         + "      - {table: trending, group: trending}\n";
   }
@@ -65,7 +69,10 @@ class PostgresProgressTest extends PostgresFixture {
     String yaml = withTrending(yaml());
     sql("insert into videos select n, 'T' from generate_series(1000, 1299) n");
     sql("create publication everything for all tables");
-    rig.node.apply(yaml.replace("type: postgres", "type: postgres\n    publication: everything\n    audit_per_second: 0"));
+    rig.node.apply(
+        yaml.replace(
+            "type: postgres",
+            "type: postgres\n    publication: everything\n    audit_per_second: 0"));
     CompletableFuture<Void> begun = new CompletableFuture<>();
     CompletableFuture<Void> first =
         rig.holdBack(change -> change.id().toString().equals("1000") && begun.complete(null));
@@ -92,7 +99,8 @@ class PostgresProgressTest extends PostgresFixture {
   void epochsWithNoRoomToCopyTheirSlotMissNoDelete() {
     sql("insert into videos values ('1', 'A'), ('2', 'B')");
     startWithoutAudit(yaml());
-    sql("""
+    sql(
+        """
         select pg_create_physical_replication_slot('standby' || n) from generate_series(1,
           current_setting('max_replication_slots')::int - (select count(*) from pg_replication_slots)) n
         """);
@@ -107,7 +115,8 @@ class PostgresProgressTest extends PostgresFixture {
         assertThat(rig.shown(id, "catalog")).isEqualTo("deleted");
       }
     } finally {
-      sql("select pg_drop_replication_slot(slot_name) from pg_replication_slots where slot_type = 'physical'");
+      sql(
+          "select pg_drop_replication_slot(slot_name) from pg_replication_slots where slot_type = 'physical'");
     }
   }
 

@@ -45,7 +45,12 @@ final class Corrections implements UnaryOperator<Change> {
   public Change apply(Change change) {
     Change line = change.lifeless();
     if (line instanceof Change.Children some) {
-      line = new Change.Put(some.id(), some.group(), some.version(), some.asValue(requireNonNull(configuration.group(some.group()))));
+      line =
+          new Change.Put(
+              some.id(),
+              some.group(),
+              some.version(),
+              some.asValue(requireNonNull(configuration.group(some.group()))));
     }
     if (!(line instanceof Change.Put put)) {
       return change;

@@ -1,0 +1,26 @@
+# snapshot-starts-over-for-ever
+
+Status: fixed
+Rank: 1
+
+A small table that was truncated now and then started a large table's copy over, without end.
+
+## Who found it, and how it showed
+
+A tester, a model that wrote none of the code, on release 0.5.0. Under a publication `FOR ALL TABLES`, the copy of 4 million videos began again 21 to 29 times in two minutes.
+
+## The cause
+
+There a truncation starts an epoch, and a new epoch kept only the tables that were complete.
+
+## The fix
+
+An unchanged table [keeps its floor, and its places in the copy and in the sweep](../progress-of-tables.md).
+
+## The test
+
+`PostgresProgressTest.copyGoesOnWhenAnotherTableStartsAnEpoch`. `EpochTest` covers the sweeps.
+
+## The cost
+
+None. A table that itself starts an epoch more often than it can be copied still starts over.

@@ -1,0 +1,34 @@
+# Each table's own progress, and children that end equal to the join
+
+## The problem
+
+Testers, who were models, showed that a table of ten rows could [keep searches closed](bugs/truncations-keep-cluster-closed.md) or [a copy from ending](bugs/snapshot-starts-over-for-ever.md),
+and that children's deletes were [lost](bugs/refused-children-lose-their-deletes.md) or [invented](bugs/keyless-child-lifts-standing-block.md).
+
+## Nothing that happens to one table sets another back
+
+An epoch had one cursor and one phase, as commit 9b907c4a shows. It now stores, for each table, where its copy was interrupted, its last whole pass of a sweep, and the pass under way.
+
+- A pass keeps the floor with which it began. So it ends however often the table is truncated, and even outlasts a new copy of its table.
+- A gap ends with the first pass of its own table. An epoch that may have missed changes inherits no progress, so that pass began after the loss.
+- The table with the lowest floor is swept first. Otherwise one that starts epoch after epoch would take every turn.
+- An operator's yes is a pass at the floor that she was asked about. It can lift no takedown that a later truncation took.
+
+The phase stays, as the sum of the tables, because release 0.5.0 reads it. That release drops the new fields, which costs only a copy or a sweep.
+
+Two things remain shared. Sweeps begin once all tables are copied, and tables are copied one after another.
+
+## The log may be read again from any earlier point
+
+| The newer of the two | Cause | What makes it right |
+|---|---|---|
+| A child's own row, with its former items | A crash | It [keeps them](bugs/moved-child-stays-with-former-item.md) until the commit that wrote it is staged |
+| The own row, without them | A backup | The restore [compares the lists with the own rows](bugs/restore-revives-children-deleted-during-backup.md) |
+| The item's list | A backup | The events come again, and lose to the list's versions |
+
+## Only the log states a delete
+
+A removal is staged even when the rest of its change becomes a debt, and no payment has the extent `ALL` any more.
+Marking the debts that stand for deletes was rejected, because a later debt replaces an earlier one, and the mark with it.
+
+`PostgresRandomChildrenTest` compares six kinds of child table with SQL, order included, after moves, truncations, restarts, new epochs and lost slots. It has no kills, no failover and no restore.
