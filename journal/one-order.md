@@ -34,6 +34,11 @@ It failed three times on the first version of these rules, each time for a mista
 - The next item's removal did not outlast the tombstone, so a late copy of the value before it won.
 - An ended life's replayed takedown passed its own lifting.
 
+## The upgrade
+
+One real node of 0.5.0 read a topic in milliseconds, and was upgraded. A resent event lost, a later one and a bare integer over HTTP won, and an import of ISO times was refused.
+After `version_unit`, the old export and the resent event lost, and a later event and a later export won. That was one run.
+
 ## Not done
 
 - A group whose `paths.version` is changed to a column with lower values still drops its events as `superseded`, unless the units differ.

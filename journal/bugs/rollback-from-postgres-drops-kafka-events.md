@@ -23,4 +23,5 @@ Once it no longer fills a group, `FormerTables` counts its versions as the lowes
 
 ## The cost
 
-While the topic catches up, its events replace the table's values, though those may be newer. It does not cover children, a next writer whose own versions have three or four parts, or HTTP writers after a further change of configuration.
+While the topic catches up, its events replace the table's values, though those may be newer. After a further change of configuration, only the shape is left to go by. HTTP writers then still lose, and are told so, and so does a topic whose own versions have three or four parts, in silence.
+Groups of children are left out, and were not tried. The case was run with `--yes` added to its `config apply` and `config rollback`, which a first read now asks for.

@@ -26,7 +26,8 @@ record FormerTables(Step step, GroupSpec group) {
     Version held = VersionUnits.highestIn(step, group);
     if (!isOfTheConnector(held)
         || sent.version().isAfter(held)
-        || mayBeNumberedAlike(sent.version())
+        || (mayBeNumberedAlike(sent.version())
+            && !(change.lifeless() instanceof Change.Placed && hasJustLeftPostgres()))
         || !hasLeftPostgres(change)) {
       return rules.apply(step);
     }
@@ -47,10 +48,12 @@ record FormerTables(Step step, GroupSpec group) {
       return false;
     }
     String connector = step.configuration().connectorOf(group);
+    return connector != null ? !connector.equals(POSTGRES) : hasJustLeftPostgres();
+  }
+
+  private boolean hasJustLeftPostgres() {
     Configuration previous = step.configuration().transition().previous();
-    return connector != null
-        ? !connector.equals(POSTGRES)
-        : previous != null && POSTGRES.equals(previous.connectorOf(group));
+    return previous != null && POSTGRES.equals(previous.connectorOf(group));
   }
 
   /** Its versions are an epoch, a position in the log, and an ordinal. */

@@ -73,6 +73,19 @@ class VersionUnitsTest {
   }
 
   @Test
+  void soDoesOneWithVersionsOfThreeParts() {
+    String yaml = "{owner: catalog, groups: {catalog: {fields: {title: text}}}, sources: {s: %s}}";
+    Item item = new Item();
+    item.configuration =
+        Configuration.parse(yaml.formatted("{type: postgres, tables: [{group: catalog}]}"));
+    item.live(put(Version.of(9, 22_228_064, 0)));
+    item.configuration =
+        item.configuration.next(yaml.formatted("{type: kafka, group: catalog}")).next();
+    assertThat(item.live(Item.event(put(Version.of(8, 2, 1)), new Change.Place(1, 1))))
+        .isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
   void lifeInAnotherUnitEndsNoItem() {
     Item item = new Item();
     item.live(put(Version.of(1)).in(new Life(MILLIS)));
