@@ -69,7 +69,11 @@ final class Decoder {
   }
 
   private Decoded decode(ConsumerRecord<byte[], byte[]> record, KafkaEvent raw) {
-    KafkaEvent event = source.framing.translated(raw, record.timestamp(), secrets);
+    KafkaEvent event = source.framing.translated(raw, record.timestamp(), secrets, this::needsItsKey);
     return new Decoded(event, source.reader.read(event));
+  }
+
+  private boolean needsItsKey(KafkaEvent event) {
+    return event.fromDebezium() || event.isTombstone() || source.reader.read(event).rejection() != null;
   }
 }

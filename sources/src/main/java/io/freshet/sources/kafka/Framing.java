@@ -1,6 +1,8 @@
 package io.freshet.sources.kafka;
 
 import com.google.common.primitives.Bytes;
+import java.util.function.Predicate;
+import io.freshet.model.json.Json;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Framing {
   /** A registry's replica may not have a schema yet that was registered this recently. */
   private static final long REGISTRY_LAG_MILLIS = 10_000;
+
+  private static final int UUID_BYTES = 16;
 
   private final @Nullable SchemaRegistry registry;
   private final KnownSchemas schemas = new KnownSchemas();
@@ -53,6 +57,14 @@ final class Framing {
    * @param sentAt the record's timestamp; 0 if it is not known
    */
   KafkaEvent translated(KafkaEvent event, long sentAt, Secrets secrets) {
+    return translated(event, sentAt, secrets, _ -> true);
+  }
+
+  /**
+   * @param needsItsKey is asked of an event whose key could not be translated just now
+   */
+  KafkaEvent translated(
+      KafkaEvent event, long sentAt, Secrets secrets, Predicate<KafkaEvent> needsItsKey) {
     byte[] key = event.key();
     byte[] value = event.value();
     boolean hasFramedKey = key != null && SchemaRegistry.isFramed(key);
@@ -60,31 +72,50 @@ final class Framing {
     if (!hasFramedKey && !hasFramedValue) {
       return event.sharing(schemas);
     }
+    // A job that turns Avro into JSON passes on the headers that name its input's schemas.
+    boolean isJson = value != null && hasFramedValue && isJsonObject(SchemaRegistry.bare(value));
     String flaw = null;
     if (value != null && hasFramedValue) {
       try {
-        value = registry().value(value, secrets);
+        value = isJson ? SchemaRegistry.bare(value) : registry().value(value, secrets);
       } catch (InvalidInputException e) {
-        flaw = unlessItMayBeLate(e, sentAt);
+        waitIfLate(e, sentAt);
+        flaw = Activity.describe(e);
       }
     }
     if (key != null && hasFramedKey) {
       try {
-        key = registry().key(key, secrets);
+        key = registry().key(key, event.topic(), secrets);
+      } catch (SchemaRegistry.UnknownSchemaException e) {
+        if (needsItsKey.test(event.with(key, value, flaw))) {
+          waitIfLate(e, sentAt);
+        }
       } catch (InvalidInputException e) {
-        // A number's own bytes begin so too. Whatever needs such a key refuses it.
-        key = event.key();
+        // A number's own bytes begin as a frame does. Whatever needs such a key refuses it.
+        key = (isJson && SchemaRegistry.isFramedByHeader(key)) ? SchemaRegistry.bare(key) : key;
+      } catch (UnavailableException e) {
+        boolean mayBePlain = key.length == Long.BYTES || key.length == UUID_BYTES;
+        if (!mayBePlain || needsItsKey.test(event.with(key, value, flaw))) {
+          throw e;
+        }
       }
     }
     return event.with(key, value, flaw).sharing(schemas);
   }
 
-  private static String unlessItMayBeLate(InvalidInputException failure, long sentAt) {
+  private static boolean isJsonObject(byte[] bytes) {
+    try {
+      return bytes.length > 0 && bytes[0] == '{' && Json.readTree(bytes).isObject();
+    } catch (InvalidInputException e) {
+      return false;
+    }
+  }
+
+  private static void waitIfLate(InvalidInputException failure, long sentAt) {
     if (failure instanceof SchemaRegistry.UnknownSchemaException
         && Math.abs(System.currentTimeMillis() - sentAt) < REGISTRY_LAG_MILLIS) {
       throw new UnavailableException(Activity.describe(failure) + " yet");
     }
-    return Activity.describe(failure);
   }
 
   private SchemaRegistry registry() {

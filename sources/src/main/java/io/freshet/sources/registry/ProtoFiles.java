@@ -12,6 +12,7 @@ import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Label;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.Field;
@@ -59,6 +60,11 @@ final class ProtoFiles {
     return new ProtoFiles(references).link("schema", text);
   }
 
+  /** Whether the text said {@code map<K, V>}. */
+  static boolean isDeclaredMap(FieldDescriptor field) {
+    return field.getMessageType().getName().endsWith(field.getNumber() + "Entry");
+  }
+
   private FileDescriptor link(String name, String text) {
     ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
     FileDescriptorProto.Builder file =
@@ -98,11 +104,11 @@ final class ProtoFiles {
     return linked.get(path);
   }
 
-  /** Google's come with its libraries. */
+  /** Google's come with its libraries. Confluent's client for Python spells their folder otherwise. */
   private static @Nullable String wellKnown(String path) {
     URL file =
         WELL_KNOWN.matcher(path).matches()
-            ? ProtoFiles.class.getResource(path.startsWith("google") ? "/" + path : path)
+            ? ProtoFiles.class.getResource(path.startsWith("google") ? "/" + path : path.replace("/types/", "/type/"))
             : null;
     try {
       return file == null ? null : Resources.toString(file, UTF_8);

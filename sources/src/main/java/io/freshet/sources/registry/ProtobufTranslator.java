@@ -159,11 +159,11 @@ final class ProtobufTranslator implements Translator {
   private static void writeField(Message message, FieldDescriptor field, JsonGenerator out) {
     if (!(message.getField(field) instanceof List<?> items)) {
       writeValue(message.getField(field), field, out);
-    } else if (isMap(field)) {
+    } else if (isMap(field) && (ProtoFiles.isDeclaredMap(field) || haveDistinctKeys(items))) {
       FieldDescriptor value = field.getMessageType().findFieldByName("value");
       Map<String, Message> lastByKey = new LinkedHashMap<>();
       for (Object entry : items) {
-        lastByKey.put(get((Message) entry, "key").toString(), (Message) entry);
+        lastByKey.put(keyOf((Message) entry), (Message) entry);
       }
       out.writeStartObject();
       lastByKey.forEach((key, entry) ->
@@ -175,6 +175,19 @@ final class ProtobufTranslator implements Translator {
       items.forEach(item -> writeValue(item, field, out));
       out.writeEndArray();
     }
+  }
+
+  private static boolean haveDistinctKeys(List<?> entries) {
+    return entries.stream().map(entry -> keyOf((Message) entry)).distinct().count() == entries.size();
+  }
+
+  private static String keyOf(Message entry) {
+    Object key = get(entry, "key");
+    return switch (entry.getDescriptorForType().findFieldByName("key").getType()) {
+      case UINT32, FIXED32 -> Integer.toUnsignedString((Integer) key);
+      case UINT64, FIXED64 -> Long.toUnsignedString((Long) key);
+      default -> key.toString();
+    };
   }
 
   private static void writeValue(@Nullable Object value, FieldDescriptor field, JsonGenerator out) {
@@ -216,6 +229,7 @@ final class ProtobufTranslator implements Translator {
     FieldDescriptor key = entry.findFieldByName("key");
     FieldDescriptor value = entry.findFieldByName("value");
     return entry.getName().endsWith("Entry")
+        && entry.getContainingType() != null
         && entry.getFields().size() == 2
         && key != null
         && value != null

@@ -12,6 +12,8 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.HttpService;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Secrets;
+import java.util.Arrays;
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -51,6 +53,8 @@ public final class SchemaRegistry {
   private final Cache<Object, Translator> schemas =
       CacheBuilder.newBuilder().maximumSize(MOST_SCHEMAS).build();
 
+  private final Set<String> keySchemasOfTopics = ConcurrentHashMap.newKeySet();
+
   /** Spares the registry a request for each record of a schema that it lacks. */
   private final Cache<Object, UnknownSchemaException> unknown =
       CacheBuilder.newBuilder()
@@ -68,8 +72,18 @@ public final class SchemaRegistry {
 
   /** Whether the bytes begin as a schema's id does. No text begins so. */
   public static boolean isFramed(byte[] bytes) {
-    return (bytes.length > Integer.BYTES && bytes[0] == BY_NUMBER)
-        || (bytes.length > 2 * Long.BYTES && bytes[0] == BY_GUID);
+    return (bytes.length > Integer.BYTES && bytes[0] == BY_NUMBER) || isFramedByHeader(bytes);
+  }
+
+  /** Serializers put a schema's GUID only in a header. */
+  public static boolean isFramedByHeader(byte[] bytes) {
+    return bytes.length > 2 * Long.BYTES && bytes[0] == BY_GUID;
+  }
+
+  /** What follows the schema's id. */
+  public static byte[] bare(byte[] framed) {
+    int idBytes = isFramedByHeader(framed) ? 2 * Long.BYTES : Integer.BYTES;
+    return Arrays.copyOfRange(framed, 1 + idBytes, framed.length);
   }
 
   /** A {@linkplain #isFramed framed} value as JSON. */
@@ -86,7 +100,7 @@ public final class SchemaRegistry {
   }
 
   /** The same for a key. One that is a single string or number becomes its text. */
-  public byte[] key(byte[] framed, Secrets secrets) {
+  public byte[] key(byte[] framed, String topic, Secrets secrets) {
     byte[] json = value(framed, secrets);
     // Its payload is an object.
     if (json.length > 1 && json[json.length - 1] == '}' && json[json.length - 2] == '}') {
@@ -94,9 +108,31 @@ public final class SchemaRegistry {
     }
     JsonNode key = Json.readExactTree(json);
     JsonNode single = key.has("schema") ? key.path("payload") : key;
-    return single.isString() || single.isIntegralNumber()
-        ? single.asString().getBytes(UTF_8)
-        : json;
+    if (!single.isString() && !single.isIntegralNumber()) {
+      return json;
+    }
+    if (framed[0] == BY_NUMBER) {
+      requireOfTopic(framed, single.isString(), topic, secrets);
+    }
+    return single.asString().getBytes(UTF_8);
+  }
+
+  /** Eight bytes may be a plain number that only happens to fit another topic's schema. Few spell a string, so one passes if the registry lists no subjects. */
+  private void requireOfTopic(byte[] key, boolean isString, String topic, Secrets secrets) {
+    int id = ByteBuffer.wrap(key).getInt(1);
+    String use = id + " " + topic;
+    if (key.length == Long.BYTES && !keySchemasOfTopics.contains(use)) {
+      JsonNode uses = ask(new HttpService(address, secrets), "/schemas/ids/" + id + "/versions?deleted=true");
+      if (uses == null ? !isString : uses.valueStream().noneMatch(one -> isForKeysOf(topic, one.path("subject").asString("")))) {
+        throw new InvalidInputException("schema " + id + " is not that of this topic's keys");
+      }
+    }
+    keySchemasOfTopics.add(use);
+  }
+
+  /** A subject may begin with its context, and a mirrored topic with the name of its origin. */
+  private static boolean isForKeysOf(String topic, String subject) {
+    return ("." + topic + "-key").endsWith("." + subject.substring(subject.lastIndexOf(':') + 1));
   }
 
   private Translator schema(Object id, Secrets secrets) {

@@ -182,6 +182,37 @@ class TranslatorTest {
         .hasMessageContaining("title holds a value of another type");
   }
 
+  private static String firstMessage(String schema, String text) throws IOException {
+    FileDescriptor linked = ProtoFiles.link("syntax = 'proto3'; " + schema, Map.of());
+    var message = DynamicMessage.newBuilder(linked.getMessageTypes().getFirst());
+    TextFormat.merge(text, message);
+    byte[] bytes = Bytes.concat(new byte[1], message.build().toByteArray());
+    return payload(new ProtobufTranslator(linked), bytes).toString();
+  }
+
+  @Test
+  void listOfEntriesKeepsEveryValue() throws IOException {
+    String entry = "message CreditEntry { string key = 1; string value = 2; }";
+    String credits = "credits {key: 'actor' value: 'Ann'} credits {key: 'actor' value: 'Bob'}";
+    for (String end : List.of("} " + entry, entry + " }")) {
+      assertThat(firstMessage("message Film { repeated CreditEntry credits = 1; " + end, credits))
+          .contains("Ann", "Bob");
+    }
+  }
+
+  @Test
+  void unsignedKeyOfAMapHasNoSign() throws IOException {
+    assertThat(firstMessage("message M { map<uint32, string> m = 1; }", "m {key: 3000000000}"))
+        .contains("3000000000");
+  }
+
+  @Test
+  void decimalIsKnownByBothNamesOfItsFile() throws IOException {
+    String schema =
+        "import 'confluent/types/decimal.proto'; message M { confluent.type.Decimal price = 1; }";
+    assertThat(firstMessage(schema, "price {value: '{' scale: 2}")).contains("1.23");
+  }
+
   private byte[] item(String text) throws IOException {
     Descriptor type = file.findMessageTypeByName("Outer").findNestedTypeByName("Item");
     DynamicMessage.Builder message = DynamicMessage.newBuilder(type);

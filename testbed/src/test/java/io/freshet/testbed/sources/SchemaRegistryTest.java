@@ -44,6 +44,7 @@ class SchemaRegistryTest extends KafkaFixture {
 
   private final Map<String, Object> entries = new ConcurrentHashMap<>();
   private volatile int outage;
+  private volatile Runnable afterAMiss = () -> {};
   private final JsonServer registry = new JsonServer(this::answer);
   private final KafkaProducer<byte[], byte[]> bytes =
       new KafkaProducer<>(
@@ -63,6 +64,9 @@ class SchemaRegistryTest extends KafkaFixture {
       return new JsonServer.Reply(status, Map.of("error_code", status));
     }
     Object entry = entries.get(request.uri());
+    if (entry == null) {
+      afterAMiss.run();
+    }
     return entry == null
         ? new JsonServer.Reply(404, Map.of("error_code", 40403))
         : new JsonServer.Reply(200, entry);
@@ -227,6 +231,62 @@ class SchemaRegistryTest extends KafkaFixture {
 
   private static byte[] binary(JsonNode base64) {
     return base64.isNull() ? null : base64.binaryValue();
+  }
+
+  private static byte[] plainKey(long id) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(id).array();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyOfEightBytesIsFramedOnlyIfItsSchemaIsTheTopics(boolean isTheTopics) throws IOException {
+    register(1, ITEM.formatted(TITLE));
+    register(2, "'long'");
+    entries.put(
+        "/schemas/ids/2/versions?deleted=true",
+        List.of(Map.of("subject", (isTheTopics ? topic : "other") + "-key", "version", 1)));
+    start(withRegistry() + ", paths: {fields: .}");
+    sendAvro("10000", 1, 1, "A bystander");
+    // The same bytes as 10000 under schema 2.
+    bytes.send(new ProducerRecord<>(topic, 0, plainKey(44_080_129), null));
+    awaitCommit(2);
+    rig.expect("10000", "catalog", isTheTopics ? "deleted" : "{'title':'A bystander'}");
+    assertThat(rig.letters("events")).hasSize(isTheTopics ? 0 : 1);
+  }
+
+  @Test
+  void binaryKeyThatIsNotNeededWaitsForNoRegistry() throws IOException {
+    register(1, ITEM.formatted("{'name':'id','type':'long'}," + TITLE));
+    start(withRegistry() + ", paths: {fields: .}");
+    sendAvro("7", 1, 1, 7, "First");
+    rig.expect("7", "catalog", "{'title':'First'}");
+    outage = 503;
+    bytes.send(new ProducerRecord<>(topic, 0, plainKey(7), avro(1, 2, 7, "Second")));
+    rig.expect("7", "catalog", "{'title':'Second'}");
+  }
+
+  @Test
+  void tombstoneWaitsForItsKeysSchema() throws IOException {
+    register(1, ITEM.formatted(TITLE));
+    start(withRegistry() + ", paths: {fields: .}");
+    sendAvro("a", 1, 1, "First");
+    rig.expect("a", "catalog", "{'title':'First'}");
+    afterAMiss = () -> register(2, "'string'");
+    bytes.send(new ProducerRecord<>(topic, 0, avro(2, "a"), null));
+    rig.expect("a", "catalog", "deleted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jsonEventIsReadThoughItCarriesAnotherRecordsHeaders(boolean hasRegistry) {
+    start(hasRegistry ? withRegistry() : "group: catalog");
+    entries.put("/schemas/guids/" + new UUID(7, 1), Map.of("schema", json("'string'")));
+    byte[] guid = ByteBuffer.allocate(17).put((byte) 1).putLong(7).putLong(1).array();
+    byte[] event = json("{'version':1,'fields':{'title':'Plain'}}").getBytes(UTF_8);
+    var record = new ProducerRecord<>(topic, 0, "a".getBytes(UTF_8), event);
+    record.headers().add("__key_schema_id", guid).add("__value_schema_id", guid);
+    bytes.send(record);
+    rig.expect("a", "catalog", "{'title':'Plain'}");
   }
 
   private void register(int id, String schema) {
