@@ -8,7 +8,7 @@ A client that gets no answer goes to another node, finishes, and moves on. Its f
 
 A final answer stays true, and a command acts only on what its sender saw.
 
-**Atomic writes.** A shard remembers a hash of the lines that it answered `conflict`. It keeps each as a writer's window of one seq, so splits, snapshots and backups carry it with no new code.
+**Atomic writes.** A shard remembers a hash of the lines that it answered `conflict`, or `invalid` under the present configuration. It keeps each as a writer's window of one seq, so splits, snapshots and backups carry it with no new code.
 
 | Weighed, not built | Why not |
 |---|---|
@@ -25,7 +25,8 @@ The hash is of the lines as they are logged, with the ids of groups and fields. 
 3. Work that goes on after the start guards itself. An edit of the map stops at a pause, a configuration is installed only on the version that it was planned on, and a pass over dead letters spares later ones.
 
 A revision for each thing that commands change was weighed. It needs a check in each of twenty endpoints, and misses a reversal that changes nothing: a drain is held up, `--undo` finds nothing to undo, and the drain arrives.
-With one turn, unrelated commands outdate each other, so the client reads the revision again and repeats, which is safe since nothing was done.
+With one turn, unrelated commands outdate each other, so the client reads the revision again and repeats, but only if the refusal came within a second. The first design always repeated, and so [gave a held yes to the next question](bugs/outdated-yes-is-sent-again.md).
+The key holds a hash of the last command, so that a command's own turn does not outdate its resend.
 Jobs have their own revisions, because a writer's key may report, and must not be able to hold up an admin.
 
 The revision travels in a header, which 0.5.0 ignores, and a client goes without one if the node has no such route. The turn's key and the list of ended backups are written at level 3 too: 0.5.0 reads neither, and a command through one of its nodes merely takes no turn.

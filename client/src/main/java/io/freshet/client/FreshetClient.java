@@ -1,6 +1,7 @@
 package io.freshet.client;
 
 import io.freshet.client.rotation.Urgency;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class FreshetClient implements AutoCloseable {
   private static final int MOST_REVISIONS = 20;
+  private static final Duration PROMPT = Duration.ofSeconds(1);
   private static final Request CHANGES = Request.of("POST", "/v1/changes");
   private static final int FEED_WAIT_MILLIS = 5000;
 
@@ -238,15 +240,20 @@ public final class FreshetClient implements AutoCloseable {
 
   /**
    * @param decide may look at the cluster, and gives the request to send. It is called again if the
-   *     cluster changes before that arrives
+   *     cluster refuses that as outdated within a second
    */
   public JsonNode command(Request request, UnaryOperator<Request> decide) {
+    boolean isReport = request.method().equals("PUT") && request.target().startsWith("/v1/jobs/");
     for (int attempt = 1; ; attempt++) {
       String revision = revisionOf(request);
+      Request decided = decide.apply(request);
+      long sentAt = System.nanoTime();
       try {
-        return Wire.REPLIES.readTree(gateways.callAt(revision, decide.apply(request)));
+        return Wire.REPLIES.readTree(gateways.callAt(revision, decided));
       } catch (FreshetException e) {
-        if (!e.code().equals("outdated") || attempt == MOST_REVISIONS) {
+        // After a longer wait, the cluster may no longer be the one that the operator meant.
+        boolean stillStands = isReport || System.nanoTime() - sentAt < PROMPT.toNanos();
+        if (!e.code().equals("outdated") || !stillStands || attempt == MOST_REVISIONS) {
           throw e;
         }
       }

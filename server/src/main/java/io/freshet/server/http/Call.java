@@ -119,7 +119,7 @@ public final class Call {
 
   /** When the request reached this machine. Ask in the endpoint's first call. */
   public long arrivedNanos() {
-    return System.nanoTime() - Connections.ageOfLastBytes(routing.request().connection()).toNanos();
+    return Connections.arrivedNanos(routing.request().connection());
   }
 
   public boolean hasClientLeft() {

@@ -3,8 +3,11 @@ package io.freshet.server.http;
 import io.freshet.runtime.Pauses;
 import io.freshet.runtime.network.PacedAccepts;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.util.AttributeKey;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
@@ -21,6 +24,9 @@ import java.util.SequencedMap;
 final class Connections {
   /** Each turn wakes two threads, which is slow on busy cores, so fewer would lengthen the line. */
   private static final int ACCEPTS_A_TURN = 64;
+
+  private static final AttributeKey<Long> FIRST_BYTES_AT = AttributeKey.valueOf("firstBytesAt");
+  private static final AttributeKey<Long> OPENED_AT = AttributeKey.valueOf("openedAt");
 
   private final int limit;
   private final long limitBytes;
@@ -52,11 +58,35 @@ final class Connections {
     return ((ConnectionBase) connection).channel();
   }
 
+  /** When the present request began to arrive. That includes a handshake which has just ended. */
+  static long arrivedNanos(HttpConnection connection) {
+    Channel channel = channelOf(connection);
+    Long opened = channel.attr(OPENED_AT).get();
+    Long greeted = channel.attr(FIRST_BYTES_AT).get();
+    if (opened != null && System.nanoTime() - opened < Pauses.SHORTEST.toNanos()) {
+      return greeted != null ? greeted : opened - Pauses.SHORTEST.toNanos();
+    }
+    return lastBytesAt(channel);
+  }
+
   /** By the kernel, which takes bytes in while this process stands still. Elsewhere, a guess. */
-  static Duration ageOfLastBytes(HttpConnection connection) {
-    return channelOf(connection) instanceof EpollSocketChannel socket && socket.isActive()
-        ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
-        : Pauses.SHORTEST;
+  private static long lastBytesAt(Channel channel) {
+    Duration age =
+        channel instanceof EpollSocketChannel socket && socket.isActive()
+            ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
+            : Pauses.SHORTEST;
+    return System.nanoTime() - age.toNanos();
+  }
+
+  /** Sees each connection before its handshake. */
+  private static final class Dater extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      if (accepted instanceof Channel channel) {
+        channel.attr(FIRST_BYTES_AT).set(lastBytesAt(channel));
+      }
+      context.fireChannelRead(accepted);
+    }
   }
 
   synchronized int count() {
@@ -67,8 +97,12 @@ final class Connections {
     if (!paced) {
       paced = true;
       // Vert.x shows its listening socket only as a connection's parent.
-      channelOf(connection).parent().pipeline().addFirst(new PacedAccepts(ACCEPTS_A_TURN));
+      channelOf(connection)
+          .parent()
+          .pipeline()
+          .addFirst(new PacedAccepts(ACCEPTS_A_TURN), new Dater());
     }
+    channelOf(connection).attr(OPENED_AT).set(System.nanoTime());
     connection.closeHandler(_ -> closed(connection));
     HeadDecoder decoder = new HeadDecoder(weight -> weigh(connection, weight));
     channelOf(connection).pipeline().replace(HttpRequestDecoder.class, "httpDecoder", decoder);

@@ -65,39 +65,66 @@ final class Commands {
     return route.answeredBy(call -> {
       long arrived = call.arrivedNanos();
       return call.body(maxBytes)
-          .thenCompose(_ ->
+          .thenCompose(body ->
               copies == LateCopies.LOSE_THEIR_TURN
-                  ? takeTurn(call, arrived)
-                  : completedFuture(true))
-          .thenCompose(_ -> requireWanted(call, arrived))
+                  ? takeTurn(call, nameOf(route, call, body), arrived)
+                  : requireWanted(call, arrived))
           .thenComposeAsync(_ -> route.endpoint().answer(call), call.eventLoop());
     });
   }
 
-  private CompletableFuture<Void> requireWanted(Call call, long arrivedNanos) {
+  /** The same for all copies of one command. It is empty if the command names no revision. */
+  private static ByteString nameOf(Route route, Call call, byte[] body) {
+    Revision named = call.revision();
+    return named == null
+        ? ByteString.EMPTY
+        : ByteString.copyFrom(
+            Hashing.sha256()
+                .newHasher()
+                .putString(named.text() + route.method().name() + call.wholePath(), UTF_8)
+                .putBytes(body)
+                .hash()
+                .asBytes());
+  }
+
+  private CompletableFuture<Void> requireWanted(Call call, long sinceNanos) {
     return pauses.thenAccept(seen -> {
       if (call.hasClientLeft()) {
         throw new CancellationException();
       }
-      if (seen.happenedSince(arrivedNanos)) {
+      if (seen.happenedSince(sinceNanos)) {
         throw new Refusal(
-            call.revision() == null ? ErrorCode.UNAVAILABLE : ErrorCode.OUTDATED,
+            ErrorCode.UNAVAILABLE,
             "nothing was done, because the request waited through a pause of this node; send it again if it is still wanted");
       }
     });
   }
 
-  private CompletableFuture<Boolean> takeTurn(Call call, long arrivedNanos) {
+  private CompletableFuture<Void> takeTurn(Call call, ByteString name, long arrivedNanos) {
+    // A revision that still holds shows that no earlier pause has done harm.
+    long since = name.isEmpty() ? arrivedNanos : System.nanoTime();
+    return backend
+        .metadata()
+        .get(LAST_TURN)
+        .thenCompose(last -> {
+          long turn = last.map(Metadata.Entry::revision).orElse(0L);
+          boolean isResend = last.filter(entry -> entry.value().equals(name)).isPresent();
+          return requireCurrent(call, turn, isResend)
+              .thenCompose(_ -> requireWanted(call, since))
+              .thenCompose(_ -> backend.metadata().compareAndSet(LAST_TURN, turn, name));
+        })
+        .thenCompose(
+            taken -> taken ? requireWanted(call, since) : takeTurn(call, name, arrivedNanos));
+  }
+
+  /** A command's own turn does not outdate its resend, unless a second would do something new. */
+  private CompletableFuture<Void> requireCurrent(Call call, long turn, boolean isResend) {
     Revision named = call.revision();
-    return lastTurn()
-        .thenCompose(turn ->
-            (named == null
-                    ? CompletableFuture.allOf()
-                    : stateAt(turn, call.wholePath()).thenAccept(named::require))
-                .thenCompose(_ -> requireWanted(call, arrivedNanos))
-                .thenCompose(
-                    _ -> backend.metadata().compareAndSet(LAST_TURN, turn, ByteString.EMPTY)))
-        .thenCompose(taken -> taken ? completedFuture(true) : takeTurn(call, arrivedNanos));
+    String path = call.wholePath();
+    boolean actsOnce = path.contains("/rollback") || ANSWER.matcher(path).matches();
+    return (named == null || (isResend && !actsOnce))
+        ? CompletableFuture.allOf()
+        : stateAt(turn, path).thenAccept(named::require);
   }
 
   private CompletableFuture<Reply> revision(Call call) {

@@ -69,11 +69,14 @@ final class Decoder {
   }
 
   private Decoded decode(ConsumerRecord<byte[], byte[]> record, KafkaEvent raw) {
-    KafkaEvent event = source.framing.translated(raw, record.timestamp(), secrets, this::needsItsKey);
+    KafkaEvent event =
+        source.framing.translated(raw, record.timestamp(), secrets, this::needsItsKey);
     return new Decoded(event, source.reader.read(event));
   }
 
   private boolean needsItsKey(KafkaEvent event) {
-    return event.fromDebezium() || event.isTombstone() || source.reader.read(event).rejection() != null;
+    return event.fromDebezium()
+        || event.isTombstone()
+        || source.reader.read(event).rejection() != null;
   }
 }

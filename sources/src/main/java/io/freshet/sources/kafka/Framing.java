@@ -1,16 +1,16 @@
 package io.freshet.sources.kafka;
 
 import com.google.common.primitives.Bytes;
-import java.util.function.Predicate;
-import io.freshet.model.json.Json;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Setting;
+import io.freshet.model.json.Json;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.registry.SchemaRegistry;
 import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Secrets;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;

@@ -104,11 +104,14 @@ final class ProtoFiles {
     return linked.get(path);
   }
 
-  /** Google's come with its libraries. Confluent's client for Python spells their folder otherwise. */
+  /**
+   * Google's come with its libraries. Confluent's client for Python spells their folder otherwise.
+   */
   private static @Nullable String wellKnown(String path) {
     URL file =
         WELL_KNOWN.matcher(path).matches()
-            ? ProtoFiles.class.getResource(path.startsWith("google") ? "/" + path : path.replace("/types/", "/type/"))
+            ? ProtoFiles.class.getResource(
+                path.startsWith("google") ? "/" + path : path.replace("/types/", "/type/"))
             : null;
     try {
       return file == null ? null : Resources.toString(file, UTF_8);

@@ -178,7 +178,8 @@ final class ProtobufTranslator implements Translator {
   }
 
   private static boolean haveDistinctKeys(List<?> entries) {
-    return entries.stream().map(entry -> keyOf((Message) entry)).distinct().count() == entries.size();
+    return entries.stream().map(entry -> keyOf((Message) entry)).distinct().count()
+        == entries.size();
   }
 
   private static String keyOf(Message entry) {

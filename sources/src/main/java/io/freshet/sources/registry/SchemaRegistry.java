@@ -12,16 +12,16 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.HttpService;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Secrets;
-import java.util.Arrays;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -117,13 +117,20 @@ public final class SchemaRegistry {
     return single.asString().getBytes(UTF_8);
   }
 
-  /** Eight bytes may be a plain number that only happens to fit another topic's schema. Few spell a string, so one passes if the registry lists no subjects. */
+  /**
+   * Eight bytes may be a plain number that only happens to fit another topic's schema. Few spell a
+   * string, so one passes if the registry lists no subjects.
+   */
   private void requireOfTopic(byte[] key, boolean isString, String topic, Secrets secrets) {
     int id = ByteBuffer.wrap(key).getInt(1);
     String use = id + " " + topic;
     if (key.length == Long.BYTES && !keySchemasOfTopics.contains(use)) {
-      JsonNode uses = ask(new HttpService(address, secrets), "/schemas/ids/" + id + "/versions?deleted=true");
-      if (uses == null ? !isString : uses.valueStream().noneMatch(one -> isForKeysOf(topic, one.path("subject").asString("")))) {
+      JsonNode uses =
+          ask(new HttpService(address, secrets), "/schemas/ids/" + id + "/versions?deleted=true");
+      if (uses == null
+          ? !isString
+          : uses.valueStream()
+              .noneMatch(one -> isForKeysOf(topic, one.path("subject").asString("")))) {
         throw new InvalidInputException("schema " + id + " is not that of this topic's keys");
       }
     }

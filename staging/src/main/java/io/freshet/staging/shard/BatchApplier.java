@@ -125,7 +125,7 @@ final class BatchApplier {
     Rows.Held held = shard.rows.get(changes.getFirst().id());
     Row row = held.row;
     long sequence = shard.sequence();
-    RefusedWrites refused = new RefusedWrites(shard.writers);
+    RefusedWrites refused = new RefusedWrites(shard.writers, configuration().version());
     Set<Change.WriterSeq> seqs = new HashSet<>();
     for (int place = 0; place < changes.size(); place++) {
       Change change = changes.get(place);
@@ -135,8 +135,8 @@ final class BatchApplier {
               ? Decision.invalid("an earlier line of this atomic write has the same writer and seq")
               : decide(change, held, row, sequence + 1, false).decision();
       if (decision.outcome().isFailure()) {
-        if (edition.isSince06() && decision.outcome() == Outcome.CONFLICT) {
-          refused.add(changes);
+        if (edition.isSince06()) {
+          refused.add(changes, decision.outcome());
         }
         for (int other = 0; other < changes.size(); other++) {
           answers.accept(other == place ? decision : undone(change, decision));
@@ -148,11 +148,11 @@ final class BatchApplier {
         sequence++;
       }
     }
-    boolean wasRefused = edition.isSince06() && refused.contains(changes);
-    if (wasRefused) {
-      changes.forEach(_ -> answers.accept(RefusedWrites.AGAIN));
+    Decision again = edition.isSince06() ? refused.answerTo(changes) : null;
+    if (again != null) {
+      changes.forEach(_ -> answers.accept(again));
     }
-    return wasRefused;
+    return again != null;
   }
 
   private Decision undone(Change failed, Decision failure) {

@@ -62,6 +62,14 @@ class RefusedWritesTest {
   }
 
   @Test
+  void aCopyIsStillInvalidOnceItWouldFit() {
+    write(new Change.Add(A, ENGAGEMENT, Fields.of(Long.MAX_VALUE), once(2)));
+    assertThat(write(ADD, title(9, "beside it"))).containsOnly(Outcome.INVALID);
+    write(new Change.Patch(A, ENGAGEMENT, Fields.of(0L), once(3)));
+    assertThat(write(ADD, title(9, "beside it"))).containsOnly(Outcome.INVALID);
+  }
+
+  @Test
   void aLogOfRelease05ReplaysAsItDid() {
     format = 7;
     write(title(8, "mended"), ADD);

@@ -122,6 +122,32 @@ class LateRequestsTest {
   }
 
   @Test
+  void aCommandIsNotOutdatedByItsOwnFirstCopy() {
+    String seen = revisionOf("/v1/copies");
+    for (int copy = 0; copy < 2; copy++) {
+      assertThat(node.send("PUT", "/v1/copies", "{'search':1}", "If-Match", seen).status())
+          .isEqualTo(200);
+    }
+  }
+
+  /** As over TLS, where only the handshake's first message waits. */
+  @Test
+  void aCommandWhoseFirstBytesWaitedThroughAPauseIsDropped() throws Exception {
+    URI url = URI.create(cluster.url(0));
+    cluster.pause(0);
+    try (Socket waiting = new Socket(url.getHost(), url.getPort())) {
+      waiting.getOutputStream().write("DELETE".getBytes(UTF_8));
+      Thread.sleep(Pauses.SHORTEST.plusMillis(200));
+      cluster.resume(0);
+      node.get("/v1/revision");
+      String rest = " /v1/config/change HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n\r\n";
+      waiting.getOutputStream().write(rest.formatted(url.getAuthority()).getBytes(UTF_8));
+      assertThat(new String(waiting.getInputStream().readAllBytes(), UTF_8))
+          .contains("waited through a pause");
+    }
+  }
+
+  @Test
   void aLateReportLeavesAFinishedJobAlone() {
     String seen = revisionOf(JOB);
     client.command(
