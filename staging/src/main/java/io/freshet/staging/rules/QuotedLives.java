@@ -59,9 +59,11 @@ record QuotedLives(Step step) {
     boolean mayHide = lives().mayHide(change);
     boolean loses = (isOver || isReplaced) && !mayHide && (isReplaced || !mayLift);
     EndedLives ended = new EndedLives(step, cell, written);
-    if (isSince06()
-        && change instanceof Change.Correct correct
-        && ended.without(correct, quoted) instanceof Cell mended) {
+    Cell mended =
+        (isSince06() && change instanceof Change.Correct correct)
+            ? ended.without(correct, quoted)
+            : null;
+    if (mended != null) {
       return decideOn(step.row().with(mended), change, quoted);
     }
     if (isSince06()
