@@ -21,7 +21,7 @@ Only the chosen ones were built.
 | Copies of a removed linked group | Spread the erased parent | A removed group's links are not kept, and a split loses them |
 | | Empty them all in the pass | Chosen. A rollback compares each item with its parent anyway |
 | A removed group's parent | Erase every parent of that id | With numeric ids, erasing video 7 would take studio 7 from a rollback |
-| | Go by the group that replaces it | Chosen. A group with another link and other fields is not recognised, and its old parent stays until the next change of the configuration |
+| | Go by the group that replaces it | Chosen. The pass recognises only a later group with the same link and all the fields. Any other old parent stays until `erase ID` or the next change of the configuration |
 | An index without room for its copy | Wait | A machine holds one shard by the advice on sizing, so it might never finish |
 | | Empty it, and fill it from staging while its peers answer | Chosen, except for a shard's only copy |
 | A stalled upload | One limit for each attempt | A slow link would never get a part through |
@@ -31,10 +31,16 @@ Only the chosen ones were built.
 
 The first version let a pass look only at changed rows once one had run under the configuration. But a removed group's parent ends when *another* row is deleted. `ErasureOfEverythingTest` found the creator's name in its first run.
 
+That version also took any group with the same link for a successor, and so [emptied living parents](bugs/erasure-empties-living-parent-of-removed-group.md). And before `upgrade finish`, one row that needed the new rules stopped the whole pass. Such a pass now leaves only those rows.
+
+## Figures
+
+Three nodes on three cores held 260,000 items in one shard, with no memory for a copy. `erase ID` refilled the three replicas in turn in 70 s. All 129 writes and 129 searches meanwhile were right. That is one run.
+
 ## The three tests
 
 | Test | What it does | What it leaves out |
 |---|---|---|
-| `ErasureOfEverythingTest` | Random writes to plain, hiding, timed, linked and removed groups, children by HTTP and PostgreSQL, dead letters and a given-up build. It searches all files, and the unpacked values and records | Kafka, derived groups, lives, splits and several nodes |
+| `ErasureOfEverythingTest` | Random writes to plain, hiding, timed, linked and removed groups, children by HTTP, PostgreSQL and Kafka, dead letters and a given-up build. It searches all files, and the unpacked values and records | Derived groups, lives, splits and several nodes |
 | `UnaskedErasureTest` | Moves the clocks by 16 days, beside writes and backups | A backup of over five minutes, which `ShardBackupsTest` simulates |
 | `FullDiskTest` | Fills a real file system under drains and merges, an erasure, a second index and a split | Copies between nodes. It is skipped without mount namespaces |

@@ -41,6 +41,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -103,7 +104,9 @@ public final class Erasure {
 
   private final Purger purger;
   private CompletableFuture<?> ownPass = completedFuture(true);
-  private volatile boolean passNeedsUpgrade;
+
+  /** When a pass last had to leave rows until the upgrade is finished. */
+  private volatile long partialPassMillis;
 
   public Erasure(Environment env, Control control, StagingService shards, Purger purger) {
 
@@ -125,12 +128,12 @@ public final class Erasure {
 
   private void tick() {
     if (ownPass.isDone()
-        && (!passNeedsUpgrade || env.level().isSince06())
+        && (env.level().isSince06()
+            || Math.abs(env.loop().wallMillis() - partialPassMillis) >= BETWEEN_PASSES.toMillis())
         && env.self().equals(control.admin().status().leader())) {
       ownPass =
           Task.inBackground(this::passIfDue)
               .exceptionally(failure -> {
-                passNeedsUpgrade = Futures.cause(failure) instanceof NeedsUpgradeException;
                 LOG.debug(
                     "The pass of erasure begins again: {}", Futures.cause(failure).getMessage());
                 return false;
@@ -229,7 +232,14 @@ public final class Erasure {
     Configuration configuration = configuration();
     Orphans orphans = new Orphans(staging, configuration);
     List<Item> rows = deletedRowsOf(id, orphans);
-    List<ItemId> ids = toCut(configuration, rows, /* wholly= */ true);
+    List<ItemId> ids =
+        toCut(
+            configuration,
+            rows,
+            /* wholly= */ true,
+            () -> {
+              throw new NeedsUpgradeException();
+            });
     boolean isTidy = order().isTidyUnder(configuration);
     ErasedLetters letters = new ErasedLetters(staging, configuration);
     Set<Integer> touched = new TreeSet<>();
@@ -279,7 +289,8 @@ public final class Erasure {
     List<Item> known = written.stream().filter(one -> !orphans.isGoneForGood(one)).toList();
     List<Item> found = known.isEmpty() ? written : known;
     List<Item> orphaned = orphans.among(found);
-    List<Item> ended = orphans.ended(orphaned);
+    boolean meansAParent = !requireNonNull(rows.get(id)).isDeleted();
+    List<Item> ended = orphans.ended(orphaned, meansAParent);
     List<Item> deleted =
         found.stream()
             .filter(one -> ended.contains(one) || orphans.isDeleted(one.id(), one.row()))
@@ -309,9 +320,10 @@ public final class Erasure {
   /**
    * Those of the rows that have something to lose.
    *
-   * @throws NeedsUpgradeException if the rules that are still in force would cut one wrongly
+   * @param ifTooEarly runs for each that the rules still in force would cut wrongly. It is left out
    */
-  private List<ItemId> toCut(Configuration configuration, List<Item> rows, boolean wholly) {
+  private List<ItemId> toCut(
+      Configuration configuration, List<Item> rows, boolean wholly, Runnable ifTooEarly) {
     List<ItemId> ids = new ArrayList<>();
     for (Item item : rows) {
       Row row = item.row();
@@ -322,9 +334,8 @@ public final class Erasure {
                   .erased(item.id());
       Row left = erased.apply(Edition.CURRENT);
       if (!env.level().isSince06() && !left.equals(erased.apply(Edition.WITH_LIVES))) {
-        throw new NeedsUpgradeException();
-      }
-      if (!left.equals(row)) {
+        ifTooEarly.run();
+      } else if (!left.equals(row)) {
         ids.add(item.id());
       }
     }
@@ -352,6 +363,7 @@ public final class Erasure {
     requireNoLinksBackSince(configuration);
     Fence began = Task.await(staging.fence());
     boolean leftChildren = false;
+    AtomicBoolean isPartial = new AtomicBoolean();
     for (Placement shard : map.shards()) {
       // Under another configuration or release, a row that has not changed may have more to lose.
       long changedAfter =
@@ -359,19 +371,27 @@ public final class Erasure {
                   && !new Orphans(staging, configuration).mayHaveParents()
               ? before.pass().through().getOrDefault(shard.shard(), 0L)
               : 0;
-      leftChildren |= eraseRows(configuration, shard.shard(), changedAfter);
+      leftChildren |=
+          eraseRows(configuration, shard.shard(), changedAfter, () -> isPartial.set(true));
     }
     patiently(() -> new ErasedLetters(staging, configuration).removeOvertaken());
     Fence through = patiently(this::settle);
     requireNoSplitSince(map);
     requireNoLinksBackSince(configuration);
+    if (isPartial.get()) {
+      // All else still goes within its 30 days. The pass stays due.
+      update(order -> order.plus(through));
+      partialPassMillis = now;
+      return false;
+    }
     Long tidyUnder = leftChildren ? null : configuration.version();
     update(order -> order.plus(through).after(before, now, began, tidyUnder));
     return true;
   }
 
   /** Says whether it has left orphaned children, whose items may yet be deleted. */
-  private boolean eraseRows(Configuration configuration, int shard, long changedAfter)
+  private boolean eraseRows(
+      Configuration configuration, int shard, long changedAfter, Runnable ifTooEarly)
       throws InterruptedException {
     Orphans orphans = new Orphans(staging, configuration);
     boolean leftChildren = false;
@@ -382,15 +402,15 @@ public final class Erasure {
           patiently(
               () -> Task.await(staging.scanWithParents(shard, changedAfter, from, PAGE_ROWS)));
       List<Item> orphaned = orphans.among(page.items());
-      List<Item> ended = patiently(() -> orphans.ended(orphaned));
+      List<Item> ended = patiently(() -> orphans.ended(orphaned, /* isNamed= */ false));
       leftChildren |=
           orphaned.stream().filter(orphans::isChild).count()
               > ended.stream().filter(orphans::isChild).count();
-      List<ItemId> wholly = toCut(configuration, ended, /* wholly= */ true);
+      List<ItemId> wholly = toCut(configuration, ended, /* wholly= */ true, ifTooEarly);
       if (!wholly.isEmpty()) {
         cut(shard, wholly, /* wholly= */ true);
       }
-      List<ItemId> ids = toCut(configuration, page.items(), /* wholly= */ false);
+      List<ItemId> ids = toCut(configuration, page.items(), /* wholly= */ false, ifTooEarly);
       if (!ids.isEmpty() || page.next() == null) {
         cut(shard, ids, /* wholly= */ false);
       }

@@ -52,26 +52,32 @@ record Orphans(Staging staging, Configuration configuration) {
         .toList();
   }
 
-  /** Those orphans that stand for something deleted, or that no rollback can bring back. */
-  List<Item> ended(List<Item> orphans) throws InterruptedException {
-    List<ItemId> ids = orphans.stream().flatMap(this::standsFor).distinct().toList();
+  /**
+   * Those orphans that stand for something deleted, or that no rollback can bring back.
+   *
+   * @param isNamed whether an operator has named their id as a deleted parent's
+   */
+  List<Item> ended(List<Item> orphans, boolean isNamed) throws InterruptedException {
+    List<ItemId> ids =
+        orphans.stream().flatMap(orphan -> standsFor(orphan, isNamed)).distinct().toList();
     Map<ItemId, Row> rows = ids.isEmpty() ? Map.of() : Task.await(staging.rows(ids));
     return orphans.stream()
         .filter(orphan ->
             isGoneForGood(orphan)
-                || (!isAlone(orphan)
-                    && standsFor(orphan)
-                        .allMatch(id -> isDeleted(id, requireNonNull(rows.get(id))))))
+                || areDeleted(standsFor(orphan, /* isNamed= */ false), rows)
+                || areDeleted(standsFor(orphan, isNamed), rows))
         .toList();
+  }
+
+  /** A group that has never had the id says nothing of it. */
+  private boolean areDeleted(Stream<ItemId> ids, Map<ItemId, Row> rows) {
+    List<ItemId> written = ids.filter(id -> requireNonNull(rows.get(id)).sequence() > 0).toList();
+    return !written.isEmpty()
+        && written.stream().allMatch(id -> isDeleted(id, requireNonNull(rows.get(id))));
   }
 
   boolean isGoneForGood(Item row) {
     return row.id().isApart() && Erasures.specOf(configuration, Parents.groupOf(row.id())) == null;
-  }
-
-  /** Whether no other row can show that it was deleted. */
-  private boolean isAlone(Item orphan) {
-    return standsFor(orphan).findAny().isEmpty();
   }
 
   boolean isChild(Item orphan) {
@@ -95,7 +101,7 @@ record Orphans(Staging staging, Configuration configuration) {
                 && FieldEdits.only(value, group.hideWhen().keySet()).equals(value)));
   }
 
-  private Stream<ItemId> standsFor(Item orphan) {
+  private Stream<ItemId> standsFor(Item orphan, boolean isNamed) {
     GroupSpec removed = Erasures.specOf(configuration, Parents.groupOf(orphan.id()));
     if (removed == null) {
       return Stream.of();
@@ -103,11 +109,18 @@ record Orphans(Staging staging, Configuration configuration) {
     return removed.many()
         ? Stream.ofNullable(ChildRows.itemIn(cellOf(orphan.id(), orphan.row()).fields()))
         : configuration.groups().stream()
-            .filter(group -> replaces(group, removed))
+            .filter(group -> replaces(group, removed) || (isNamed && hasItsParents(group, removed)))
             .map(group -> Parents.id(group.id(), orphan.id().name().utf8()));
   }
 
+  /** A shared link is not enough: a creator whose promotion has ended is not deleted. */
   private static boolean replaces(GroupSpec group, GroupSpec removed) {
+    return group.id() > removed.id()
+        && Objects.equals(group.link(), removed.link())
+        && fieldsOf(group).containsAll(fieldsOf(removed));
+  }
+
+  private static boolean hasItsParents(GroupSpec group, GroupSpec removed) {
     return group.link() != null
         && (Objects.equals(group.link(), removed.link())
             || (group.id() > removed.id() && fieldsOf(group).equals(fieldsOf(removed))));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.util.concurrent.Futures;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
@@ -14,6 +15,7 @@ import io.freshet.runtime.level.Release;
 import io.freshet.search.index.UnpackedIndexes;
 import io.freshet.staging.shard.UnpackedStore;
 import io.freshet.testbed.faults.clients.ByteSearch;
+import io.freshet.testbed.sources.KafkaBroker;
 import io.freshet.testbed.sources.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +27,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,7 @@ class ErasureOfEverythingTest {
           type: postgres
           url: 'URL'
           tables: [{table: comments, group: comments, many: true, id: item}, {table: ratings, group: rating}]
+        replies: {type: kafka, brokers: 'BROKERS', topic: replies, format: debezium, group: replies, many: true, paths: {id: after.item}}
       serve: {until: rights.ends}
       groups:
         catalog: {fields: {title: text, tag: keyword, creator: keyword, raw: json, year: TYPE}}
@@ -60,6 +65,8 @@ class ErasureOfEverythingTest {
         parts: {many: true, fields: {name: keyword}}
         comments: {fields: {body: text}}
         rating: {fields: {stars: long}}
+        replies: {fields: {body: text}}
+      EARLIER
         creator: {link: catalog.creator, fields: {name: text, network: keyword, banned: boolean}, hide_when: {banned: true}}
         network: {link: creator.network, fields: {name: text}}
       """;
@@ -69,22 +76,30 @@ class ErasureOfEverythingTest {
 
   private final Random random = new Random(Long.getLong("freshet.seed", 1));
   private final Multimap<String, String> words = LinkedHashMultimap.create();
+  private final Multimap<String, Long> replies = LinkedHashMultimap.create();
   @TempDir Path folder;
   private PostgresServer postgres;
+  private KafkaBroker kafka;
+  private KafkaProducer<String, String> producer;
   private Caller node;
   private long version;
 
   @Test
   void noFileHasAnErasedValueAndNoLivingRecordChanges() throws IOException {
-    try (PostgresServer database = PostgresServer.start("fsync=off")) {
+    try (PostgresServer database = PostgresServer.start("fsync=off");
+        KafkaBroker broker = new KafkaBroker();
+        KafkaProducer<String, String> sender = broker.producer()) {
       postgres = database;
+      kafka = broker;
+      producer = sender;
+      broker.createTopic("replies", 1);
       sql("create table comments (key serial primary key, item text, body text)");
       sql("create table ratings (id text primary key, stars text)");
       try (LocalCluster cluster =
           LocalCluster.builder(folder.resolve("cluster"))
               .nodes(1)
               .nodeFlags("--shards", "4")
-              .yaml(yaml("keyword") + GONE_FOR_GOOD + RENAMED)
+              .yaml(yaml("keyword", GONE_FOR_GOOD + RENAMED))
               .jvmOptions("-Xmx512m")
               .start()) {
         node = new Caller(cluster.url(0));
@@ -95,8 +110,8 @@ class ErasureOfEverythingTest {
 
   private void useAndErase(LocalCluster cluster) throws IOException {
     useEverything();
-    assertThat(apply(yaml("keyword") + RENAMED).exitCode()).isZero();
-    assertThat(apply(yaml("keyword")).exitCode()).isZero();
+    assertThat(apply(yaml("keyword", RENAMED)).exitCode()).isZero();
+    assertThat(apply(yaml("keyword", "")).exitCode()).isZero();
     String misfit = giveUpABuild();
 
     // An item comes first and alone, so that no parent's erasure reaches the other shards for it.
@@ -135,10 +150,10 @@ class ErasureOfEverythingTest {
     }
     for (int step = 0; step < 10 * ITEMS; step++) {
       int item = step < ITEMS ? step : random.nextInt(1 + random.nextInt(ITEMS));
-      use("v" + item, step < ITEMS ? 0 : random.nextInt(7), "c" + item % CREATORS);
+      use("v" + item, step < ITEMS ? 0 : random.nextInt(8), "c" + item % CREATORS);
     }
-    IntStream.range(0, 12).forEach(_ -> use("v0", 5, ""));
-    awaitPostgres();
+    IntStream.range(0, 12).forEach(n -> use("v0", 5 + n % 2, ""));
+    awaitConnectors();
   }
 
   private void use(String id, int kind, String creator) {
@@ -173,6 +188,7 @@ class ErasureOfEverythingTest {
                   .formatted(id, ++version, random.nextInt(3), word(id)));
       case 5 ->
           sql("insert into comments (item, body) values ('%s', '%s')".formatted(id, text(id)));
+      case 6 -> reply(id, text(id));
       // It is no number, and so becomes a dead letter.
       default ->
           sql(
@@ -197,7 +213,7 @@ class ErasureOfEverythingTest {
             .orElseThrow();
     String year = word(id);
     write(put(id, "catalog", ++version, "{'year':'" + year + "'}"));
-    assertThat(apply(yaml("long")).exitCode()).isNotZero();
+    assertThat(apply(yaml("long", "")).exitCode()).isNotZero();
     assertThat(node.get("/v1/config/change").json().path("abandoned").asString()).contains(year);
     return id;
   }
@@ -210,7 +226,8 @@ class ErasureOfEverythingTest {
         sql(
             "delete from comments where item = '%1$s'; delete from ratings where id = '%1$s'"
                 .formatted(id));
-        awaitPostgres();
+        replies.removeAll(id).forEach(key -> sendReply("d", key, "'before':{'key':" + key + "}"));
+        awaitConnectors();
         write("{'id':'%s','delete':true,'version':%d}".formatted(id, ++version));
       }
     }
@@ -258,8 +275,11 @@ class ErasureOfEverythingTest {
     return text + UnpackedIndexes.records(data, configuration);
   }
 
-  private String yaml(String typeOfYear) {
-    return YAML.replace("TYPE", typeOfYear).replace("URL", postgres.url("postgres"));
+  private String yaml(String typeOfYear, String earlierGroups) {
+    return YAML.replace("TYPE", typeOfYear)
+        .replace("EARLIER", earlierGroups)
+        .replace("BROKERS", kafka.address())
+        .replace("URL", postgres.url("postgres"));
   }
 
   private Caller.Run apply(String yaml) throws IOException {
@@ -287,11 +307,28 @@ class ErasureOfEverythingTest {
     postgres.execute("postgres", statement);
   }
 
-  private void awaitPostgres() {
+  private void reply(String item, String body) {
+    long key = ++version;
+    replies.put(item, key);
+    sendReply("c", key, "'after':{'key':%d,'item':'%s','body':'%s'}".formatted(key, item, body));
+  }
+
+  private void sendReply(String operation, long key, String row) {
+    String event =
+        "{'op':'%s',%s,'source':{'connector':'postgresql','table':'replies','lsn':%d}}"
+            .formatted(operation, row, ++version);
+    Futures.getUnchecked(
+        producer.send(
+            new ProducerRecord<>("replies", "{\"key\":" + key + "}", event.replace('\'', '"'))));
+  }
+
+  private void awaitConnectors() {
     String last = "last" + ++version;
+    String lastReply = "reply" + version;
+    reply("v9", lastReply);
     sql("insert into comments (item, body) values ('v9', '" + last + "')");
-    eventually(
-        () -> assertThat(node.get("/v1/items/v9?include_hidden=true").body()).contains(last));
+    eventually(() ->
+        assertThat(node.get("/v1/items/v9?include_hidden=true").body()).contains(last, lastReply));
   }
 
   private void write(String... lines) {
