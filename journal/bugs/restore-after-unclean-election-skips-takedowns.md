@@ -20,6 +20,7 @@ It keeps the epoch, so the consumer finds the cut and a gap opens. See [the rule
 ## The test
 
 `KafkaTest`, which reads the stored `leaderEpoch`.
+A copy of the finder's script restores with `--open-early`, since the restore now waits for the gap.
 
 ## The cost
 

@@ -20,6 +20,7 @@ A cut log and a bad checksum mark their gaps. A snapshot that began before such 
 ## The test
 
 `KafkaReloadTest.snapshotEndsNoGapThatLiesAmidItsOwnRows`.
+A copy of the finder's script runs `accept-gap` for the first read, since it looks at items amid the snapshot.
 
 ## The cost
 

@@ -7,6 +7,8 @@ import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
+import io.freshet.model.Row;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Evidence.Verdict;
@@ -25,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -312,18 +313,39 @@ final class TopicReload implements AutoCloseable {
     }
 
     void flush() throws InterruptedException {
-      reload.markSeen(
+      List<Reading> due =
           (childKeys == null ? seen : childKeys.found(seen))
               .stream()
-                  .flatMap(reading -> Stream.ofNullable(reading.target()))
-                  .map(Target::id)
-                  .filter(needsMark)
+                  .filter(reading ->
+                      reading.target() instanceof Target target && needsMark.test(target.id()))
+                  .toList();
+      Map<Target, Row> rows =
+          Target.read(
+              context,
+              due.stream()
+                  .filter(reading -> reading.event().life() != null)
+                  .map(reading -> requireNonNull(reading.target()))
                   .distinct()
-                  .toList(),
+                  .toList());
+      reload.markSeen(
+          due.stream()
+              .filter(reading ->
+                  !isOfEarlierItem(reading, rows.getOrDefault(reading.target(), Row.EMPTY)))
+              .map(reading -> requireNonNull(reading.target()).id())
+              .distinct()
+              .toList(),
           activity);
       seen.clear();
       bytes = 0;
     }
+  }
+
+  /** Such a row does not vouch for a value that was stored without a life. */
+  private boolean isOfEarlierItem(Reading reading, Row row) {
+    Life present = row.cell(context.configuration().owner()).life();
+    return row.cell(source.group.id()).life() == null
+        && present != null
+        && present.isAfter(reading.event().life());
   }
 
   private static Predicate<ReadEvent> before(Map<TopicPartition, Long> offsets) {

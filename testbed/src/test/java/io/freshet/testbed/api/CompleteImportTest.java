@@ -92,8 +92,7 @@ class CompleteImportTest {
   private void expectMisspeltIdsOfAnotherGroupToAskEachNight() throws IOException {
     load("nightly", "id,stars\na,1\nb,1\n", "--version=1");
     for (int night = 2; night <= 3; night++) {
-      assertThat(
-              load("nightly", "id,stars\na.0,1\nb.0,1\n", "--version=" + night, "--complete").err())
+      assertThat(load("nightly", "id,stars\nA,1\nB,1\n", "--version=" + night, "--complete").err())
           .contains("nothing was withdrawn");
     }
     assertThat(fields("a", "nightly")).isNotEmpty();

@@ -69,7 +69,12 @@ class StaleRepliesTest {
       try (LocalCluster cluster = start("old", yaml(broker, "", "moderation", "quality"))) {
         Caller node = new Caller(cluster.url(0));
         node.write(put("a", "catalog", 1, "{}"));
-        // What a topic had dropped before its first read is no gap.
+        // What a topic had dropped before its first read is a gap only if its group can hide.
+        eventually(
+            () -> assertThat(node.get("/v1/status").body()).contains("dropped the first events"));
+        assertThat(search(node, "{}").status()).isEqualTo(503);
+        String fence = freshFence(node);
+        assertThat(importAll(node, export("other,1,ok"), fence)).contains("gap has ended");
         eventually(() -> assertNames(node));
 
         loseWhileDown(cluster, broker, "quality");

@@ -8,6 +8,7 @@ import io.freshet.model.Doubt;
 import io.freshet.model.Fields;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.support.SourceGaps;
@@ -364,6 +365,31 @@ class KafkaReloadTest extends KafkaFixture {
 
     restart(yaml(catalog + ", reuses_ids: false"));
     expectNoGap();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void snapshotWithLivesEndsAnEarlierItemsValueThatWasStoredWithoutOne(boolean isOwnerFirst)
+      throws Exception {
+    String tags = "group: tags, format: debezium" + connect.setting();
+    columns = "'tags':'old','born':100";
+    start(tags);
+    writeByHand("a");
+    snapshotInLog("a", "b", "c");
+    settle();
+
+    restart(yaml(tags + ", paths: {life: after.born}"));
+    Change next =
+        new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(2), Fields.EMPTY)
+            .in(new Life(Version.of(200)));
+    if (isOwnerFirst) {
+      rig.write(next);
+    }
+    snapshotInLog("a", "b", "c");
+    settle();
+    rig.write(next);
+    assertThat(rig.shown("a", "tags")).isIn("{}", "absent");
+    assertThat(rig.shown("b", "tags")).isEqualTo("{'tags':'old'}");
   }
 
   private void snapshotInLog(String... ids) throws InterruptedException {
