@@ -162,7 +162,7 @@ final class Checker {
       Row row = plain(stored);
       reflects(item, row, earlier, false, Check.ACKNOWLEDGED_WRITES_SURVIVE);
       notBefore(item, row, floor, Check.ACKNOWLEDGED_WRITES_SURVIVE);
-      holdsTrueValues(item, row);
+      holdsTrueValues(item, row, false);
       item.staged = row.sequence() > item.staged.sequence() ? row : item.staged;
     };
   }
@@ -208,7 +208,7 @@ final class Checker {
     Row row = plain(stored);
     Row served = plain(record);
     referee.require(
-        served.equals(row.isDeleted() ? row.bare() : row),
+        served.equals(row.isDeleted() ? row.bare() : withoutWhatIsLeftToHide(row)),
         Check.CONVERGES,
         "%s is staged as %s but served as %s",
         item.id,
@@ -263,7 +263,7 @@ final class Checker {
         sequence,
         row.sequence());
     reflects(item, row, item.answersThrough(sequence), true, Check.SERVED_EXACTLY_AT_THE_CUT);
-    holdsTrueValues(item, row);
+    holdsTrueValues(item, row, true);
     referee.require(
         record == null
             || (record.visibility() == visibilityOf(row, strict && Strict.hides(item.id))
@@ -285,6 +285,7 @@ final class Checker {
             || row.cell(Schema.CATALOG).isWithdrawn()
             || row.cell(Schema.CHANNEL).owed() != null
             || Schema.bans(Schema.channelVersion(row.cell(Schema.CHANNEL).fields()))
+            || isBannedByLeftLink(row)
             || moderation.owed() != null
             || (moderation.version() != null && Schema.hides(moderation.version()));
     return hidden ? ItemRecord.Visibility.HIDDEN : ItemRecord.Visibility.VISIBLE;
@@ -415,7 +416,7 @@ final class Checker {
     referee.require(holds, check, "%s was read as %s, and later as %s", item.id, floor, row);
   }
 
-  private void holdsTrueValues(ItemHistory item, Row row) {
+  private void holdsTrueValues(ItemHistory item, Row row, boolean served) {
     referee.require(
         !row.isDeleted() || item.lives.isStatedDelete(row.deletedAt()),
         Check.RECORDS_ARE_TRUE,
@@ -431,13 +432,57 @@ final class Checker {
     for (Cell cell : row.cells()) {
       Version version = cell.version();
       referee.require(
-          version == null || isTrue(item, row, cell, version),
+          version == null
+              || (isLeftToHide(row, cell)
+                  ? isTrulyLeft(item, row, cell, served)
+                  : isTrue(item, row, cell, version)),
           Check.RECORDS_ARE_TRUE,
           "%s holds a value that does not belong to its version in group %d: %s",
           item.id,
           cell.group(),
           row);
     }
+  }
+
+  /** A deleted item leaves its link, by which a ban binds the id's next item. */
+  private static boolean isLeftToHide(Row row, Cell cell) {
+    return row.cell(Schema.QUALITY).isRemnant()
+        && cell.version() != null
+        && (cell.group() == Schema.QUALITY || cell.group() == Schema.CHANNEL);
+  }
+
+  /**
+   * Only a delete leaves one. It is just the link of a value that was sent, and is never served.
+   */
+  private static boolean isTrulyLeft(ItemHistory item, Row row, Cell cell, boolean served) {
+    if (!row.isDeleted()
+        && !item.lives.isCreatedAfter(null, row)
+        && !item.lateDeletes.mayHaveEndedAny(row)) {
+      return false;
+    }
+    if (served) {
+      return Fields.EMPTY.equals(cell.fields());
+    }
+    if (cell.group() == Schema.CHANNEL) {
+      return isTrue(item, row, cell, requireNonNull(cell.version()));
+    }
+    Version sent = requireNonNull(cell.marks().remnantOf());
+    return sent.part(0) <= item.issued[Schema.QUALITY]
+        && Schema.onlyTheLink(item.id, sent).equals(cell.fields());
+  }
+
+  /** The copy is not served, but its version ends in the parent's. */
+  private static boolean isBannedByLeftLink(Row row) {
+    Cell copy = row.cell(Schema.CHANNEL);
+    return isLeftToHide(row, copy) && Schema.bans(requireNonNull(copy.version()).lastPart());
+  }
+
+  private static Row withoutWhatIsLeftToHide(Row staged) {
+    Row row = staged;
+    for (Cell cell : staged.cells()) {
+      row = isLeftToHide(staged, cell) ? row.with(cell.withFields(Fields.EMPTY)) : row;
+    }
+    return row;
   }
 
   private static boolean isTrue(ItemHistory item, Row row, Cell cell, Version version) {

@@ -97,6 +97,10 @@ final class Schema {
     };
   }
 
+  static Fields onlyTheLink(ItemId id, Version version) {
+    return Fields.of(null, null, value(id, QUALITY, version, false).get(LINK));
+  }
+
   static String rank(long number) {
     return "0".repeat(40) + number;
   }
@@ -108,7 +112,7 @@ final class Schema {
   /** The parent that the row links to, if any. */
   static @Nullable Object channelOf(Row row) {
     Fields quality = row.cell(QUALITY).fields();
-    return quality == null ? null : quality.get(LINK);
+    return quality == null || row.isDeleted() ? null : quality.get(LINK);
   }
 
   static Fields channelValue(@Nullable Object channel, long version) {
