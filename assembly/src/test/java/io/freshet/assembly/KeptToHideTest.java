@@ -72,6 +72,27 @@ class KeptToHideTest {
   }
 
   @Test
+  void lateValueOfADeletedParentKeepsItsLinkToABan() {
+    JudgedItem item =
+        new JudgedItem(
+            """
+            owner: catalog
+            groups:
+              catalog: {fields: {creator: keyword}}
+              creator: {link: catalog.creator, fields: {network: keyword, banned: boolean}, hide_when: {banned: true}}
+              network: {link: creator.network, fields: {banned: boolean}, hide_when: {banned: true}}
+            """);
+    item.put("catalog", "it");
+    item.put("creator", "it");
+    item.put("network", true);
+    item.write(new Change.Remove(ID, item.id("creator"), Version.of(20)));
+    item.write(new Change.Put(ID, item.id("creator"), Version.of(19), Fields.of("it")));
+    item.settle();
+
+    assertThat(item.isVisible()).isFalse();
+  }
+
+  @Test
   void newItemInheritsOnlyTheTimesUntilItsOwnRowComes() {
     JudgedItem item = timed(FUTURE, PAST);
     delete(item);

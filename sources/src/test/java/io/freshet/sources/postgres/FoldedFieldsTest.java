@@ -92,6 +92,17 @@ class FoldedFieldsTest {
     assertThat(gateway.spell(configuration, it -> it.hasEnded("catalog.rating")).join()).isTrue();
   }
 
+  @Test
+  void restoredValuesAreSpelledBeforeTheirSourceHasConnected() throws Exception {
+    assertThat(ofKey(NOT_ADULT))
+        .as("from a backup of 0.5.0")
+        .isEqualTo("{'catalog.rating':{'not':['Adult','adult']}}");
+
+    FoldedFields.remember(control, RATING);
+    nanos += Duration.ofMinutes(1).toNanos();
+    assertThat(ofSearch(NOT_ADULT)).isEqualTo("{'catalog.rating':{'not':'adult'}}");
+  }
+
   private void loseControlGroup() {
     control.isAway = true;
     nanos += Duration.ofMinutes(1).toNanos();

@@ -505,6 +505,46 @@ class PostgresItemsTest extends PostgresFixture {
   }
 
   @Test
+  void parentThatOnlyLeadsToABanFollowsTheItemsToo() {
+    startWithACreatorInANetwork("");
+    sql("begin; update videos set name = 'mended'; update creators set network = 'sound'; commit");
+    Rig.eventually(() ->
+        assertThat(List.copyOf(rig.applied))
+            .extracting(change -> change.id().toString())
+            .containsExactly("a", "ada"));
+  }
+
+  @Test
+  void deleteOfAParentThatKeepsOnlyItsLinkIsNoLetter() {
+    startWithACreatorInANetwork(", hide_when: {state: [banned]}");
+    sql("delete from creators");
+    sql("insert into creators values ('eve', 'banned', null)");
+    sql("delete from creators");
+    Rig.eventually(
+        () -> assertThat(rig.letters("db")).singleElement().asString().contains("'eve'"));
+  }
+
+  private void startWithACreatorInANetwork(String ownRule) {
+    sql("create table creators (id text primary key, state text, network text)");
+    sql(
+        "insert into creators values ('ada', 'fine', 'shady'); insert into videos values ('a', 'slur')");
+    String parents =
+        """
+          creator: {link: catalog.body, fields: {state: keyword, network: keyword}%s}
+          network: {link: creator.network, fields: {state: keyword}, hide_when: {state: [banned]}}
+        sources:\
+        """
+            .formatted(ownRule);
+    String yaml =
+        yaml().replace("body: text", "body: keyword").replace("sources:", parents)
+            + "      - {table: creators, group: creator}\n";
+    rig.close();
+    rig = new Rig(yaml, folder);
+    startWithoutAudit(yaml);
+    rig.applied.clear();
+  }
+
+  @Test
   void rowThatItsOwnTransactionTruncatesIsNeverStaged() {
     startWithoutAudit(yaml());
     sql(
