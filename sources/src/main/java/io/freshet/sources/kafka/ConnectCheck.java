@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ final class ConnectCheck {
   }
 
   private final HttpService.Address address;
+
+  /** The writers that {@link #losses} last found running. */
+  private volatile Set<String> lastWriters = Set.of();
 
   /**
    * @param block a source's {@code connect}
@@ -248,6 +252,7 @@ final class ConnectCheck {
   List<Problem> losses(Secrets secrets, List<String> topics) throws IOException {
     List<Connector> all = connectors(new HttpService(address, secrets));
     Set<Problem> losses = new LinkedHashSet<>();
+    Set<String> names = new HashSet<>();
     for (String topic : topics) {
       List<Connector> running =
           writersAmong(all, topic).stream().filter(Connector::isRunning).toList();
@@ -257,11 +262,27 @@ final class ConnectCheck {
       // One that only copies rows loses nothing beside one that streams.
       List<Connector> streaming =
           running.stream().filter(each -> DebeziumSettings.streams(each.settings())).toList();
+      streaming.forEach(each -> names.add(each.name()));
       (streaming.isEmpty() ? running : streaming)
           .forEach(
               each -> losses.addAll(DebeziumSettings.losses(each.name(), each.settings(), topic)));
     }
+    lastWriters = Set.copyOf(names);
     return List.copyOf(losses);
+  }
+
+  boolean hasSeenWritersRun() {
+    return !lastWriters.isEmpty();
+  }
+
+  /** Whether Connect answers, and those writers still run. */
+  boolean doWritersRun(Secrets secrets) {
+    try {
+      JsonNode all = new HttpService(address, secrets).getBelow("/connectors?expand=status");
+      return lastWriters.stream().allMatch(name -> isRunning(all.path(name).path("status")));
+    } catch (IOException | InvalidInputException _) {
+      return false;
+    }
   }
 
   /** The GTIDs that the topics' writers have committed, as far as they have reached this time. */

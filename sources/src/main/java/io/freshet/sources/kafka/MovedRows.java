@@ -87,6 +87,10 @@ final class MovedRows {
       ReadEvent event = (ReadEvent) reading.event();
       Target target = reading.target();
       heardAt.replace(event.transaction(), nowNanos);
+      Waiting known = deletes.get(target);
+      if (known != null && isResent(event, known.event())) {
+        continue;
+      }
       Waiting before = target == null ? null : remove(target);
       if (target != null && event.life() != null) {
         lives.put(target, event.life());
@@ -112,6 +116,17 @@ final class MovedRows {
       }
     }
     return passed;
+  }
+
+  /**
+   * After a crash, Kafka Connect sends the delete again before its insert, and earlier changes too.
+   */
+  private static boolean isResent(ReadEvent event, ReadEvent delete) {
+    Change.Place place = event.inStream();
+    return delete.inStream().liesBefore(place)
+        && place.sourcePosition() != 0
+        && (delete.inStream().wasMadeAfter(place)
+            || (place.isCopyOf(delete.inStream()) && event.is(Trait.PRECEDES_TOMBSTONE)));
   }
 
   private boolean areOneUpdate(Waiting delete, ReadEvent insert) {

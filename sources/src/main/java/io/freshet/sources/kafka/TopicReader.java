@@ -67,6 +67,7 @@ final class TopicReader {
   private final Damage damage = new Damage();
   private final BehindSnapshot behindSnapshot;
   private final SentByConnect sent;
+  private final ConnectOutages outages;
   private final MovedRows movedRows;
   private final SharedKeys sharedKeys = new SharedKeys();
   private final @Nullable ChildKeys childKeys;
@@ -98,6 +99,7 @@ final class TopicReader {
     behindSnapshot = new BehindSnapshot(source.reader, MAX_WAITING_BYTES);
     sink = new Sink(context, Origin.live(activity.name()), activity);
     childKeys = ChildKeys.of(source, context, activity.secrets());
+    outages = new ConnectOutages(source, activity.secrets());
     sent = new SentByConnect(source, activity.secrets());
     movedRows = new MovedRows(source, MAX_WAITING_BYTES);
     withheld = new WithheldRows(context, activity, sink);
@@ -359,10 +361,13 @@ final class TopicReader {
           behindSnapshot.overdue(System.nanoTime(), ends.readUpTo(consumer)), topics);
     }
     if (!sharedKeys.waiting().isEmpty()) {
-      stageUnlessHalf(sharedKeys.overdue(ends.readUpTo(consumer)), topics);
+      stageUnlessHalf(sharedKeys.overdue(outages.silenceUpTo(ends.readUpTo(consumer))), topics);
     }
     if (!movedRows.isEmpty()) {
-      stage(movedRows.release(withheld.read(movedRows.overdue(ends.readUpTo(consumer)))), topics);
+      stage(
+          movedRows.release(
+              withheld.read(movedRows.overdue(outages.silenceUpTo(ends.readUpTo(consumer))))),
+          topics);
     }
   }
 

@@ -2,11 +2,13 @@ package io.freshet.testbed.sources;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,6 +81,33 @@ class DebeziumKeysTest extends KafkaFixture {
 
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
     assertThat(rig.shown("a", "tags")).isEqualTo(isSame ? KEPT : "absent");
+  }
+
+  @Test
+  void deleteWaitsForItsInsertWhileTheConnectorIsDown() {
+    try (StandInConnect connect = new StandInConnect(topic)) {
+      connect.connectors =
+          "{'db':{'info':{'config':{'topic.prefix':'db'}},'status':{'tasks':[{'state':'RUNNING'}]},'topics':['%s']}}"
+              .formatted(topic);
+      start(OWNER + ", reuses_ids: false" + connect.setting());
+      post(event(0, "c", "{'part':1,'id':'a'}", "'id':'a','title':'old'"));
+      // The gap about its settings shows that the connector was seen running.
+      Rig.eventually(() -> assertThat(rig.gaps()).isNotEmpty());
+      tag("a");
+      connect.connectors = connect.connectors.replace("RUNNING", "FAILED");
+      var delete = event(0, "d", "{'part':1,'id':'a'}", "'id':'a'");
+      post(delete);
+      rig.expect("a", "catalog", "pending");
+      await()
+          .during(Duration.ofSeconds(5))
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> rig.shown("a", "catalog").equals("pending"));
+      post(delete);
+      post(event(0, "c", "{'part':2,'id':'a'}", "'id':'a','title':'new'"));
+
+      rig.expect("a", "catalog", "{'title':'new'}");
+      assertThat(rig.shown("a", "tags")).isEqualTo(KEPT);
+    }
   }
 
   @Test
