@@ -125,6 +125,8 @@ final class MovedRows {
     Change.Place place = event.inStream();
     return delete.inStream().liesBefore(place)
         && place.sourcePosition() != 0
+        // An insert that waited for the delete is lower too, but was committed later.
+        && requireNonNull(event.log()).commit() < delete.inStream().sourcePosition()
         && (delete.inStream().wasMadeAfter(place)
             || (place.isCopyOf(delete.inStream()) && event.is(Trait.PRECEDES_TOMBSTONE)));
   }

@@ -88,8 +88,8 @@ final class OldItemsRows implements WriteStep {
               && (placed.place().isAtOrBefore(cell.marks().valueAt())
                   || placed.place().isAtOrBefore(cell.marks().lastDelete()));
       // A connector that starts over may have skipped a delete, and the insert of an equal row.
-      boolean startsOver =
-          logOf(change) instanceof LogEvent log && log.kind() == LogEvent.Kind.INITIAL_ROW;
+      LogEvent log = logOf(change);
+      boolean startsOver = log != null && log.kind() == LogEvent.Kind.INITIAL_ROW;
       return !wasRead && (startsOver || !WaitingChanges.isContentOf(cell, change.stated()));
     }
 

@@ -241,8 +241,9 @@ final class PartitionErrands {
         return false;
       }
       ReadEvent read = (ReadEvent) decoded.reading().event();
+      Gtids.Gtid gtid = read.gtid();
       if (floors.above(source, read) != null
-          || (read.gtid() instanceof Gtids.Gtid gtid && !at.gtids().goOnWith(gtid, read.inStream()))
+          || (gtid != null && !at.gtids().goOnWith(gtid, read.inStream()))
           || (read.is(ReadEvent.Trait.OF_SNAPSHOT) && !snapshots.knowsAllOf(read, sentAt))) {
         return false;
       }

@@ -219,7 +219,8 @@ final class Progress {
     if (event instanceof ReadEvent read) {
       deletedKey = read.is(ReadEvent.Trait.PRECEDES_TOMBSTONE) ? hash(key) : 0;
       mayHaveLostAnId |= read.is(ReadEvent.Trait.ID_OUTSIDE_KEY) && read.event().followsAHole();
-      gtids = read.gtid() instanceof Gtids.Gtid gtid ? gtids.after(gtid, read.inStream()) : gtids;
+      Gtids.Gtid gtid = read.gtid();
+      gtids = gtid != null ? gtids.after(gtid, read.inStream()) : gtids;
       if (read.log() != null) {
         snapshot = Math.max(snapshot, read.log().aheadUntil());
         boolean isLowest =

@@ -61,7 +61,7 @@ final class SnapshotLog {
           isLast ? later(rows.last, marker) : rows.last,
           rows.hasOthers || !isLast,
           rows.earliestWith(marker),
-          isFirst || isLast ? rows.hasUnmarked : Boolean.TRUE);
+          (isFirst || isLast) ? rows.hasUnmarked : Boolean.TRUE);
     }
 
     private static Snapshot.Marker later(Snapshot.@Nullable Marker known, Snapshot.Marker read) {

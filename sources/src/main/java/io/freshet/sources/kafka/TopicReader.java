@@ -324,7 +324,9 @@ final class TopicReader {
       return;
     }
     Reading reading = decoded.reading();
-    if (reading.event() instanceof ReadEvent change && change.gtid() instanceof Gtids.Gtid gtid) {
+    ReadEvent change = (ReadEvent) reading.event();
+    Gtids.Gtid gtid = change.gtid();
+    if (gtid != null) {
       failovers.note(
           gtid,
           change.inStream(),
