@@ -112,7 +112,8 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
       ByteBuffer lastKey = keys.put(target, key);
       Target lastTarget = targets.put(key, target);
       if (event.is(Trait.MAY_CHANGE_ID)
-          && ((lastKey == null && lastTarget == null) ? isStrangeTo(requireNonNull(rows.get(target)).cell(target.group()), event)
+          && ((lastKey == null && lastTarget == null)
+              ? isStrangeTo(requireNonNull(rows.get(target)).cell(target.group()), event)
               : !target.equals(lastTarget))) {
         strangers.add(reading);
       }

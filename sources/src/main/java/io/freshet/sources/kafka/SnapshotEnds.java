@@ -56,6 +56,15 @@ final class SnapshotEnds {
         SnapshotLog.Rows rows = requireNonNull(table.rows());
         Snapshot.Marker earliest = requireNonNull(rows.earliest());
         if (rows.lacksFirst()) {
+          // With neither mark, only Connect shows that these are all the rows of a snapshot.
+          if (rows.last() == null || rows.last().isBefore(earliest)) {
+            boolean mayBeShown = source.connectCheck != null && topics.isCompacted(table.topic());
+            mayEnd |= mayBeShown;
+            if (!mayBeShown
+                || !hasEnded(new Snapshot(table.topic(), earliest, earliest, 0), topics)) {
+              continue;
+            }
+          }
           Snapshot.Marker first =
               searched.add(earliest) ? firstOf(table.topic(), earliest, topics) : null;
           if (first != null) {

@@ -91,6 +91,19 @@ class DebeziumSnapshotsTest extends KafkaFixture {
   }
 
   @Test
+  void rowsWithNeitherMarkCloseNothingWithoutConnect() throws Exception {
+    compact();
+    start("group: catalog, format: debezium, reuses_ids: false");
+    changeAt(0, "c", "a", "", millis());
+    at += 10;
+    rows("null", millis(), "b:true");
+    settle();
+
+    assertThat(rig.gaps()).isEmpty();
+    assertThat(rig.isServed("a")).isTrue();
+  }
+
+  @Test
   void firstRowThatAnEarlierReleaseReadIsFoundInTheTopic() throws Exception {
     start(owner);
     snapshot("a", "b", "c", "d");
