@@ -140,8 +140,10 @@ class LateRequestsTest {
       Thread.sleep(Pauses.SHORTEST.plusMillis(200));
       cluster.resume(0);
       node.get("/v1/revision");
-      String rest = " /v1/config/change HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n\r\n".formatted(url.getAuthority());
-waiting.getOutputStream().write(rest.getBytes(UTF_8));
+      String rest =
+          " /v1/config/change HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n\r\n"
+              .formatted(url.getAuthority());
+      waiting.getOutputStream().write(rest.getBytes(UTF_8));
       assertThat(new String(waiting.getInputStream().readAllBytes(), UTF_8))
           .contains("waited through a pause");
     }
