@@ -20,7 +20,9 @@ Such a broker goes on calling itself the leader, and Kafka's clients keep asking
 ## The fix
 
 `ProvenEnds` asks every replica who leads, and then asks that very broker for the end. `Leadership` holds the rule: all that a leader holds to be in sync must confirm it, and none may know a later one.
-A consumer that finds nothing to read below a proven end, while the brokers disagree, is replaced after 2 s.
+A consumer that finds nothing to read below a proven end, while the cluster has lost a replica, is replaced after 2 s.
+The first try waited for the brokers to disagree. It left the source marked for the whole run, probably since sound brokers no longer give a fenced one's address.
+Sweeps and the proofs of a first read scan the topic, and fail if their consumer's ends are below the proven ones.
 
 Two other designs were weighed and not built. A call that is forwarded to the controller needs a right on the cluster, and is missing on brokers with ZooKeeper.
 A majority of the replicas proves nothing, since the controller may elect the one that is left.
@@ -36,4 +38,4 @@ Kafka's public clients cannot ask a chosen broker, so `BrokerCalls` uses its `Ne
 
 ## What remains
 
-An unclean election of which no reachable replica has heard cannot be seen. `TopicScan` still takes its ends from whichever broker its consumer asks.
+An unclean election of which no reachable replica has heard cannot be seen.

@@ -32,11 +32,6 @@ record Leadership(Map<Integer, View> views) {
         .findAny();
   }
 
-  /** Whether a client may be told of different leaders, depending on whom it asks. */
-  boolean isDisputed() {
-    return views.values().stream().map(View::leader).distinct().count() > 1;
-  }
-
   private boolean isFollowed(View own) {
     return own.inSync().stream()
         .map(views::get)

@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import org.apache.kafka.common.PartitionInfo;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -39,16 +40,17 @@ final class ProvenEnds implements AutoCloseable {
 
   /**
    * @param unproven the partitions that have no end here
-   * @param disputed those for which some broker names another leader
+   * @param readable for each partition with a replica that its cluster has lost, and that may still
+   *     answer clients: how far a consumer of the true leader gets, in spite of open transactions
    */
   record Found(
-      Map<TopicPartition, Long> ends, Set<TopicPartition> unproven, Set<TopicPartition> disputed) {}
+      Map<TopicPartition, Long> ends, Set<TopicPartition> unproven, Map<TopicPartition, Long> readable) {}
 
   /**
-   * @param topics as any one broker has described them
+   * @param known the partitions, as any one broker has described them
    */
-  Found find(Collection<TopicDescription> topics) throws InterruptedException {
-    return new Look(topics).finish();
+  Found find(Collection<PartitionInfo> known) throws InterruptedException {
+    return new Look(known).finish();
   }
 
   private final class Look {
@@ -56,33 +58,42 @@ final class ProvenEnds implements AutoCloseable {
     private final Set<TopicPartition> partitions = new HashSet<>();
     private final Map<Integer, Node> asked = new HashMap<>();
     private final Set<Integer> heard = new HashSet<>();
-    private final Map<TopicPartition, Long> ends = new HashMap<>();
+    private final Set<TopicPartition> withLostReplica = new HashSet<>();
 
-    Look(Collection<TopicDescription> topics) {
-      names = topics.stream().map(TopicDescription::name).toList();
-      for (TopicDescription topic : topics) {
-        for (TopicPartitionInfo each : topic.partitions()) {
-          partitions.add(new TopicPartition(topic.name(), each.partition()));
-          Optional.ofNullable(each.leader()).ifPresent(this::askWhoLeads);
-          each.replicas().forEach(this::askWhoLeads);
-        }
+    Look(Collection<PartitionInfo> known) {
+      names = known.stream().map(PartitionInfo::topic).distinct().toList();
+      for (PartitionInfo each : known) {
+        partitions.add(new TopicPartition(each.topic(), each.partition()));
+        Optional.ofNullable(each.leader()).ifPresent(this::askWhoLeads);
+        List.of(each.replicas()).forEach(this::askWhoLeads);
       }
     }
 
     Found finish() throws InterruptedException {
       calls.await(() -> partitions.stream().allMatch(each -> leader(each).isPresent()));
       views.keySet().retainAll(asked.keySet());
+      Map<TopicPartition, Long> ends = ends(partitions, IsolationLevel.READ_UNCOMMITTED);
+      return new Found(
+          ends,
+          Set.copyOf(Sets.difference(partitions, ends.keySet())),
+          ends(withLostReplica, IsolationLevel.READ_COMMITTED));
+    }
+
+    private Map<TopicPartition, Long> ends(Set<TopicPartition> wanted, IsolationLevel isolation)
+        throws InterruptedException {
       Map<Integer, Set<TopicPartition>> byLeader = new HashMap<>();
-      for (TopicPartition partition : partitions) {
+      for (TopicPartition partition : wanted) {
         leader(partition)
             .ifPresent(id -> byLeader.computeIfAbsent(id, _ -> new HashSet<>()).add(partition));
       }
-      byLeader.forEach((id, led) -> askForEnds(requireNonNull(asked.get(id)), led));
+      Map<TopicPartition, Long> ends = new HashMap<>();
+      byLeader.forEach((id, led) ->
+          calls.ask(
+              requireNonNull(asked.get(id)),
+              questionForEnds(led, isolation),
+              reply -> reply.ifPresent(body -> noteEnds((ListOffsetsResponse) body, ends))));
       calls.await(() -> byLeader.values().stream().allMatch(ends.keySet()::containsAll));
-      return new Found(
-          Map.copyOf(ends),
-          Set.copyOf(Sets.difference(partitions, ends.keySet())),
-          Set.copyOf(Sets.filter(partitions, each -> leadership(each).isDisputed())));
+      return Map.copyOf(ends);
     }
 
     private Optional<Integer> leader(TopicPartition partition) {
@@ -112,6 +123,9 @@ final class ProvenEnds implements AutoCloseable {
                   each.leaderId.orElse(-1),
                   each.leaderEpoch.orElse(-1),
                   Sets.intersection(Set.copyOf(each.inSyncReplicaIds), live.keySet())));
+          if (!live.keySet().containsAll(each.replicaIds)) {
+            withLostReplica.add(each.topicPartition);
+          }
           Maps.filterKeys(live, each.replicaIds::contains).values().forEach(this::askWhoLeads);
         }
       }
@@ -120,7 +134,7 @@ final class ProvenEnds implements AutoCloseable {
       partitions.addAll(said.keySet());
     }
 
-    private void askForEnds(Node leader, Set<TopicPartition> led) {
+    private static ListOffsetsRequest.Builder questionForEnds(Set<TopicPartition> led, IsolationLevel isolation) {
       Map<TopicPartition, ListOffsetsPartition> latest =
           Maps.toMap(
               led,
@@ -128,14 +142,10 @@ final class ProvenEnds implements AutoCloseable {
                   new ListOffsetsPartition()
                       .setPartitionIndex(each.partition())
                       .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
-      calls.ask(
-          leader,
-          ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
-              .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(latest)),
-          reply -> reply.ifPresent(body -> noteEnds((ListOffsetsResponse) body)));
+      return ListOffsetsRequest.Builder.forConsumer(true, isolation).setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(latest));
     }
 
-    private void noteEnds(ListOffsetsResponse answer) {
+    private static void noteEnds(ListOffsetsResponse answer, Map<TopicPartition, Long> ends) {
       for (var topic : answer.topics()) {
         for (var each : topic.partitions()) {
           if (each.errorCode() == Errors.NONE.code()) {

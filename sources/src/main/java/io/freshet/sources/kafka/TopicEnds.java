@@ -1,5 +1,10 @@
 package io.freshet.sources.kafka;
 
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import com.google.common.collect.Sets;
+import java.util.Collections;
 import com.google.common.collect.Maps;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Lag;
@@ -41,8 +46,9 @@ final class TopicEnds implements Running {
   private final Task task;
   private long readUpToNanos = System.nanoTime();
   private volatile Map<TopicPartition, Long> staged = Map.of();
-  private volatile Map<TopicPartition, Long> disputedEnds = Map.of();
-  private long wellLedAtNanos = System.nanoTime();
+  private volatile Map<TopicPartition, Long> readable = Map.of();
+  private Map<TopicPartition, Long> idleAt = Map.of();
+  private long idleSinceNanos;
   private long provenAtNanos = System.nanoTime();
 
   /**
@@ -105,16 +111,20 @@ final class TopicEnds implements Running {
    * A consumer stays with a broker that answers it, even a deposed one. A new one chooses again.
    */
   private void requireTrueLeaders(Consumer<?, ?> consumer, Map<TopicPartition, Long> positions) {
-    boolean seemsMisled =
-        disputedEnds.entrySet().stream()
-            .anyMatch(end ->
-                consumer.assignment().contains(end.getKey())
-                    && positions.getOrDefault(end.getKey(), 0L) < end.getValue()
-                    && consumer.currentLag(end.getKey()).orElse(0) == 0);
-    if (!seemsMisled) {
-      wellLedAtNanos = System.nanoTime();
-    } else if (System.nanoTime() - wellLedAtNanos > MISLED_LIMIT.toNanos()) {
-      throw new KafkaException("the brokers disagree on who leads " + disputedEnds.keySet());
+    Map<TopicPartition, Long> idle = new HashMap<>();
+    readable.forEach((partition, end) -> {
+      long position = positions.getOrDefault(partition, 0L);
+      if (position < end
+          && Sets.difference(consumer.assignment(), consumer.paused()).contains(partition)
+          && consumer.currentLag(partition).orElse(0) == 0) {
+        idle.put(partition, position);
+      }
+    });
+    if (Collections.disjoint(idle.entrySet(), idleAt.entrySet())) {
+      idleAt = idle;
+      idleSinceNanos = System.nanoTime();
+    } else if (System.nanoTime() - idleSinceNanos > MISLED_LIMIT.toNanos()) {
+      throw new KafkaException("the broker that was read no longer leads " + idle.keySet());
     }
   }
 
@@ -134,8 +144,8 @@ final class TopicEnds implements Running {
   private void look(ProvenEnds brokers) throws InterruptedException, ExecutionException {
     long now = System.nanoTime();
     List<TopicDescription> existing = existing();
-    ProvenEnds.Found found = brokers.find(existing);
-    disputedEnds = Map.copyOf(Maps.filterKeys(found.ends(), found.disputed()::contains));
+    ProvenEnds.Found found = brokers.find(existing.stream().flatMap(TopicEnds::partitionsOf).toList());
+    readable = found.readable();
     if (!found.unproven().isEmpty()) {
       if (now - provenAtNanos > UNPROVEN_LIMIT.toNanos()) {
         activity.problem(
@@ -151,6 +161,12 @@ final class TopicEnds implements Running {
       lag.logEndsAt(found.ends(), now);
     }
     pass();
+  }
+
+  private static Stream<PartitionInfo> partitionsOf(TopicDescription topic) {
+    return topic.partitions().stream()
+        .map(each ->
+            new PartitionInfo(topic.name(), each.partition(), each.leader(), each.replicas().toArray(Node[]::new), each.isr().toArray(Node[]::new)));
   }
 
   private List<TopicDescription> existing() throws InterruptedException, ExecutionException {

@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.KafkaException;
 import com.google.common.collect.Maps;
 import io.freshet.sources.support.Secrets;
 import java.time.Duration;
@@ -32,8 +34,31 @@ final class TopicScan implements AutoCloseable {
     return consumer.beginningOffsets(partitions);
   }
 
+  /** It throws if the consumer may be reading from a deposed broker, whose log ends too early. */
   Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
-    return consumer.endOffsets(partitions);
+    Map<TopicPartition, Long> proven = provenEnds(partitions);
+    Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+    ends.forEach((partition, end) -> {
+      if (end < proven.getOrDefault(partition, Long.MAX_VALUE)) {
+        throw new KafkaException("the replicas of " + partition + " do not confirm its leader");
+      }
+    });
+    return ends;
+  }
+
+  private Map<TopicPartition, Long> provenEnds(Collection<TopicPartition> partitions) {
+    try (ProvenEnds brokers = new ProvenEnds(source.expand(secrets))) {
+      return brokers
+          .find(
+              partitions.stream()
+                  .map(TopicPartition::topic)
+                  .distinct()
+                  .flatMap(topic -> consumer.partitionsFor(topic).stream())
+                  .toList())
+          .ends();
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
   }
 
   /** Each partition's first offset with this timestamp or a later one, or else its end. */

@@ -40,7 +40,6 @@ class LeadershipTest {
     Map<Integer, View> views = Map.of(1, AFTER, 2, BEFORE, 3, AFTER);
 
     assertThat(proven(views)).contains(3);
-    assertThat(new Leadership(views).isDisputed()).isTrue();
   }
 
   @Test
