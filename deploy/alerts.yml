@@ -150,7 +150,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "The heap of {{ $labels.instance }} is {{ $value | humanizePercentage }} full. Imports stop at 75%."
+          summary: "The heap of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
           runbook: docs/monitoring.md#freshetheapfilling
 
       - alert: FreshetCertificateExpiring

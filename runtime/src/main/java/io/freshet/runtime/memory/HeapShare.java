@@ -41,6 +41,8 @@ public enum HeapShare {
   HEADS(1.0 / 16),
   /** The bodies of all other requests. */
   REQUESTS(1.0 / 64),
+  /** Open searches as they were parsed, which may be hundreds of times their bodies. */
+  PARSED_SEARCHES(1.0 / 32),
   /** The first hits and records of each reply, so that large pages cannot crowd out small ones. */
   SMALL_REPLIES(1.0 / 32),
   LARGE_REPLIES(1.0 / 12),

@@ -108,6 +108,7 @@ final class ColumnarIndex implements ShardIndex {
 
   /** What its items took of the heap at the last upkeep. */
   private long heapBytes;
+  private long listBytes;
 
   private long upkeepNanos;
   private long measuredAt;
@@ -271,7 +272,8 @@ final class ColumnarIndex implements ShardIndex {
 
   private void upkeep() throws IOException {
     bytesSinceUpkeep = 0;
-    heapBytes = fields.bytes() + records.bytes() + vectors.bytes();
+    listBytes = fields.bytes();
+    heapBytes = listBytes + records.bytes() + vectors.bytes();
     records.upkeep(node.nanoTime.getAsLong());
     fields.upkeep(node.nanoTime.getAsLong(), node.overlayBudget(heapBytes), records);
     if (checkpoint != null
@@ -288,7 +290,7 @@ final class ColumnarIndex implements ShardIndex {
     records.freePlacesBefore(oldestSnapshot);
     long oldestNeeded = Math.min(oldestSnapshot, durableSnapshot);
     retired.removeBefore(Math.min(oldestNeeded, requireNonNullElse(offered.peek(), oldestNeeded)));
-    account(columns.bytes() + columns.undoBytes() + heapBytes);
+    account(Math.max(columns.bytes() + columns.undoBytes() + heapBytes, node.roomTakenByLists(listBytes)));
   }
 
   private void account(long bytes) {

@@ -135,7 +135,8 @@ final class FieldIndexes implements Closeable {
   private final ForeignDocs foreign = new ForeignDocs();
   private final WordSplitter splitter = new WordSplitter();
   private final Map<WordAnalysis, WordAnalysis> analyses = new LinkedHashMap<>();
-  private ImmutableMap<FieldRef, NumberColumn> numbers = ImmutableMap.of();
+  private final Map<FieldRef, NumberColumn> numbers = new LinkedHashMap<>();
+  private ImmutableMap<FieldRef, NumberColumn> numbersOfViews = ImmutableMap.of();
   private int[] textGroups = {};
   private int owner;
   private ImmutableIntArray textFields = ImmutableIntArray.of();
@@ -296,11 +297,7 @@ final class FieldIndexes implements Closeable {
 
   private NumberColumn addNumbers(FieldRef ref) {
     NumberColumn number = new NumberColumn(space.columns(), IndexFields.name(ref));
-    numbers =
-        ImmutableMap.<FieldRef, NumberColumn>builder()
-            .putAll(numbers)
-            .put(ref, number)
-            .buildOrThrow();
+    numbers.put(ref, number);
     return number;
   }
 
@@ -536,11 +533,14 @@ final class FieldIndexes implements Closeable {
   }
 
   View view() {
+    if (numbersOfViews.size() < numbers.size()) {
+      numbersOfViews = ImmutableMap.copyOf(numbers);
+    }
     return new View(
         text.view(),
         textFields,
         text.locations(),
-        numbers,
+        numbersOfViews,
         ImmutableMap.copyOf(Maps.transformValues(keywords, KeywordIndex::view)),
         pending.view(),
         filters.view(text),

@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.search.index.upkeep.Buffers;
@@ -24,6 +25,9 @@ final class NodeResources {
    * its size.
    */
   private static final double OVERLAY_OVERHEAD = 2.5;
+
+  /** What a node holds whatever its heap, which a small heap feels. */
+  private static final long IDLE_NODE_BYTES = 48 << 20;
 
   private static final int MIN_LOG_FILE_BYTES = 4 << 10;
   private static final int MAX_LOG_FILE_BYTES = 4 << 20;
@@ -83,5 +87,14 @@ final class NodeResources {
     double heap = (double) heapBytes / Math.max(1, openIndexes.get());
     double left = (HeapShare.INDEX.of((long) heap) - itemBytes) / OVERLAY_OVERHEAD;
     return (long) Math.clamp(left, LEAST_OVERLAY_SHARE * heap, MOST_OVERLAY_SHARE * heap);
+  }
+
+  /**
+   * What the segments' lists of items count against the room for items. They lie on the heap, so
+   * they fill that room when they fill their share of the heap.
+   */
+  long roomTakenByLists(long bytes) {
+    long share = HeapShare.INDEX.of(heapBytes);
+    return (long) ((double) bytes * ItemRoom.bytes(heapBytes) / Math.max(share / 3, share - IDLE_NODE_BYTES));
   }
 }

@@ -136,7 +136,7 @@ public final class QueryCoordinator {
     this.cuts = new CutReader(loop, cuts, reads, times);
     this.replicas = new ReplicaChooser(environment);
     ViewLeases leases = new ViewLeases(replicas);
-    this.means = new SearchRun.Means(replicas, leases, times);
+    this.means = new SearchRun.Means(replicas, leases, times, new LongReranks(environment));
     this.batches = new SearchBatches(replicas, leases, reads);
     this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
@@ -199,7 +199,7 @@ public final class QueryCoordinator {
     return refusing(configuration -> {
       // A refusal should cost next to nothing, so it comes before the parsing.
       Ticket early = body.path("filter").has("id") ? null : admission.admit(body);
-      SearchRequest request = sight.read(body, configuration, loop.wallMillis());
+      SearchRequest request = sight.read(body, configuration, loop.wallMillis()).heldIn(memory);
       Ticket ticket =
           early == null && ShardsInPlay.namedItems(request.search()).isEmpty()
               ? admission.admit(body)
@@ -239,7 +239,7 @@ public final class QueryCoordinator {
     return refusing(configuration -> {
       Ticket ticket = admission.admit(body);
       long now = loop.wallMillis();
-      SearchGroup group = SearchGroup.parse(body, one -> sight.read(one, configuration, now));
+      SearchGroup group = SearchGroup.parse(body, one -> sight.read(one, configuration, now).heldIn(memory));
       List<JsonNode> bodies = SearchGroup.bodies(body);
       OpenQuery<List<Answer>> query =
           new OpenQuery<>(
@@ -404,13 +404,14 @@ public final class QueryCoordinator {
       return completedFuture(HandedSearches.declined(Page.Declined.UNSUITED));
     }
     hub.follow(map);
+    Reservation memory = budget.open();
     Ticket ticket;
     try {
       ticket = hubAdmission.admit(handed.getKind());
+      request.heldIn(memory);
     } catch (OverloadedException _) {
       return completedFuture(HandedSearches.declined(Page.Declined.BUSY));
     }
-    Reservation memory = budget.open();
     OpenQuery<Answer> query =
         new OpenQuery<>(
             environment,

@@ -29,6 +29,9 @@ public final class QueryServer {
   /** Each waiting call holds its views open, and past this many it would only wait too long. */
   private static final int MAX_OPEN_CALLS = 1024;
 
+  /** Reads by id go first and are short, so searches must not use up their room. */
+  private static final int MAX_WITH_READS = 2 * MAX_OPEN_CALLS;
+
   private final StepTimes times;
   private final Views replicas;
   private final HeldViews views;
@@ -88,7 +91,8 @@ public final class QueryServer {
   }
 
   private CompletableFuture<QueryReply> admit(QueryRequest request) {
-    if (request.getShardsCount() > 0 && open.get() >= MAX_OPEN_CALLS) {
+    if (request.getShardsCount() > 0 && open.get() >= MAX_OPEN_CALLS
+ && (open.get() >= MAX_WITH_READS || !ServedCall.readsById(request))) {
       refused.increment();
       return completedFuture(QueryReply.newBuilder().setRefusal(Refusal.BUSY).build());
     }

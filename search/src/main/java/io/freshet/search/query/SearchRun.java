@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -43,9 +44,10 @@ final class SearchRun {
   private static final ByteString NO_ROW = ByteString.copyFrom(Row.EMPTY.bytes());
 
   /** What all searches of a gateway use. */
-  record Means(ReplicaChooser replicas, ViewLeases leases, StepTimes times) {}
+  record Means(ReplicaChooser replicas, ViewLeases leases, StepTimes times, LongReranks reranks) {}
 
   private final StepTimes times;
+  private final LongReranks reranks;
   private final ReplicaChooser replicas;
   private final @Nullable SearchBatches batches;
   private final Attempt attempt;
@@ -76,6 +78,7 @@ final class SearchRun {
     this.request = request;
     this.replicas = means.replicas();
     this.times = means.times();
+    this.reranks = means.reranks();
     this.batches = batches;
     this.attempt = attempt;
     this.shards = shards;
@@ -186,7 +189,22 @@ final class SearchRun {
     boolean mayLackShards = request.partial() && attempt.earlierFailures() > 0;
     Gathered ranked = mayLackShards ? answers : answers.whole();
     page.setRankMicros(page.getRankMicros() + lap());
-    List<RankedItem> all = Rankings.merged(request, ranked.replies());
+    Supplier<List<RankedItem>> merge = () -> Rankings.merged(request, ranked.replies());
+    if (!LongReranks.isLong(request.search())) {
+      return fetchHits(ranked, merge.get());
+    }
+    return attempt
+        .calls()
+        .add(reranks.run(merge))
+        .thenCompose(done -> {
+          // The admission goes by these.
+          page.setWaitedMicros(Math.max(page.getWaitedMicros(), done.waitedMicros()))
+              .setWorkedMicros(page.getWorkedMicros() + done.workedMicros());
+          return fetchHits(ranked, done.hits());
+        });
+  }
+
+  private CompletableFuture<Page> fetchHits(Gathered ranked, List<RankedItem> all) {
     int before = Rankings.before(request, all);
     int end = Math.min(all.size(), before + request.limit());
     if (end - before < request.limit() && all.size() == request.search().getDepth()) {

@@ -85,6 +85,12 @@ final class ServedCall {
             + request.getFetchBatch().getMembersCount());
   }
 
+  static boolean readsById(QueryRequest request) {
+    return request.hasRank()
+        ? !ShardsInPlay.namedItems(request.getRank().getSearch()).isEmpty()
+        : !request.hasRankBatch();
+  }
+
   /** Cancelling the reply stops the work. */
   CompletableFuture<QueryReply> start() {
     switch (request.getQuestionCase()) {
@@ -100,7 +106,7 @@ final class ServedCall {
   private void startRanking(RankQuestion question) {
     Deadline deadline = newDeadline();
     Work work = reply -> answer(question, deadline, reply);
-    if (ShardsInPlay.namedItems(question.getSearch()).isEmpty()) {
+    if (!readsById(request)) {
       node.queue().addSearch(deadline, request.getLot(), () -> runAlone(deadline, work));
     } else {
       node.queue().addRead(deadline, () -> runAlone(deadline, work));

@@ -1,5 +1,9 @@
 package io.freshet.search.index;
 
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.memory.ItemRoom;
+import java.util.stream.Stream;
+import java.util.Collections;
 import static com.google.common.base.Preconditions.checkState;
 import static io.freshet.search.index.Counting.count;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -133,6 +137,29 @@ class IndexMemoryTest {
       ItemFilter range =
           ItemFilter.keywordRange(ModelShard.CREATOR, new ItemFilter.Bound("a", true), null);
       assertThatThrownBy(() -> view.passing(range, checkTime)).hasMessageContaining("deadline");
+    }
+  }
+
+  @Test
+  void rareKeywordsFillTheRoomForItemsBeforeTheyFillTheHeap() throws IOException {
+    long heapBytes = 4 << 20;
+    SteppedNode small = new SteppedNode(new Random(1), heapBytes);
+    List<String> fields = IntStream.range(0, 20).mapToObj(i -> "k" + i + ": keyword").toList();
+    Configuration wide =
+        Configuration.parse("{owner: a, groups: {a: {fields: {%s}}}}".formatted(String.join(", ", fields)));
+    long itemsInAFifth = heapBytes / 5 / fields.size() / Integer.BYTES;
+    try (ShardIndex index = small.open(root, wide)) {
+      while (sequence < itemsInAFifth) {
+        List<ItemRecord> items =
+            Stream.generate(() -> "i" + sequence)
+                .map(id -> record(id, Fields.of(Collections.nCopies(fields.size(), id).toArray())))
+                .limit(1000)
+                .toList();
+        index.apply(wide, items, new Progress(sequence, sequence));
+        small.stepWithoutSpareTime();
+      }
+
+      assertThat(small.resources.heldBytes).hasValueGreaterThan(ItemRoom.bytes(heapBytes));
     }
   }
 

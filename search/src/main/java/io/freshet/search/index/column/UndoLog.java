@@ -9,10 +9,13 @@ import java.util.Arrays;
 final class UndoLog {
   private static final int CHUNK_BITS = 11;
   private static final int CHUNK_ENTRIES = 1 << CHUNK_BITS;
-  private static final int COLUMN_BITS = 16;
+  private static final int COLUMN_BITS = 24;
   static final int MAX_COLUMNS = 1 << COLUMN_BITS;
 
-  /** Each entry is two longs: the old value, then the item's previous position and the column. */
+  /** No snapshot lies so far back, since the entries in between would not fit in memory. */
+  private static final long MAX_DISTANCE = -1L >>> COLUMN_BITS;
+
+  /** Each entry is two longs: the old value, then the distance to the item's previous entry and the column. */
   private record Chunks(long first, long[][] held) {
     long[] at(long position) {
       return held[(int) ((position >>> CHUNK_BITS) - first)];
@@ -37,7 +40,7 @@ final class UndoLog {
     }
     long[] chunk = chunks.at(last);
     chunk[slot] = oldValue;
-    chunk[slot + 1] = (previous << COLUMN_BITS) | column;
+    chunk[slot + 1] = (Math.min(last - previous, MAX_DISTANCE) << COLUMN_BITS) | column;
     return last;
   }
 
@@ -51,7 +54,7 @@ final class UndoLog {
       if ((link & (MAX_COLUMNS - 1)) == column) {
         rewound = chunk[slot(at)];
       }
-      at = link >>> COLUMN_BITS;
+      at -= link >>> COLUMN_BITS;
     }
     return rewound;
   }
@@ -68,7 +71,7 @@ final class UndoLog {
       long[] chunk = known.at(at);
       long link = chunk[slot(at) + 1];
       each.accept((int) link & (MAX_COLUMNS - 1), chunk[slot(at)]);
-      at = link >>> COLUMN_BITS;
+      at -= link >>> COLUMN_BITS;
     }
   }
 

@@ -42,6 +42,9 @@ public final class SearchAdmission {
 
   private static final int LEAST_LIGHT_TURNS = 8;
 
+  /** Of those that are sent together. A node's queue has room for so many in each turn at rest. */
+  private static final int SEARCHES_A_TURN = 2;
+
   /**
    * For all gateways together: about what a fleet gets in the half second for which a lost zone
    * holds searches up. Each gateway sees too few answers for its limit to grow in that time.
@@ -53,6 +56,7 @@ public final class SearchAdmission {
     private final Kind kind;
     private final boolean awaitsAWrite;
     private final boolean isBrief;
+    private final int turns;
     private final long arrivedNanos = loop.nanoTime();
     private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
     private Loop.@Nullable Timer overdue;
@@ -61,7 +65,8 @@ public final class SearchAdmission {
     private long startedNanos;
     private double limitAtStart;
 
-    private Ticket(Kind kind, boolean awaitsAWrite) {
+    private Ticket(Kind kind, boolean awaitsAWrite, int searches) {
+      this.turns = Math.max(1, Math.ceilDiv(searches, SEARCHES_A_TURN));
       this.kind = kind;
       this.isBrief = kind.isBrief();
       this.awaitsAWrite = awaitsAWrite;
@@ -140,8 +145,8 @@ public final class SearchAdmission {
     private void freeTurn() {
       synchronized (SearchAdmission.this) {
         kind.ended(loop.nanoTime() - startedNanos, loop.nanoTime());
-        open--;
-        openLight -= light ? 1 : 0;
+        open -= turns;
+        openLight -= light ? turns : 0;
       }
       startNext();
     }
@@ -242,21 +247,22 @@ public final class SearchAdmission {
   public Ticket admit(JsonNode search) {
     return admit(
         Kind.of(search),
-        search.has("wait_for") || search.path("searches").findValue("wait_for") != null);
+        search.has("wait_for") || search.path("searches").findValue("wait_for") != null,
+        search.path("searches").size());
   }
 
   /** As above, for a search that awaits no write, by the number of its kind. */
   public Ticket admit(int kind) {
-    return admit(Math.floorMod(kind, Kind.COUNT), false);
+    return admit(Math.floorMod(kind, Kind.COUNT), false, 1);
   }
 
-  private synchronized Ticket admit(int number, boolean awaitsAWrite) {
+  private synchronized Ticket admit(int number, boolean awaitsAWrite, int searches) {
     long now = loop.nanoTime();
     Kind kind = kinds.computeIfAbsent(number, _ -> new Kind(now));
     if (kind.refuses(limit.value() / Math.max(1, waiting.size()), limit.isQueueing(), now)) {
       throw refusal();
     }
-    return new Ticket(kind, awaitsAWrite);
+    return new Ticket(kind, awaitsAWrite, searches);
   }
 
   private void startNext() {
@@ -305,8 +311,8 @@ public final class SearchAdmission {
     }
     Ticket next = lightest.line.remove();
     next.light = light;
-    open++;
-    openLight += light ? 1 : 0;
+    open += next.turns;
+    openLight += light ? next.turns : 0;
     lightest.started(now);
     return next;
   }

@@ -1,5 +1,8 @@
 package io.freshet.search.query.request;
 
+import io.freshet.runtime.memory.MemoryBudget.Reservation;
+import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.OverloadedException;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
@@ -30,6 +33,11 @@ public record SearchRequest(
     boolean partial) {
   /** So many hits of each ranking of a hybrid search are fused, whatever page is asked for. */
   public static final int FUSION_DEPTH = 100;
+
+  /** A clause of a few letters is several objects. */
+  private static final long HEAP_PER_WIRE_BYTE = 10;
+
+  private static final long SMALL_BYTES = 16 << 10;
 
   /**
    * @param size how many keywords to show
@@ -82,5 +90,21 @@ public record SearchRequest(
   /** Whether a ranking by words and one by a vector are fused. */
   public boolean isHybrid() {
     return search.hasVector() && search.getWords().getWantedCount() > 0;
+  }
+
+  /**
+   * Counts the heap that it takes. Small ones have a second share, so that large ones cannot crowd
+   * them out.
+   *
+   * @throws OverloadedException if it does not fit
+   */
+  public SearchRequest heldIn(Reservation memory) {
+    long bytes =
+        HEAP_PER_WIRE_BYTE * (search.getSerializedSize() + (fetch == null ? 0 : fetch.getSerializedSize()));
+    if (!memory.tryTake(HeapShare.PARSED_SEARCHES, bytes)
+        && !(bytes <= SMALL_BYTES && memory.tryTake(HeapShare.REQUESTS, bytes))) {
+      throw new OverloadedException("this node's memory for open searches is in use; try again shortly");
+    }
+    return this;
   }
 }

@@ -306,4 +306,21 @@ class ColumnsTest {
       }
     }
   }
+
+  @Test
+  void theMostFieldsOfAConfigurationFitEvenAfterRenames() {
+    int most = 3 * 6 * 64 * 256;
+    IntStream.range(1, most).forEach(id -> columns.column("c" + id));
+    Column far = columns.column("c" + (4 << 16));
+    columns.addItem();
+    column.set(0, 1);
+    far.set(0, 2);
+    Snapshot before = columns.snapshot();
+    far.set(0, 3);
+    column.set(0, 4);
+    far.set(0, 5);
+
+    assertThat(column.at(before).get(0)).isEqualTo(1);
+    assertThat(far.at(before).get(0)).isEqualTo(2);
+  }
 }
