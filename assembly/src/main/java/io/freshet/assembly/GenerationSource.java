@@ -1,5 +1,7 @@
 package io.freshet.assembly;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.ClusterMap;
@@ -23,9 +25,13 @@ final class GenerationSource {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(15);
 
+  private record Call(NodeId asked, NodeId leaderThen, CompletableFuture<FetchReply> reply) {}
+
   private final Environment env;
   private final ClusterView cluster;
   private final int shard;
+  private final List<Call> open = new ArrayList<>();
+  private NodeId leader;
   private NodeId replica;
   private long highestFetched;
 
@@ -33,12 +39,27 @@ final class GenerationSource {
     this.env = env;
     this.cluster = cluster;
     this.shard = shard;
+    this.leader = replica;
     this.replica = replica;
   }
 
   /** The sender of a notice has surely reached its fence, so it is asked first. */
   void prefer(NodeId notifier) {
+    leader = notifier;
     replica = env.has(Defence.FETCH_FENCE) ? notifier : replicaAfter(notifier);
+  }
+
+  /**
+   * Fails the calls to a replica that has died or lost the lead, since searches may be waiting for
+   * them. The leader's notices show that it lives, whatever the map says.
+   */
+  void giveUpOnSilentReplicas() {
+    for (Call call : List.copyOf(open)) {
+      if (!call.asked().equals(leader)
+          && (call.asked().equals(call.leaderThen()) || !map().isAlive(call.asked()))) {
+        call.reply().cancel(false);
+      }
+    }
   }
 
   /** The highest sequence that any fetch has reflected. */
@@ -60,9 +81,12 @@ final class GenerationSource {
   private CompletableFuture<FetchReply> call(
       Rpc.Method<FetchRequest, FetchReply> method, FetchRequest.Builder request, Duration timeout) {
     NodeId asked = replica;
-    return env.rpc()
-        .call(asked, method, request.setShard(shard).build(), timeout)
+    Call call =
+        new Call(asked, leader, env.rpc().call(asked, method, request.setShard(shard).build(), timeout));
+    open.add(call);
+    return call.reply()
         .handle((reply, failure) -> {
+          open.remove(call);
           if (failure != null) {
             replica = asked.equals(replica) ? replicaAfter(asked) : replica;
             throw new CompletionException(failure);
@@ -78,8 +102,9 @@ final class GenerationSource {
   }
 
   private NodeId replicaAfter(NodeId node) {
-    List<NodeId> replicas = map().placement(shard).staging();
-    return replicas.get((replicas.indexOf(node) + 1) % replicas.size());
+    List<NodeId> inTurn = new ArrayList<>(map().placement(shard).staging());
+    Collections.rotate(inTurn, -1 - inTurn.indexOf(node));
+    return inTurn.stream().filter(map()::isAlive).findFirst().orElse(inTurn.getFirst());
   }
 
   private ClusterMap map() {

@@ -145,6 +145,7 @@ final class ShardAssembler {
                 && links().anyMatch(link -> link.hasApplied(ownWork + 1)));
     pace.tick(noticed > cut ? env.loop().nanoTime() - waitingSinceNanos : 0);
     followPlacement();
+    source.giveUpOnSilentReplicas();
     step();
     if (hasStraggler && !stopped) {
       tellLeader();

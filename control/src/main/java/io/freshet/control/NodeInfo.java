@@ -11,6 +11,7 @@ import java.util.Set;
  * @param alive whether the control group has heard from it lately; a hint, never a proof
  * @param speed how fast one of its cores is, in a unit that all nodes share; 0 if that is not known
  * @param slow whether it is much slower than most nodes
+ * @param hasBadDisk whether its disk has lately been full, failed or hung
  */
 public record NodeInfo(
     NodeId id,
@@ -21,11 +22,12 @@ public record NodeInfo(
     boolean draining,
     int speed,
     boolean slow,
-    Warmth warmth) {
+    Warmth warmth,
+    boolean hasBadDisk) {
   /** A warm node of unknown speed. */
   public NodeInfo(
       NodeId id, Set<Role> roles, String zone, String url, boolean alive, boolean draining) {
-    this(id, roles, zone, url, alive, draining, 0, false, Warmth.READY);
+    this(id, roles, zone, url, alive, draining, 0, false, Warmth.READY, false);
   }
 
   /** Whether it may be given its full share of searches and of leadership. */

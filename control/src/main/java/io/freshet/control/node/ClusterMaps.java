@@ -76,7 +76,7 @@ final class ClusterMaps {
               member.getSlow(),
               member.getCold()
                   ? Warmth.COLD
-                  : member.getWarming() ? Warmth.WARMING : Warmth.READY));
+                  : member.getWarming() ? Warmth.WARMING : Warmth.READY, Layout.hasBadDisk(member)));
     }
     Layout.nodeIds(delta.getForgottenList()).forEach(nodes::remove);
     return Collections.unmodifiableNavigableMap(nodes);

@@ -1,5 +1,7 @@
 package io.freshet.search.replica;
 
+import io.freshet.runtime.UnavailableException;
+import io.freshet.control.ClusterMap;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -74,6 +76,13 @@ final class FileFetch {
     return result;
   }
 
+  /** Fails the copy at once if the map no longer has its peer alive. */
+  void giveUpIfDead(ClusterMap map) {
+    if (!map.isAlive(peer)) {
+      result.completeExceptionally(new UnavailableException(peer + " is down"));
+    }
+  }
+
   private void begin(IndexFiles.Holdings held) {
     then(
         call(request.clone().setOrigin(held.origin()).putAllHeld(held.sizes())),
@@ -128,7 +137,7 @@ final class FileFetch {
     var _ =
         step.thenAccept(
                 value -> {
-                  if (!wanted.getAsBoolean()) {
+                  if (result.isDone() || !wanted.getAsBoolean()) {
                     throw new CancellationException("the copy is no longer wanted");
                   }
                   next.accept(value);

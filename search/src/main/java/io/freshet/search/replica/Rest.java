@@ -79,6 +79,7 @@ final class Rest {
   private final AtomicInteger readers = new AtomicInteger();
 
   private CompletableFuture<?> work = CompletableFuture.completedFuture(true);
+  private @Nullable FileFetch lastFetch;
   private @Nullable NodeId builderOfFiles;
   private boolean isClosed;
   private boolean isBusy;
@@ -133,6 +134,9 @@ final class Rest {
       } else if (!isBusy && heardAtNanos - dueAtNanos >= 0) {
         consider(new NodeId(address));
       }
+    }
+    if (lastFetch != null) {
+      lastFetch.giveUpIfDead(map);
     }
     step();
     return builder;
@@ -276,9 +280,8 @@ final class Rest {
     return target(index)
         .thenCompose(target -> {
           files = target;
-          return new FileFetch(env, from, worker, target, wanted)
-              .whileResting()
-              .passedOn(isPassedOn)
+          lastFetch = new FileFetch(env, from, worker, target, wanted).whileResting().passedOn(isPassedOn);
+          return lastFetch
               .run(shard, index)
               .thenCompose(sent -> Futures.run(loop, worker, target::install).thenApply(_ -> sent))
               .exceptionallyCompose(failure ->

@@ -113,6 +113,17 @@ class BuildOnceTest {
     endTheLoad();
   }
 
+  @Test
+  void nobodyWaitsForTheFilesOfAFrozenBuilder() {
+    loadUntilTwoCopiesRest();
+    world.runFor(Duration.ofSeconds(8));
+    builder().pause();
+    int loadedBefore = loaded;
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(seen).isGreaterThan(loadedBefore);
+  }
+
   private SimulatedNode relay() {
     List<SimulatedNode> others = new ArrayList<>(cluster.machines());
     others.removeAll(List.of(builder(), simulation.health.shardLeader(0).orElseThrow()));

@@ -142,7 +142,7 @@ class HubsTest {
               false,
               random.nextInt(100, 200),
               slow.test(i),
-              Warmth.READY));
+              Warmth.READY, false));
     }
     List<Placement> shards =
         IntStream.range(0, NODES / 3)

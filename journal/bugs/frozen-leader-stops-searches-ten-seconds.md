@@ -1,0 +1,35 @@
+# frozen-leader-stops-searches-ten-seconds
+
+Status: fixed
+Rank: 2
+
+One frozen node stopped all searches for ten seconds.
+
+## Who found it
+
+An independent tester, a model that wrote none of the code.
+
+## How it showed
+
+A shard's leader held the only search copy at the cut, since the other two had been late for 2.5 s. Then it froze.
+
+## The cause
+
+The other copies' catch-up asked the frozen node, and waited 10 s for a handshake, though a new leader had spoken within a second.
+
+## The fix
+
+`GenerationSource` gives up a call to a replica that has lost the lead, or that the map calls dead, and passes over dead ones when it chooses the next.
+
+## The test
+
+`GenerationSourceTest`.
+
+## The cost
+
+A change of leader repeats one page of a catch-up.
+
+## What remains
+
+The cut still rests on one copy once the others are 800 ms late. If that one is lost just then, searches wait for an election and a catch-up.
+The next step is to wait for a second copy for about 2 s, which must stay below the 2.5 s after which `AssemblerChoice` moves the assembler.
