@@ -20,6 +20,7 @@ Each segment's list of items lies on the heap, but counted only against the room
 ## The fix
 
 An index counts the greater of its bytes and of those lists, scaled so that they fill the room when they fill their share of the heap. So placement, slots and `status --sizes` follow without a second account.
+The case's node now throttles at 92,000 items, and lives.
 
 ## The test
 

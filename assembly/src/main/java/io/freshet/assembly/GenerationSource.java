@@ -1,7 +1,5 @@
 package io.freshet.assembly;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.ClusterMap;
@@ -16,6 +14,8 @@ import io.freshet.staging.StagingMethods;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.FetchRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -82,7 +82,8 @@ final class GenerationSource {
       Rpc.Method<FetchRequest, FetchReply> method, FetchRequest.Builder request, Duration timeout) {
     NodeId asked = replica;
     Call call =
-        new Call(asked, leader, env.rpc().call(asked, method, request.setShard(shard).build(), timeout));
+        new Call(
+            asked, leader, env.rpc().call(asked, method, request.setShard(shard).build(), timeout));
     open.add(call);
     return call.reply()
         .handle((reply, failure) -> {

@@ -144,17 +144,18 @@ final class IndexLinks {
         .setRecords(records.encoded());
   }
 
-  /** It is ready when the replica on every live node could serve the cut. One with a bad disk is awaited only if there is no other. */
+  /**
+   * It is ready when the replica on every live node could serve the cut. One with a bad disk is
+   * awaited only if there is no other.
+   */
   BuildStanding.Builder standing(long front, long cut) {
     ClusterMap map = requireNonNull(cluster.map());
     Map<NodeId, ReplicaLink> live = Maps.filterKeys(links, map::isAlive);
     Map<NodeId, ReplicaLink> sound =
         Maps.filterKeys(live, node -> !requireNonNull(map.nodes().get(node)).hasBadDisk());
     double share =
-        (sound.isEmpty() ? live : sound).values().stream()
-            .mapToDouble(link -> share(map, link, front, cut))
-            .min()
-            .orElse(0);
+        (sound.isEmpty() ? live : sound)
+            .values().stream().mapToDouble(link -> share(map, link, front, cut)).min().orElse(0);
     return BuildStanding.newBuilder()
         .setShare(share)
         .setReady(share == 1)

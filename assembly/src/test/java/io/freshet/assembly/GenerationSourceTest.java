@@ -71,10 +71,16 @@ class GenerationSourceTest implements ClusterView {
   private NodeId replica(String name) {
     NodeId id = world.node(name).id();
     for (var method : List.of(StagingMethods.FETCH, StagingMethods.CATCH_UP)) {
-      world.node(name).environment().rpc().serve(method, (_, _) -> {
-        asked.add(id);
-        return new CompletableFuture<>();
-      });
+      world
+          .node(name)
+          .environment()
+          .rpc()
+          .serve(
+              method,
+              (_, _) -> {
+                asked.add(id);
+                return new CompletableFuture<>();
+              });
     }
     return id;
   }
@@ -82,9 +88,15 @@ class GenerationSourceTest implements ClusterView {
   @Override
   public ClusterMap map() {
     TreeMap<NodeId, NodeInfo> nodes = new TreeMap<>();
-    replicas.forEach(id -> nodes.put(id, new NodeInfo(id, Set.of(), "", "", !dead.contains(id), false)));
+    replicas.forEach(
+        id -> nodes.put(id, new NodeInfo(id, Set.of(), "", "", !dead.contains(id), false)));
     return new ClusterMap(
-        1, "", nodes, List.of(new Placement(0, 0, replicas, replicas, replicas)), null, new TreeMap<>());
+        1,
+        "",
+        nodes,
+        List.of(new Placement(0, 0, replicas, replicas, replicas)),
+        null,
+        new TreeMap<>());
   }
 
   @Override

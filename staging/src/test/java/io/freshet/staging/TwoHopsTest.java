@@ -8,9 +8,13 @@ import io.freshet.model.Fence;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TwoHopsTest {
   private static final String ONE_HOP =
@@ -119,5 +123,37 @@ class TwoHopsTest {
         .hasSize(5000)
         .allMatch(item -> item.row().cell(NETWORK).version() != null);
     assertSettled(cluster, List.of(put("west", NETWORK, 1, true)), Fields.of(true));
+  }
+
+  /** The first hop of a few videos is over at once, and that of many is late itself. */
+  @ParameterizedTest
+  @CsvSource({"600, 30000", "12000, 3000"})
+  void aChangeOfNetworksIsNotProvedServedBeforeItsSecondHop(int videos, int bytes) {
+    StagingCluster cluster =
+        new StagingCluster(1, TWO_HOPS.replace("banned: boolean", "banned: boolean, about: text"));
+    cluster.write(
+        List.of(
+            put("ada", CREATOR, 1, "Ada", "east"),
+            put("east", NETWORK, 1, false),
+            put("west", NETWORK, 1, false, "x".repeat(bytes))));
+    cluster.settle(cluster.write(videos(videos)));
+    cluster.world.runFor(Duration.ofSeconds(2));
+    cluster.releaseTime = Duration.ofMillis(500);
+    IntStream.range(0, 3)
+        .forEach(node -> cluster.node(node).disk().slowDown(Duration.ofMillis(videos / 60)));
+
+    cluster.write(List.of(put("ada", CREATOR, 2, "Ada", "west")));
+    Duration written = cluster.world.now();
+    BooleanSupplier isOwed =
+        () ->
+            IntStream.range(0, 3)
+                .anyMatch(shard -> cluster.machine(shard).debts().owed(NETWORK) > 0);
+    cluster.eventually(isOwed);
+    cluster.eventually(() -> {
+      assertThat(cluster.provenLag()).isGreaterThanOrEqualTo(cluster.world.now().minus(written));
+      return !isOwed.getAsBoolean();
+    });
+
+    cluster.eventually(() -> cluster.provenLag().toSeconds() < 2);
   }
 }

@@ -74,9 +74,8 @@ final class ClusterMaps {
               member.getDraining(),
               member.getSpeed(),
               member.getSlow(),
-              member.getCold()
-                  ? Warmth.COLD
-                  : member.getWarming() ? Warmth.WARMING : Warmth.READY, Layout.hasBadDisk(member)));
+              member.getCold() ? Warmth.COLD : member.getWarming() ? Warmth.WARMING : Warmth.READY,
+              Layout.hasBadDisk(member)));
     }
     Layout.nodeIds(delta.getForgottenList()).forEach(nodes::remove);
     return Collections.unmodifiableNavigableMap(nodes);

@@ -108,6 +108,7 @@ final class ColumnarIndex implements ShardIndex {
 
   /** What its items took of the heap at the last upkeep. */
   private long heapBytes;
+
   private long listBytes;
 
   private long upkeepNanos;
@@ -290,7 +291,9 @@ final class ColumnarIndex implements ShardIndex {
     records.freePlacesBefore(oldestSnapshot);
     long oldestNeeded = Math.min(oldestSnapshot, durableSnapshot);
     retired.removeBefore(Math.min(oldestNeeded, requireNonNullElse(offered.peek(), oldestNeeded)));
-    account(Math.max(columns.bytes() + columns.undoBytes() + heapBytes, node.roomTakenByLists(listBytes)));
+    account(
+        Math.max(
+            columns.bytes() + columns.undoBytes() + heapBytes, node.roomTakenByLists(listBytes)));
   }
 
   private void account(long bytes) {

@@ -1,8 +1,8 @@
 package io.freshet.search.index;
 
-import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.search.index.upkeep.Buffers;
 import io.freshet.search.index.upkeep.CacheKeeper;
 import io.freshet.search.index.upkeep.DiskRoom;
@@ -95,6 +95,7 @@ final class NodeResources {
    */
   long roomTakenByLists(long bytes) {
     long share = HeapShare.INDEX.of(heapBytes);
-    return (long) ((double) bytes * ItemRoom.bytes(heapBytes) / Math.max(share / 3, share - IDLE_NODE_BYTES));
+    return (long)
+        ((double) bytes * ItemRoom.bytes(heapBytes) / Math.max(share / 3, share - IDLE_NODE_BYTES));
   }
 }

@@ -31,7 +31,8 @@ final class LongReranks {
   }
 
   static boolean isLong(Search search) {
-    return (long) search.getRerank().getTop() * search.getRerank().getTermsCount() > MOST_STEPS_ON_THE_LOOP;
+    return (long) search.getRerank().getTop() * search.getRerank().getTermsCount()
+        > MOST_STEPS_ON_THE_LOOP;
   }
 
   /** Work that has not begun is dropped if the future is cancelled. */

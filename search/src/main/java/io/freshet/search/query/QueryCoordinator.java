@@ -239,7 +239,8 @@ public final class QueryCoordinator {
     return refusing(configuration -> {
       Ticket ticket = admission.admit(body);
       long now = loop.wallMillis();
-      SearchGroup group = SearchGroup.parse(body, one -> sight.read(one, configuration, now).heldIn(memory));
+      SearchGroup group =
+          SearchGroup.parse(body, one -> sight.read(one, configuration, now).heldIn(memory));
       List<JsonNode> bodies = SearchGroup.bodies(body);
       OpenQuery<List<Answer>> query =
           new OpenQuery<>(

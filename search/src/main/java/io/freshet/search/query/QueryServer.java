@@ -91,8 +91,9 @@ public final class QueryServer {
   }
 
   private CompletableFuture<QueryReply> admit(QueryRequest request) {
-    if (request.getShardsCount() > 0 && open.get() >= MAX_OPEN_CALLS
- && (open.get() >= MAX_WITH_READS || !ServedCall.readsById(request))) {
+    if (request.getShardsCount() > 0
+        && open.get() >= MAX_OPEN_CALLS
+        && (open.get() >= MAX_WITH_READS || !ServedCall.readsById(request))) {
       refused.increment();
       return completedFuture(QueryReply.newBuilder().setRefusal(Refusal.BUSY).build());
     }

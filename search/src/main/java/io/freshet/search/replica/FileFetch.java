@@ -1,11 +1,11 @@
 package io.freshet.search.replica;
 
-import io.freshet.runtime.UnavailableException;
 import io.freshet.control.ClusterMap;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.replica.wire.FilePiece;
 import io.freshet.search.replica.wire.FilesRequest;

@@ -280,7 +280,8 @@ final class Rest {
     return target(index)
         .thenCompose(target -> {
           files = target;
-          lastFetch = new FileFetch(env, from, worker, target, wanted).whileResting().passedOn(isPassedOn);
+          lastFetch =
+              new FileFetch(env, from, worker, target, wanted).whileResting().passedOn(isPassedOn);
           return lastFetch
               .run(shard, index)
               .thenCompose(sent -> Futures.run(loop, worker, target::install).thenApply(_ -> sent))

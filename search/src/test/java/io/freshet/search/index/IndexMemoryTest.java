@@ -1,9 +1,5 @@
 package io.freshet.search.index;
 
-import io.freshet.model.config.Configuration;
-import io.freshet.runtime.memory.ItemRoom;
-import java.util.stream.Stream;
-import java.util.Collections;
 import static com.google.common.base.Preconditions.checkState;
 import static io.freshet.search.index.Counting.count;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +12,8 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
 import java.io.IOException;
@@ -23,12 +21,14 @@ import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -146,7 +146,8 @@ class IndexMemoryTest {
     SteppedNode small = new SteppedNode(new Random(1), heapBytes);
     List<String> fields = IntStream.range(0, 20).mapToObj(i -> "k" + i + ": keyword").toList();
     Configuration wide =
-        Configuration.parse("{owner: a, groups: {a: {fields: {%s}}}}".formatted(String.join(", ", fields)));
+        Configuration.parse(
+            "{owner: a, groups: {a: {fields: {%s}}}}".formatted(String.join(", ", fields)));
     long itemsInAFifth = heapBytes / 5 / fields.size() / Integer.BYTES;
     try (ShardIndex index = small.open(root, wide)) {
       while (sequence < itemsInAFifth) {

@@ -49,7 +49,8 @@ class CostlyRequestsTest {
 
     assertThat(requests.getFirst()).isNotDone();
     assertThat(requests.getLast()).isCompletedExceptionally();
-    assertThat(Futures.cause(requests.getLast().exceptionNow())).isInstanceOf(OverloadedException.class);
+    assertThat(Futures.cause(requests.getLast().exceptionNow()))
+        .isInstanceOf(OverloadedException.class);
     assertThat(TestCluster.ids(cluster.search("{'q':'kite'}"))).isNotEmpty();
   }
 
@@ -79,7 +80,8 @@ class CostlyRequestsTest {
     var byId = cluster.gateway().queries.search(json("{'filter':{'id':'i1'}}"));
     cluster.world.runFor(Duration.ofMillis(500));
 
-    assertThat(List.<CompletableFuture<?>>of(get, byId)).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(List.<CompletableFuture<?>>of(get, byId))
+        .noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   @Test
@@ -88,23 +90,38 @@ class CostlyRequestsTest {
     List<String> plain = TestCluster.ids(cluster.search(search.formatted("1")));
     assertThat(movedStages()).isZero();
 
-    assertThat(TestCluster.ids(cluster.search(search.formatted("1" + "+1".repeat(500))))).isEqualTo(plain);
+    assertThat(TestCluster.ids(cluster.search(search.formatted("1" + "+1".repeat(500)))))
+        .isEqualTo(plain);
     assertThat(movedStages()).isOne();
   }
 
   private double movedStages() {
-    return cluster.gateway().process.environment().meters().counter("freshet.query.long.reranks").count();
+    return cluster
+        .gateway()
+        .process
+        .environment()
+        .meters()
+        .counter("freshet.query.long.reranks")
+        .count();
   }
 
   private double refusedCalls() {
-    return cluster.nodes.getFirst().process.environment().meters().counter("freshet.query.refused").count();
+    return cluster
+        .nodes
+        .getFirst()
+        .process
+        .environment()
+        .meters()
+        .counter("freshet.query.refused")
+        .count();
   }
 
   private List<CompletableFuture<List<SearchResult>>> send(int requests, String search) {
     TestCluster.Node gateway = cluster.gateway();
     var body = json("{'searches':" + Collections.nCopies(32, search) + "}");
     return Stream.generate(() ->
-            gateway.queries.searchAll(body, Sight.ALL, gateway.process.environment().memory().open()))
+            gateway.queries.searchAll(
+                body, Sight.ALL, gateway.process.environment().memory().open()))
         .limit(requests)
         .toList();
   }

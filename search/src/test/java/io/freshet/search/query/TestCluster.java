@@ -395,7 +395,9 @@ final class TestCluster implements AutoCloseable, ClusterView {
   }
 
   void declareWarming(NodeId id) {
-    declare(new NodeInfo(id, Set.of(Role.GATEWAY), "", "", true, false, 0, false, Warmth.WARMING, false));
+    declare(
+        new NodeInfo(
+            id, Set.of(Role.GATEWAY), "", "", true, false, 0, false, Warmth.WARMING, false));
   }
 
   void declareReady(NodeId id) {

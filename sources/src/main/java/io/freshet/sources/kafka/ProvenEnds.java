@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import org.apache.kafka.common.PartitionInfo;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -12,11 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -44,7 +42,9 @@ final class ProvenEnds implements AutoCloseable {
    *     answer clients: how far a consumer of the true leader gets, in spite of open transactions
    */
   record Found(
-      Map<TopicPartition, Long> ends, Set<TopicPartition> unproven, Map<TopicPartition, Long> readable) {}
+      Map<TopicPartition, Long> ends,
+      Set<TopicPartition> unproven,
+      Map<TopicPartition, Long> readable) {}
 
   /**
    * @param known the partitions, as any one broker has described them
@@ -134,7 +134,8 @@ final class ProvenEnds implements AutoCloseable {
       partitions.addAll(said.keySet());
     }
 
-    private static ListOffsetsRequest.Builder questionForEnds(Set<TopicPartition> led, IsolationLevel isolation) {
+    private static ListOffsetsRequest.Builder questionForEnds(
+        Set<TopicPartition> led, IsolationLevel isolation) {
       Map<TopicPartition, ListOffsetsPartition> latest =
           Maps.toMap(
               led,
@@ -142,7 +143,8 @@ final class ProvenEnds implements AutoCloseable {
                   new ListOffsetsPartition()
                       .setPartitionIndex(each.partition())
                       .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
-      return ListOffsetsRequest.Builder.forConsumer(true, isolation).setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(latest));
+      return ListOffsetsRequest.Builder.forConsumer(true, isolation)
+          .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(latest));
     }
 
     private static void noteEnds(ListOffsetsResponse answer, Map<TopicPartition, Long> ends) {

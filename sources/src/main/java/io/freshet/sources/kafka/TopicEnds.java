@@ -1,28 +1,27 @@
 package io.freshet.sources.kafka;
 
-import java.util.stream.Stream;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.PartitionInfo;
 import com.google.common.collect.Sets;
-import java.util.Collections;
-import com.google.common.collect.Maps;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Lag;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Task;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -144,7 +143,8 @@ final class TopicEnds implements Running {
   private void look(ProvenEnds brokers) throws InterruptedException, ExecutionException {
     long now = System.nanoTime();
     List<TopicDescription> existing = existing();
-    ProvenEnds.Found found = brokers.find(existing.stream().flatMap(TopicEnds::partitionsOf).toList());
+    ProvenEnds.Found found =
+        brokers.find(existing.stream().flatMap(TopicEnds::partitionsOf).toList());
     readable = found.readable();
     if (!found.unproven().isEmpty()) {
       if (now - provenAtNanos > UNPROVEN_LIMIT.toNanos()) {
@@ -166,7 +166,12 @@ final class TopicEnds implements Running {
   private static Stream<PartitionInfo> partitionsOf(TopicDescription topic) {
     return topic.partitions().stream()
         .map(each ->
-            new PartitionInfo(topic.name(), each.partition(), each.leader(), each.replicas().toArray(Node[]::new), each.isr().toArray(Node[]::new)));
+            new PartitionInfo(
+                topic.name(),
+                each.partition(),
+                each.leader(),
+                each.replicas().toArray(Node[]::new),
+                each.isr().toArray(Node[]::new)));
   }
 
   private List<TopicDescription> existing() throws InterruptedException, ExecutionException {

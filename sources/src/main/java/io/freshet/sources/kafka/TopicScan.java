@@ -1,7 +1,5 @@
 package io.freshet.sources.kafka;
 
-import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.KafkaException;
 import com.google.common.collect.Maps;
 import io.freshet.sources.support.Secrets;
 import java.time.Duration;
@@ -12,7 +10,9 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 
 /** Reads a source's topics beside its stream. It joins no consumer group, and commits nothing. */
 final class TopicScan implements AutoCloseable {

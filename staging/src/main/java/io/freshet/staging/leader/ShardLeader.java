@@ -183,7 +183,7 @@ public final class ShardLeader {
 
   /** Searches show the changes up to this sequence, and a parent's with all its items. */
   private long servedThrough() {
-    long through = Math.min(released, links.copiesServedThrough());
+    long through = Math.min(released, links.copiesServedThrough(released));
     for (long unspread : oldestUnspread.byGroup().values()) {
       through = Math.min(through, unspread - 1);
     }

@@ -10,6 +10,7 @@ import io.freshet.staging.client.StagingClient;
 import io.freshet.staging.rules.SecondHops;
 import io.freshet.staging.shard.Shard;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -40,6 +41,12 @@ public final class LinkWork {
   /** The same, but that these answers may have set the links of second hops. */
   private long firstHopsAt;
 
+  /** The second hops set up to the first of these were answered by the second. */
+  private long hopsResolved;
+
+  private long hopsAnsweredAt;
+  private long hopsServed;
+
   /**
    * @param itemBytes the limit on an item's size while the shard has room, and otherwise 0
    */
@@ -53,7 +60,7 @@ public final class LinkWork {
     this.here = new LinkedShard(loop, shard, number, staging, new ParentReads(staging, map));
     this.shard = shard;
     this.itemBytes = itemBytes;
-    this.unserved = new UnservedCopies(loop, staging);
+    this.unserved = new UnservedCopies(loop, staging, () -> !secondHops().isEmpty());
     this.spreader =
         new ParentSpreader(
             loop, shard, number, () -> map.get().shards().size(), staging, unserved, this::step);
@@ -98,9 +105,37 @@ public final class LinkWork {
     return sequence > shard.sequence() ? 0 : answeredThrough(this::isServed, sequence, everyLink);
   }
 
-  /** Of the parents' changes that have spread, those up to this sequence are in every cut. */
-  public long copiesServedThrough() {
-    return unserved.servedThrough();
+  /**
+   * Of the parents' changes that have spread, those up to this sequence are in every cut. So are
+   * the answers to the second hops that this shard's changes up to it have set.
+   */
+  public long copiesServedThrough(long cut) {
+    return Math.min(unserved.servedThrough(), secondHopsServedThrough(cut));
+  }
+
+  private long secondHopsServedThrough(long cut) {
+    List<GroupSpec> groups = secondHops();
+    if (groups.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    // While answers keep coming the cut never has the last, so one state is awaited at a time.
+    if (cut >= hopsAnsweredAt) {
+      hopsServed = hopsResolved;
+      hopsResolved = shard.sequence();
+      for (GroupSpec group : groups) {
+        LinkResolver resolver = resolvers.get(group.id());
+        hopsResolved = Math.min(hopsResolved, resolver == null ? 0 : resolver.resolvedThrough());
+        hopsAnsweredAt = Math.max(hopsAnsweredAt, resolver == null ? 0 : resolver.lastAnswer());
+      }
+    }
+    return cut >= hopsAnsweredAt ? hopsResolved : hopsServed;
+  }
+
+  private List<GroupSpec> secondHops() {
+    Configuration configuration = shard.configuration();
+    return configuration == null || shard.isClosed()
+        ? List.of()
+        : SecondHops.in(configuration).stream().filter(this::isServed).toList();
   }
 
   /** Whether every item has its cells, in the cut, of the linked groups that a new index adds. */

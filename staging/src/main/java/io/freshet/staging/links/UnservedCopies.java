@@ -1,13 +1,16 @@
 package io.freshet.staging.links;
 
 import io.freshet.runtime.Loop;
+import io.freshet.staging.Question;
 import io.freshet.staging.client.StagingClient;
+import io.freshet.staging.wire.LinkedQuestion;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Follows the parents' changes that were slow to spread until every shard's cut has their copies.
@@ -26,10 +29,14 @@ final class UnservedCopies {
 
     /** A sequence of the target that covers them. */
     long through = UNKNOWN;
+
+    /** Whether that sequence covers the answers to the links that they set, too. */
+    boolean coversLinks;
   }
 
   private final Loop loop;
   private final StagingClient staging;
+  private final BooleanSupplier hasSecondHops;
 
   /** The first of each is asked about, and a second gathers all that come meanwhile. */
   private final Map<Target, Deque<Copies>> unserved = new LinkedHashMap<>();
@@ -37,7 +44,8 @@ final class UnservedCopies {
   private int openQuestions;
   private long askedAtNanos;
 
-  UnservedCopies(Loop loop, StagingClient staging) {
+  UnservedCopies(Loop loop, StagingClient staging, BooleanSupplier hasSecondHops) {
+    this.hasSecondHops = hasSecondHops;
     this.loop = loop;
     this.staging = staging;
     askedAtNanos = loop.nanoTime() - BETWEEN_QUESTIONS_NANOS;
@@ -100,6 +108,17 @@ final class UnservedCopies {
       return staging
           .dateCopies(target.shard(), target.group(), loop.nanoTime() - oldest.changedAtNanos)
           .thenAccept(sequence -> oldest.through = sequence);
+    }
+    if (!oldest.coversLinks && hasSecondHops.getAsBoolean()) {
+      return staging
+          .ask(
+              target.shard(),
+              Question.LINKED,
+              LinkedQuestion.newBuilder().setSequence(oldest.through).build())
+          .thenAccept(linked -> {
+            oldest.coversLinks = linked.getValue() >= oldest.through;
+            oldest.through = Math.max(oldest.through, linked.getValue());
+          });
     }
     return staging
         .cut(target.shard())

@@ -42,7 +42,8 @@ class BuilderChoiceTest {
     SortedMap<NodeId, NodeInfo> nodes = new TreeMap<>();
     for (int speed : speeds) {
       NodeId id = new NodeId("" + nodes.size());
-      nodes.put(id, new NodeInfo(id, Set.of(), "", "", true, false, speed, false, Warmth.READY, false));
+      nodes.put(
+          id, new NodeInfo(id, Set.of(), "", "", true, false, speed, false, Warmth.READY, false));
     }
     List<Placement> placements = new ArrayList<>();
     for (String shard : shards) {

@@ -15,7 +15,10 @@ final class UndoLog {
   /** No snapshot lies so far back, since the entries in between would not fit in memory. */
   private static final long MAX_DISTANCE = -1L >>> COLUMN_BITS;
 
-  /** Each entry is two longs: the old value, then the distance to the item's previous entry and the column. */
+  /**
+   * Each entry is two longs: the old value, then the distance to the item's previous entry and the
+   * column.
+   */
   private record Chunks(long first, long[][] held) {
     long[] at(long position) {
       return held[(int) ((position >>> CHUNK_BITS) - first)];

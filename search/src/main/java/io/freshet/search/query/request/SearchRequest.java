@@ -1,11 +1,11 @@
 package io.freshet.search.query.request;
 
-import io.freshet.runtime.memory.MemoryBudget.Reservation;
-import io.freshet.runtime.memory.HeapShare;
-import io.freshet.runtime.OverloadedException;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.OverloadedException;
+import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.Search;
@@ -100,10 +100,12 @@ public record SearchRequest(
    */
   public SearchRequest heldIn(Reservation memory) {
     long bytes =
-        HEAP_PER_WIRE_BYTE * (search.getSerializedSize() + (fetch == null ? 0 : fetch.getSerializedSize()));
+        HEAP_PER_WIRE_BYTE
+            * (search.getSerializedSize() + (fetch == null ? 0 : fetch.getSerializedSize()));
     if (!memory.tryTake(HeapShare.PARSED_SEARCHES, bytes)
         && !(bytes <= SMALL_BYTES && memory.tryTake(HeapShare.REQUESTS, bytes))) {
-      throw new OverloadedException("this node's memory for open searches is in use; try again shortly");
+      throw new OverloadedException(
+          "this node's memory for open searches is in use; try again shortly");
     }
     return this;
   }

@@ -142,7 +142,8 @@ class HubsTest {
               false,
               random.nextInt(100, 200),
               slow.test(i),
-              Warmth.READY, false));
+              Warmth.READY,
+              false));
     }
     List<Placement> shards =
         IntStream.range(0, NODES / 3)
