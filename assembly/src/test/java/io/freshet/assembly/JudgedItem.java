@@ -24,7 +24,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntFunction;
 
 /**
  * One item and its parents under the real rules, from a write to what a viewer gets. A derived
@@ -33,10 +32,6 @@ import java.util.function.IntFunction;
 final class JudgedItem {
   static final ItemId ID = ItemId.of("it");
   static final Instant NOW = Instant.parse("2030-01-01T00:00:00Z");
-  private static final IntFunction<Fields> WHOLE =
-      _ -> {
-        throw new AssertionError("the rows are whole");
-      };
 
   Configuration configuration;
   private final Map<ItemId, Row> rows = new LinkedHashMap<>();
@@ -74,7 +69,8 @@ final class JudgedItem {
     Change change =
         configuration.group(given.group()).link() == null ? given : Parents.address(given);
     WriteRules.Decision decision =
-        new WriteRules(configuration, row(change.id()), WHOLE, false, ++sequence).decide(change);
+        new WriteRules(configuration, row(change.id()), JudgedItem::leftOut, false, ++sequence)
+            .decide(change);
     if (decision.row() != null) {
       rows.put(change.id(), decision.row());
     }
@@ -83,7 +79,8 @@ final class JudgedItem {
 
   void erase() {
     rows.replaceAll((id, row) ->
-        new Erasures(configuration, row, WHOLE, ++sequence, Edition.CURRENT, true).erased(id));
+        new Erasures(configuration, row, JudgedItem::leftOut, ++sequence, Edition.CURRENT, true)
+            .erased(id));
   }
 
   void install(Plan plan) {
@@ -113,7 +110,7 @@ final class JudgedItem {
               .derive()
               .inputsIn(input ->
                   configuration.inputFor(
-                      group, row.cell(input), row.cell(input).valueOrEmpty(WHOLE)));
+                      group, row.cell(input), row.cell(input).valueOrEmpty(JudgedItem::leftOut)));
       Fields value = Fields.of(Arrays.stream(inputs.toArray(0)).filter(Objects::nonNull).toList());
       write(new Change.Put(ID, group.id(), owed, value));
     }
@@ -121,7 +118,7 @@ final class JudgedItem {
 
   private void copyParent(GroupSpec group) {
     Row row = row(ID);
-    ItemId parent = Parents.of(row, group, WHOLE);
+    ItemId parent = Parents.of(row, group, JudgedItem::leftOut);
     if (parent == null) {
       return;
     }
@@ -129,12 +126,13 @@ final class JudgedItem {
     LinkRules rules = new LinkRules(Edition.CURRENT);
     Cell copy =
         LinkRules.isUnread(cell)
-            ? rules.answered(row, WHOLE, group, cell.owed(), row(parent), ++sequence)
-            : rules.spread(row, WHOLE, group, row(parent), ++sequence);
+            ? rules.answered(row, JudgedItem::leftOut, group, cell.owed(), row(parent), ++sequence)
+            : rules.spread(row, JudgedItem::leftOut, group, row(parent), ++sequence);
     if (copy != null) {
       rows.put(
           ID,
-          SecondHops.following(SecondHops.in(configuration), row, row.with(copy), WHOLE, false));
+          SecondHops.following(
+              SecondHops.in(configuration), row, row.with(copy), JudgedItem::leftOut, false));
     }
   }
 
@@ -153,5 +151,9 @@ final class JudgedItem {
 
   private Row row(ItemId id) {
     return rows.getOrDefault(id, Row.EMPTY);
+  }
+
+  private static Fields leftOut(int group) {
+    throw new AssertionError("the rows are whole, also in group " + group);
   }
 }

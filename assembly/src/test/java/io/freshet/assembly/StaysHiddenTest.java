@@ -34,7 +34,7 @@ class StaysHiddenTest {
   private static final String YAML =
       """
       owner: catalog
-      serve: {from: rights.publish_at, until: %s.ends_at}
+      serve: {from: rights.publish_at, until: ENDING.ends_at}
       groups:
         catalog: {fields: {title: text}}
         moderation: {fields: {state: keyword, note: text}, hide_when: {state: [down]}}
@@ -151,7 +151,9 @@ class StaysHiddenTest {
   }
 
   private void startVisible(Way way) {
-    item = new JudgedItem(YAML.formatted(way.name().startsWith("EXPIRY") ? way.group : "rights"));
+    item =
+        new JudgedItem(
+            YAML.replace("ENDING", way.name().startsWith("EXPIRY") ? way.group : "rights"));
     item.write(
         new Change.OfLife(
             new Change.Put(ID, 0, item.nextVersion(), Fields.of("rye")), new Life(Version.of(1))));
