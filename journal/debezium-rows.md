@@ -34,4 +34,4 @@ The first version released a row's hold before any batch that had a harmless cha
 `DebeziumRandomTest` found that. Now only a row's first change decides.
 
 That test changed in two ways. Its sources now always name lives, since the others are refused, so it has no excuse left for an old item's row.
-And it lets a row be withheld: at each step of staging only while the cell has such a hold, and in searches only if the row has changed since the index last equalled the database, with a snapshot since.
+And it lets a row be withheld: at each step of staging only while the cell has such a hold, and in searches only if the row has changed since the index last equalled the database, with a snapshot since. The item's other groups are still judged.

@@ -16,7 +16,7 @@ Debezium sends a delete and an insert, and the delete was staged as the item's e
 ## The fix
 
 `MovedRows` drops a delete whose new key has the same id. Any other delete that may be half of an update waits for its insert, with its item hidden.
-What remains: such a delete is final after two seconds without an event of its transaction, or once 16 MB of deletes wait. With `connect`, `ConnectOutages` prolongs that while Debezium is down. An insert that comes later still starts a new item, and so does a soft delete that is undone. See [Debezium's rows](../debezium-rows.md).
+What remains: such a delete is final after two seconds without an event of its transaction. With `connect`, `ConnectOutages` prolongs that while Debezium is down. An insert that comes later still starts a new item, and so does a soft delete that is undone. See [Debezium's rows](../debezium-rows.md).
 
 ## The test
 

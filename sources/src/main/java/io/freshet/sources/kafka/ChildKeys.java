@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.LogEvent;
 import io.freshet.sources.children.OwnRow;
@@ -93,7 +94,7 @@ final class ChildKeys {
               source.name,
               source.group.id(),
               "former-key:" + position,
-              "the table has a new key, and the event at %s does not show which key its row had before. Have Debezium take a snapshot"
+              "the event at %s may be of a row that was stored before its table got a new key or name. If the table was renamed, take its former topic out of the source. Have Debezium take a snapshot"
                   .formatted(position));
     }
     return found.stream().flatMap(reading -> reading.parts().stream()).toList();
@@ -182,7 +183,7 @@ final class ChildKeys {
   }
 
   /** What staging holds of one row, or will once the events so far are staged. */
-  private record Held(Change.@Nullable Place place, @Nullable ItemId item) {}
+  private record Held(Change.@Nullable Place place, @Nullable ItemId item, boolean hides) {}
 
   /** One pass over some events, in their order. */
   private final class Search {
@@ -196,7 +197,13 @@ final class ChildKeys {
       this.lost = lost;
       rows.values().stream()
           .filter(row -> row.cell().latest() != null)
-          .forEach(row -> held.put(row.key(), new Held(row.cell().marks().valueAt(), row.item())));
+          .forEach(row ->
+              held.put(
+                  row.key(),
+                  new Held(
+                      row.cell().marks().valueAt(),
+                      row.item(),
+                      source.group.hides(row.cell().valueOrEmpty(_ -> Fields.EMPTY)))));
     }
 
     Reading resolve(Reading reading, Claim claim) throws InterruptedException {
@@ -217,12 +224,18 @@ final class ChildKeys {
           && known.tables().stream().filter(each -> each.name().equals(own.name())).count() > 1) {
         lost.add(claim.event());
       }
-      held.put(key, new Held(claim.event().inStream(), item));
+      held.put(
+          key,
+          new Held(
+              claim.event().inStream(),
+              item,
+              reading.change() instanceof Change.Valued value
+                  && source.group.hides(value.fields())));
       Reading found = source.reader.read(event, key);
       if (former == null || !moves) {
         return found;
       }
-      held.put(former, new Held(claim.event().inStream(), null));
+      held.put(former, new Held(claim.event().inStream(), null, false));
       return source.reader.readAsDelete(event, former).after(found);
     }
 
@@ -260,11 +273,21 @@ final class ChildKeys {
       if (isRetired(other)) {
         return !event.isCreation() && (hasAPast(event) || item == null || item.equals(row.item()));
       }
-      // A table that changes a row which it never inserted has that from its former name.
-      return hasAPast(event)
-          && source.isOnlyWriter
-          && place.sourceMillis() <= own.sinceMillis()
-          && newest().getOrDefault(place.table(), 0L) <= own.sinceMillis();
+      // A table that changes a row which it never inserted may have that from its former name.
+      boolean mayBeRenamed =
+          hasAPast(event)
+              && row.item() != null
+              && (item == null || item.equals(row.item()))
+              && source.isOnlyWriter
+              && place.sourceMillis() <= own.sinceMillis()
+              && newest().getOrDefault(place.table(), 0L) <= own.sinceMillis();
+      // It may as well be another table that awaits its snapshot, so it ends no row, and lifts no
+      // block.
+      boolean isInDoubt = mayBeRenamed && (item == null || row.hides());
+      if (isInDoubt) {
+        lost.add(event);
+      }
+      return mayBeRenamed && !isInDoubt;
     }
 
     private Map<Integer, Long> newest() throws InterruptedException {

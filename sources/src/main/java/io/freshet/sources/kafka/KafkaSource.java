@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
@@ -32,6 +33,7 @@ import io.freshet.sources.support.Task;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -120,6 +122,17 @@ public final class KafkaSource implements Source {
    */
   private final boolean lacksLives;
 
+  /** The fields that can hide an item, and that the delete of their row would empty. */
+  final Set<Integer> liftedByRemoval;
+
+  /** As {@link MovedRows} keeps them. */
+  final Set<String> endedTransactions =
+      Collections.newSetFromMap(
+          CacheBuilder.newBuilder()
+              .maximumSize(MovedRows.MOST_OVERFLOWN * 10L)
+              .<String, Boolean>build()
+              .asMap());
+
   final boolean namesLives;
   final boolean neverReusesIds;
   final boolean isDebezium;
@@ -177,6 +190,10 @@ public final class KafkaSource implements Source {
     readers = Settings.integer(block.get("readers"), 1, 256, 8);
     tables = tables(block);
     this.block = block;
+    liftedByRemoval =
+        (filled.id() == ofItems.owner() || filled.link() != null)
+            ? Set.of()
+            : ofItems.hidingFields(filled);
     namesLives = block.get("paths").get("life").isGiven();
     neverReusesIds = !flag(block.get("reuses_ids"), true);
     reusesIdsWithoutLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
@@ -484,7 +501,11 @@ public final class KafkaSource implements Source {
 
   @Override
   public List<Problem> obstaclesToNewDefaults(Context context) {
-    return closingStarts(new Secrets());
+    List<Problem> obstacles = new ArrayList<>(closingStarts(new Secrets()));
+    if (lacksLives) {
+      obstacles.add(LACK_OF_LIVES);
+    }
+    return obstacles;
   }
 
   private List<Problem> closingStarts(Secrets secrets) {

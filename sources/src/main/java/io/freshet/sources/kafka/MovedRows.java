@@ -4,26 +4,33 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.Life;
 import io.freshet.model.LogEvent;
 import io.freshet.model.Row;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.kafka.ReadEvent.Trait;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A database logs some updates as a delete and an insert: one of a key column, a move between the
  * partitions of a table, or MySQL's {@code REPLACE}. To stage that delete would end the item's
  * other groups. So a delete that may be such a half waits for its insert, {@linkplain WithheldRows
- * with its item hidden}, and is dropped if that comes. The two may be read in either order.
+ * with its item hidden}, and is dropped if that comes. So does the removal of a value that may hide
+ * its item. The two may be read in either order.
  *
  * <p>They are one update if Debezium's headers pair them, if they name one life, or if they are of
  * one transaction and no id is ever used again. One thread uses it.
@@ -31,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 final class MovedRows {
   /** The insert has so long to reach its topic, from the last sign of its transaction. */
   static final Duration GRACE = Duration.ofSeconds(2);
+
+  /** So many transactions may have deletes that wait in the topic. */
+  static final int MOST_OVERFLOWN = 100;
+
+  private static final long PASSED_MILLIS = 60_000;
 
   /**
    * @param life that of the item which it would end
@@ -49,12 +61,30 @@ final class MovedRows {
   /** For the transactions of those deletes, when their last event was read. */
   private final Map<String, Long> heardAt = new HashMap<>();
 
+  /** Those that found no room since they were last asked for, and each partition's first such. */
+  private final List<Reading> overflow = new ArrayList<>();
+
+  private final Map<Long, Reading> firstOverflown = new HashMap<>();
+  private final Set<String> overflown = new HashSet<>();
+
+  /** The transactions whose deletes had no room, and that are over. It outlasts this reader. */
+  private final Set<String> ended;
+
+  private final GroupSpec group;
+  private final boolean removalMayReveal;
+  private final boolean hidesOnlyByList;
+  private boolean mustReadAgain;
+  private long newestMillis;
   private long bytes;
 
   MovedRows(KafkaSource source, long maxBytes) {
     namesLives = source.namesLives;
     neverReusesIds = source.neverReusesIds;
     this.maxBytes = maxBytes;
+    ended = source.endedTransactions;
+    group = source.group;
+    removalMayReveal = !source.liftedByRemoval.isEmpty();
+    hidesOnlyByList = group.hideWhen().keySet().containsAll(source.liftedByRemoval);
   }
 
   /** Whether it is a delete that an insert may yet show to be half of an update. */
@@ -65,6 +95,7 @@ final class MovedRows {
         && read.is(Trait.PRECEDES_TOMBSTONE)
         && (read.is(Trait.KEEPS_ITS_ID)
             || (read.event().keyChanged() && read.is(Trait.ID_OUTSIDE_KEY))
+            || (change instanceof Change.Remove && removalMayReveal)
             || (change.deletes() && (namesLives || neverReusesIds)));
   }
 
@@ -86,7 +117,8 @@ final class MovedRows {
     for (Reading reading : readings) {
       ReadEvent event = (ReadEvent) reading.event();
       Target target = reading.target();
-      heardAt.replace(event.transaction(), nowNanos);
+      heardAt.replace(commitOf(event), nowNanos);
+      newestMillis = Math.max(newestMillis, event.inStream().sourceMillis());
       Waiting known = deletes.get(target);
       if (known != null && isResent(event, known.event())) {
         continue;
@@ -107,11 +139,29 @@ final class MovedRows {
         continue;
       }
       Cell cell = requireNonNull(stored.get(target)).cell(target.group());
-      if (!followsItsInsert(event, cell)) {
+      if (followsItsInsert(event, cell)) {
+        continue;
+      }
+      boolean mayBeStaged = !event.is(Trait.KEEPS_ITS_ID);
+      if (mayBeStaged
+          && (ended.contains(commitOf(event))
+              || (bytes > maxBytes
+                  && overflown.size() >= MOST_OVERFLOWN
+                  && !overflown.contains(commitOf(event)))
+              || revealsNothing(reading, cell))) {
+        passed.add(reading);
+      } else if (bytes > maxBytes) {
+        if (mayBeStaged) {
+          overflow.add(reading);
+          firstOverflown.putIfAbsent(event.inStream().stream(), reading);
+          overflown.add(commitOf(event));
+          heardAt.put(commitOf(event), nowNanos);
+        }
+      } else {
         deletes.put(
             target,
             new Waiting(reading, lives.containsKey(target) ? lives.get(target) : cell.life()));
-        heardAt.put(event.transaction(), nowNanos);
+        heardAt.put(commitOf(event), nowNanos);
         bytes += event.bytes();
       }
     }
@@ -131,6 +181,20 @@ final class MovedRows {
             || (place.isCopyOf(delete.inStream()) && event.is(Trait.PRECEDES_TOMBSTONE)));
   }
 
+  /** Without a GTID, the name of a transaction may be that of a connection which has made many. */
+  private static String commitOf(ReadEvent event) {
+    return event.gtid() != null
+        ? event.transaction()
+        : event.transaction() + "@" + event.inStream().sourceMillis();
+  }
+
+  private boolean revealsNothing(Reading delete, Cell cell) {
+    return delete.change() instanceof Change.Remove
+        && !((ReadEvent) delete.event()).event().keyChanged()
+        && (!cell.hasRow()
+            || (hidesOnlyByList && !group.hides(cell.valueOrEmpty(_ -> Fields.EMPTY))));
+  }
+
   private boolean areOneUpdate(Waiting delete, ReadEvent insert) {
     ReadEvent first = delete.event();
     if (insert.log() == null
@@ -143,6 +207,7 @@ final class MovedRows {
     }
     return first.transaction().equals(insert.transaction())
         && (neverReusesIds
+            || removalMayReveal
             || (first.event().keyChanged() && insert.inStream().isCopyOf(first.inStream())));
   }
 
@@ -156,11 +221,13 @@ final class MovedRows {
       return false;
     }
     // Without any delete, stated or implied by a newer life, the id has had only one item.
+    // And if the same transaction's insert had a newer life, it has ended the old item itself.
     boolean isSameItem =
         (namesLives
                 && (delete.life() != null
                     ? delete.life().equals(cell.life())
-                    : cell.marks().lastDelete() == null))
+                    : (cell.marks().lastDelete() == null
+                        || insert.sourceMillis() == place.sourceMillis())))
             || neverReusesIds;
     return insert.wasMadeAfter(place)
         ? isSameItem
@@ -168,22 +235,48 @@ final class MovedRows {
   }
 
   /**
-   * The deletes whose inserts are overdue, or for which there is no room.
+   * The deletes whose inserts are overdue.
    *
    * @param readUpToNanos all that the topics held at this time has been given to {@link #passed}
    */
   List<Target> overdue(long readUpToNanos) {
     List<Target> overdue = new ArrayList<>();
-    long left = bytes;
+    if (!overflown.isEmpty()
+        && overflown.stream().allMatch(commit -> isOver(commit, readUpToNanos))) {
+      ended.addAll(overflown);
+      mustReadAgain = true;
+    }
     for (Map.Entry<Target, Waiting> delete : deletes.entrySet()) {
       ReadEvent event = delete.getValue().event();
-      if (left > maxBytes
-          || readUpToNanos - requireNonNull(heardAt.get(event.transaction())) >= GRACE.toNanos()) {
+      // A backlog of small transactions must not wait for its end.
+      boolean makesRoom =
+          bytes > maxBytes / 2 && newestMillis - event.inStream().sourceMillis() > PASSED_MILLIS;
+      if (makesRoom || isOver(commitOf(event), readUpToNanos)) {
         overdue.add(delete.getKey());
-        left -= event.bytes();
       }
     }
     return overdue;
+  }
+
+  private boolean isOver(String commit, long readUpToNanos) {
+    return readUpToNanos - requireNonNull(heardAt.get(commit)) >= GRACE.toNanos();
+  }
+
+  /** The deletes that wait only in the topic, behind holds, since the last call. */
+  List<Reading> takeOverflow() {
+    List<Reading> taken = List.copyOf(overflow);
+    overflow.clear();
+    return taken;
+  }
+
+  /** Where each partition must be read again for their sake. */
+  Collection<Reading> firstOverflown() {
+    return firstOverflown.values();
+  }
+
+  /** Whether their inserts have all been staged, so that a second reading can judge them. */
+  boolean mustReadAgain() {
+    return mustReadAgain;
   }
 
   /** Ends the wait of these rows' deletes, and gives those to stage. */
@@ -199,8 +292,9 @@ final class MovedRows {
     heardAt
         .keySet()
         .retainAll(
-            deletes.values().stream()
-                .map(each -> each.event().transaction())
+            Stream.concat(
+                    overflown.stream(),
+                    deletes.values().stream().map(each -> commitOf(each.event())))
                 .collect(Collectors.toSet()));
     return passed;
   }

@@ -125,7 +125,10 @@ final class TopicReader {
         TopicEnds ends = new TopicEnds(admin, source, activity, sweeper::hasReadUpTo)) {
       Commits commits = new Commits(consumer, checkpoint, start(topics));
       Map<TopicPartition, OffsetAndMetadata> skippedFrom = Map.of();
-      while (!topics.haveChanged() && !behindSnapshot.mustReadAgain() && !mustPollFewer) {
+      while (!topics.haveChanged()
+          && !behindSnapshot.mustReadAgain()
+          && !movedRows.mustReadAgain()
+          && !mustPollFewer) {
         List<Reading> readings = poll(topics, lender.hasLent() ? POLL_WHILE_LENDING : POLL);
         if (!mustPollFewer && readings.stream().anyMatch(movedRows::mayBeHalf)) {
           readings.addAll(poll(topics, POLL_FOR_INSERT));
@@ -397,9 +400,11 @@ final class TopicReader {
             .filter(each ->
                 behindSnapshot.isLate(each, now) || withheld.mayHide(each) || withheld.holds(each))
             .toList();
-    safeOffsets.keepBefore(Stream.concat(halves.stream(), behind.stream()).toList());
+    safeOffsets.keepBefore(
+        Stream.of(halves, behind, movedRows.firstOverflown()).flatMap(Collection::stream).toList());
+    withheld.holdForGood(movedRows.takeOverflow());
     withheld.holdOnly(Stream.concat(halves.stream(), due.stream()).toList());
-    withheld.hold(behindSnapshot.takeSkipped().stream().filter(withheld::mayHide).toList());
+    withheld.holdForGood(behindSnapshot.takeSkipped().stream().filter(withheld::mayHide).toList());
     return due.size() == behind.size();
   }
 

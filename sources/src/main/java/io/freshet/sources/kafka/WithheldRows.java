@@ -98,7 +98,12 @@ final class WithheldRows {
   }
 
   /** Withholds the rows that these changes would replace, until a newer value is staged. */
-  void hold(List<Reading> readings) throws InterruptedException {
+  void holdForGood(List<Reading> readings) throws InterruptedException {
+    readings.forEach(reading -> held.remove(reading.target()));
+    hold(readings);
+  }
+
+  private void hold(List<Reading> readings) throws InterruptedException {
     if (readings.isEmpty()) {
       return;
     }

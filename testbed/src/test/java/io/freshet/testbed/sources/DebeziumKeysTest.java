@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.freshet.model.Change;
+import io.freshet.model.Doubt;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
@@ -197,7 +198,7 @@ class DebeziumKeysTest extends KafkaFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void childrenOfARenamedTableAreStillFound(boolean listsBoth) {
+  void childrenOfARenamedTableAreStillFound(boolean listsBoth) throws InterruptedException {
     start(CHILDREN);
     post(event(0, "c", "{'id':1}", "'video':'a','tags':'one'"));
     post(event(0, "c", "{'id':2}", "'video':'a','tags':'two'"));
@@ -210,7 +211,9 @@ class DebeziumKeysTest extends KafkaFixture {
     post(event(0, "d", "{'id':1}", "'id':1"));
     post(event(0, "u", "{'id':2}", "'video':'a','tags':'edited'"));
 
-    rig.expect("a", "tags", "{'tags':['edited']}");
+    rig.expect("a", "tags", listsBoth ? "{'tags':['one','edited']}" : "{'tags':['edited']}");
+    // Beside its former topic, it may be another table whose row 1 was never read.
+    assertThat(rig.gaps().stream().anyMatch(gap -> gap.kind() == Doubt.LOSS)).isEqualTo(listsBoth);
   }
 
   @Test
@@ -292,6 +295,80 @@ class DebeziumKeysTest extends KafkaFixture {
             0, "u", "{'id':'a'}", "'id':'a','title':'new','body':'__debezium_unavailable_value'"));
 
     rig.expect("a", "catalog", "pending");
+  }
+
+  @Test
+  void updateInAnAddedTableLeavesTheOtherTablesChild() {
+    start(CHILDREN);
+    post(event(0, "c", "{'id':1}", "'video':'a','tags':'eu'"));
+    settle();
+    into = topic + "-us";
+    table = "us";
+    broker.createTopic(into, 1);
+    restart(withTopics(topic, into));
+    post(event(0, "u", "{'id':1}", "'video':'b','tags':'us'"));
+
+    rig.expect("b", "tags", "{'tags':['us']}");
+    assertThat(rig.shown("a", "tags")).isEqualTo("{'tags':['eu']}");
+  }
+
+  @Test
+  void takedownThatOneTransactionWritesAnewIsNeverLifted() {
+    start("group: verdict, format: debezium");
+    rig.write(new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(1), Fields.EMPTY));
+    post(event(0, "c", "{'id':'a'}", "'id':'a','state':'taken_down'"));
+    tag("a");
+    Set<String> served = rig.watchServed("verdict");
+    post(event(0, "d", "{'id':'a'}", "'id':'a'"));
+    post(event(0, "c", "{'id':'a'}", "'id':'a','state':'taken_down'"));
+    settle();
+
+    assertThat(served).isEmpty();
+  }
+
+  @Test
+  void moveOfAnIdsSecondItemKeepsItsOtherGroups() {
+    start(OWNER + ", paths: {life: after.born}");
+    post(event(0, "c", "{'part':1,'id':'a'}", "'id':'a','born':5,'title':'first'"));
+    post(event(0, "d", "{'part':1,'id':'a'}", "'id':'a'"));
+    post(event(0, "c", "{'part':1,'id':'a'}", "'id':'a','born':6,'title':'second'"));
+    tag("a");
+    var delete = event(0, "d", "{'part':1,'id':'a'}", "'id':'a'");
+    post(event(1, "c", "{'part':2,'id':'a'}", "'id':'a','born':6,'title':'moved'"));
+    settle();
+    post(delete);
+    settle();
+
+    assertThat(rig.shown("a", "tags")).isEqualTo(KEPT);
+  }
+
+  @Test
+  void deletesThatFindNoRoomAreJudgedInASecondReading() {
+    start(OWNER + ", reuses_ids: false");
+    List<String> ids = IntStream.range(0, 30).mapToObj(n -> "v" + n).toList();
+    ids.forEach(id -> post(event(0, "c", id, "'title':'old','id':'" + id + "'")));
+    tag("v28");
+    ids.forEach(
+        id -> post(event(0, "d", id, "'id':'%s','large':'%s'".formatted(id, "x".repeat(800_000)))));
+    post(event(0, "c", "v28", "'title':'new','id':'v28'"));
+    settle();
+
+    assertThat(rig.shown("v28", "catalog") + rig.shown("v28", "tags"))
+        .isEqualTo("{'title':'new'}" + KEPT);
+    assertThat(rig.shown("v29", "catalog")).isEqualTo("deleted");
+  }
+
+  @Test
+  void laterCommitsOfItsConnectionKeepNoDeleteWaiting() {
+    start(OWNER + ", reuses_ids: false");
+    String event =
+        "{'op':'%s','%s':{'id':'%s','title':null},'source':{'file':'log.1','thread':7,'pos':%d,'ts_ms':%4$d}}";
+    send(0, "a", event.formatted("d", "before", "a", ++lsn));
+
+    Rig.eventually(() -> {
+      send(0, "b", event.formatted("u", "after", "b", ++lsn));
+      assertThat(rig.shown("a", "catalog")).isEqualTo("deleted");
+    });
   }
 
   private String withTopics(String... names) {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -26,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -275,11 +277,7 @@ final class DebeziumTrial {
       served.forEach((id, stamps) -> {
         boolean mayBeInDoubt =
             hasSnapshotSince && statesOf(id) != statesWhenEqual.getOrDefault(id, 0);
-        if (mayBeInDoubt && (stamps.isEmpty() || stamps.containsValue(JudgedReads.PENDING))) {
-          searches.addWithheld(id, stamps);
-        } else {
-          searches.add(id, stamps);
-        }
+        searches.add(id, stamps, mayBeInDoubt ? Set.copyOf(TABLES) : Set.of());
       });
     } else {
       assertThat(maySearchesFail).as("a search may fail: %s", reply).isTrue();
@@ -310,11 +308,11 @@ final class DebeziumTrial {
     }
     boolean isServed =
         stamps.containsKey(ITEMS) && !rig.shown(id, VERDICTS).matches("pending|.*taken_down.*");
-    if (TABLES.stream().anyMatch(table -> rig.cell(id, table).isInDoubt())) {
-      steps.addWithheld(id, stamps);
-    } else {
-      steps.add(id, isServed ? stamps : Map.of());
-    }
+    Set<String> inDoubt =
+        TABLES.stream()
+            .filter(table -> hasSnapshotSince && rig.cell(id, table).isInDoubt())
+            .collect(Collectors.toSet());
+    steps.add(id, (isServed && !rig.cell(id, ITEMS).hidesInDoubt()) ? stamps : Map.of(), inDoubt);
   }
 
   private int statesOf(String id) {

@@ -46,21 +46,23 @@ final class JudgedReads {
    * @param stamps of each group that has a value; none if the item is not served
    */
   synchronized void add(String id, Map<String, Long> stamps) {
+    add(id, stamps, Set.of());
+  }
+
+  /**
+   * @param inDoubt the tables whose rows may be withheld. An item's or a verdict's may hide the
+   *     item
+   */
+  synchronized void add(String id, Map<String, Long> stamps, Set<String> inDoubt) {
     lastReads.put(id, stamps);
-    if (!(stamps.isEmpty() ? mayBeAbsent(id) : mayBeServed(id, stamps))) {
+    boolean mayBeHidden = inDoubt.contains(ITEMS) || inDoubt.contains(VERDICTS);
+    if (!(stamps.isEmpty() ? (mayBeHidden || mayBeAbsent(id)) : mayBeServed(id, stamps, inDoubt))) {
       firstWrongReads.computeIfAbsent(id, this::describe);
     }
     long itemBorn = bornOf(ITEMS, id, stamps).orElse(0L);
     if (bornOf(STATS, id, stamps).filter(born -> born < itemBorn).isPresent()) {
       showedOldStats.add(id);
     }
-  }
-
-  /**
-   * A read that shows the item or a group as withheld, while its row is in doubt. It must not last.
-   */
-  synchronized void addWithheld(String id, Map<String, Long> stamps) {
-    lastReads.put(id, stamps);
   }
 
   private Optional<Long> bornOf(String table, String id, Map<String, Long> stamps) {
@@ -92,17 +94,29 @@ final class JudgedReads {
         : TABLES.stream().allMatch(table -> shows(stamps, table, histories.latest(table, id)));
   }
 
-  private boolean mayBeServed(String id, Map<String, Long> stamps) {
+  private boolean mayBeServed(String id, Map<String, Long> stamps, Set<String> inDoubt) {
     long life = bornOf(ITEMS, id, stamps).orElse(0L);
     for (String table : TABLES) {
+      Long stamp = stamps.get(table);
+      boolean isPending = stamp != null && stamp == PENDING;
+      if (isPending && inDoubt.contains(table) && !table.equals(VERDICTS)) {
+        continue;
+      }
+      // A pending owner does not say of which life the other rows must be.
+      boolean isOfAnyLife = !table.equals(ITEMS) && stamps.getOrDefault(ITEMS, 0L) == PENDING;
       int shown =
           next(
               table,
               id,
               state ->
-                  (namesLives && state.isPresent() && state.get().born() != life)
-                      ? (!table.equals(ITEMS) && standsFor(stamps.get(table), state.get(), life))
-                      : (shows(stamps, table, state) && !hides(state)));
+                  isOfAnyLife
+                      ? (!hides(state)
+                          && (shows(stamps, table, state)
+                              || (state.isPresent() && (stamp == null || isPending))))
+                      : (namesLives && state.isPresent() && state.get().born() != life)
+                          ? (!table.equals(ITEMS)
+                              && standsFor(stamps.get(table), state.get(), life))
+                          : (shows(stamps, table, state) && !hides(state)));
       if (shown < 0) {
         return false;
       }
