@@ -29,7 +29,8 @@ A majority of the replicas proves nothing, since the controller may elect the on
 
 ## The test
 
-`LeadershipTest`, with seeded elections that only some brokers hear of.
+`LeadershipTest`, with seeded elections that only some brokers hear of. Four of its five tests fail if a leader's own word counts.
+No JUnit test has several brokers, so only the tester's case shows that the consumer is replaced, and nothing shows a scan's refusal.
 
 ## The cost
 
