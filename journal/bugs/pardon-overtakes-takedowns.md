@@ -37,9 +37,4 @@ To wait for staging there would cost a round trip in each transaction that also 
 So the `Sink` now puts such a row behind the takedowns and deletes that are in flight, if there are any, and reads on.
 `PostgresItemsTest.pardonWaitsForAnEarlierDeleteAndHoldsUpNoBan` shows it. The cost was not timed.
 
-A plain edit is still not awaited there, so an item can show its former title for a moment after the pardon.
-`PostgresItemsTest.pardonPassesAnEarlierEditOfAnItem` shows that order of writes, in commit bccb7b63 on the branch `kept/pardon-passes-edit`.
-
-That breaks no promise. Writes to two ids have no order, and the item's version does not go back. It was left so, because the connector cannot tell a pardon
-from any other row of a parent that does not hide. Each such row would wait for all edits in flight, which overload throttles,
-and a later ban of that parent would wait behind its row. This cost was found by reading, and was not measured.
+A plain edit was not awaited there. That is [pardon-passes-earlier-edit](pardon-passes-earlier-edit.md).

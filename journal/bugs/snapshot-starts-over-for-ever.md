@@ -17,10 +17,13 @@ There a truncation starts an epoch, and a new epoch kept only the tables that we
 
 An unchanged table [keeps its floor, and its places in the copy and in the sweep](../progress-of-tables.md).
 
+That alone failed the tester's case, with 2.75 million videos in 120 s. Each epoch lost up to 200,000 rows, in ranges that were under way or not yet recorded.
+So the checkpoint is now stored whenever it moves, and a session's ranges begin at three pages and grow by one a second.
+
 ## The test
 
 `PostgresProgressTest.copyGoesOnWhenAnotherTableStartsAnEpoch`. `EpochTest` covers the sweeps.
 
 ## The cost
 
-None. A table that itself starts an epoch more often than it can be copied still starts over.
+The first 25 s of a copy take more ranges, which was not timed. A table that itself starts an epoch more often than it can be copied still starts over.

@@ -39,6 +39,8 @@ final class TableCopy {
   /** A range takes about one turn of a {@link RangeCopy}. */
   private static final int PAGES_A_RANGE = 25;
 
+private static final int PAGES_OF_A_FIRST_RANGE = 3;
+
   /** Bounds what is read again after a crash, if one range is slow. */
   private static final int RANGES_AHEAD_A_READER = 4;
 
@@ -74,6 +76,7 @@ final class TableCopy {
   private final TableReader cutter;
   private final Errands errands;
   private final int readers;
+private final long began = System.nanoTime();
 
   /** In the ids' order, from the first that is not done. */
   private final Deque<Range> ranges = new ArrayDeque<>();
@@ -103,17 +106,15 @@ final class TableCopy {
         Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().daemon().name("postgres-range-", 0).factory());
     CompletionService<Result> results = new ExecutorCompletionService<>(threads);
-    long savedAt = System.nanoTime();
-    try {
+    String saved = cutUpTo;
+try {
       while (!isAllCut || !ranges.isEmpty()) {
         String reached = ranges.isEmpty() ? cutUpTo : ranges.getFirst().after;
-        session.activity.enter(
-            "snapshot",
-            "copying " + table.name() + (reached == null ? "" : ", past id " + reached));
-        if (reached != null && System.nanoTime() - savedAt > CHECKPOINT_GAP_NANOS) {
+        if (reached != null && !reached.equals(saved)) {
           checkpoint.save(reached);
-          savedAt = System.nanoTime();
+          saved = reached;
         }
+        session.activity.enter("snapshot", "copying " + table.name() + (reached == null ? "" : ", past id " + reached));
         handOut(results);
         note(results.take().get());
       }
@@ -165,11 +166,16 @@ final class TableCopy {
       return null;
     }
     Range range =
-        new Range(cutUpTo, cutter.cursorAhead(cutUpTo, isUnderWay ? PAGES_A_RANGE * page : page));
+        new Range(cutUpTo, cutter.cursorAhead(cutUpTo, isUnderWay ? pagesARange() * page : page));
     ranges.add(range);
     cutUpTo = range.upTo;
     isAllCut = range.upTo == null;
     return range;
+  }
+
+  /** The ranges under way are lost with the session, which another table may end every few seconds. */
+  private int pagesARange() {
+    return Math.clamp(Duration.ofNanos(System.nanoTime() - began).toSeconds(), PAGES_OF_A_FIRST_RANGE, PAGES_A_RANGE);
   }
 
   private RangeCopy.Receipt copy(RangeCopy.Order order) throws Exception {

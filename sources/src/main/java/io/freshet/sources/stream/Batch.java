@@ -128,6 +128,10 @@ final class Batch {
     lastHidingWave = Math.max(lastHidingWave, requireNonNull(lastWave.get(id)));
   }
 
+  Stream<Change> changes() {
+    return waves.stream().flatMap(wave -> wave.entries().stream()).map(Entry::change);
+  }
+
   boolean hidesAnItem() {
     return lastHidingWave >= 0;
   }

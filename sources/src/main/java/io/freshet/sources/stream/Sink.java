@@ -1,5 +1,7 @@
 package io.freshet.sources.stream;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -61,7 +63,8 @@ public final class Sink implements AutoCloseable {
   /** Whether its events may be of both items and parents that can hide them. */
   private final boolean ordersPardons;
 
-  private final Delivery delivery;
+  private final Context context;
+private final Delivery delivery;
   private final Semaphore room = new Semaphore(ROOM);
   private final List<Flight> flights = new ArrayList<>();
   private CompletableFuture<?> allSent = completedFuture(true);
@@ -73,7 +76,8 @@ public final class Sink implements AutoCloseable {
   public Sink(Context context, Origin origin, Activity activity) {
     configuration = context.configuration();
     ordersPardons = origin.isAtomic() && configuration.groups().stream().anyMatch(this::canBan);
-    delivery = new Delivery(context, origin, activity);
+    this.context = context;
+delivery = new Delivery(context, origin, activity);
     open = new Flight(false);
     waiting = new Flight(true);
   }
@@ -244,6 +248,22 @@ public final class Sink implements AutoCloseable {
     flight.thread = Thread.startVirtualThread(() -> deliver(flight, earlier));
   }
 
+  private LatePardons pardonsIn(Batch batch, List<Flight> earlier) throws InterruptedException {
+    boolean mayPassAnEdit = ordersPardons
+        && (changesAnItem(batch) || earlier.stream().anyMatch(one -> !one.done.isDone() && changesAnItem(one.batch)));
+    if (!mayPassAnEdit) {
+      return LatePardons.NONE;
+    }
+    Set<Target> unbanned = new HashSet<>();
+    batch.changes().filter(this::mayPardon).forEach(change -> unbanned.add(Target.of(change)));
+    batch.changes().filter(change -> !mayPardon(change)).forEach(change -> unbanned.remove(Target.of(change)));
+    return LatePardons.among(unbanned, context);
+  }
+
+  private boolean changesAnItem(Batch batch) {
+    return batch.changes().anyMatch(change -> !context.isLinked(change.group()));
+  }
+
   private void deliver(Flight flight, List<Flight> earlier) {
     try {
       for (Flight other : earlier) {
@@ -251,8 +271,17 @@ public final class Sink implements AutoCloseable {
           Task.await(other.done);
         }
       }
+      LatePardons pardons = pardonsIn(flight.batch, earlier);
       for (Batch.Wave wave : flight.batch.waves) {
-        delivery.deliver(wave);
+        delivery.deliver(pardons.without(wave));
+      }
+      if (!pardons.parents().isEmpty()) {
+        for (Flight other : earlier) {
+          Task.await(other.done);
+        }
+        for (Batch.Wave wave : flight.batch.waves) {
+          delivery.deliver(pardons.within(wave));
+        }
       }
       flight.done.complete(true);
     } catch (Throwable failure) {

@@ -494,6 +494,24 @@ class PostgresItemsTest extends PostgresFixture {
   }
 
   @Test
+  void pardonWaitsForAnEarlierEditAndHoldsUpNoBan() {
+    startWithABannedCreator();
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    CompletableFuture<Void> gate =
+        rig.holdBack(change -> change.id().toString().equals("a") && reached.complete(null));
+    sql("update videos set name = 'mended'");
+    Rig.eventually(() -> assertThat(reached).isDone());
+    sql("update creators set state = case id when 'pardoned' then 'fine' else 'banned' end");
+    Rig.eventually(() -> assertThat(rig.appliedTo("caught")).isNotEmpty());
+    gate.complete(null);
+
+    Rig.eventually(() ->
+        assertThat(List.copyOf(rig.applied))
+            .extracting(change -> change.id().toString())
+            .containsExactly("caught", "a", "pardoned"));
+  }
+
+  @Test
   void parentsBanPrecedesItsItemsAndItsPardonFollowsThem() {
     startWithABannedCreator();
     sql(
