@@ -17,7 +17,7 @@ Each change raised the debt before the last one was paid.
 
 Children that the log gives in part are now read ahead, and wait among the `HotItems`, as plain rows do. A row completes only a change of the transaction that wrote it. In a table without a key, an update that changes no mapped value is dropped.
 
-An item still turns pending at each change of a mapped value in a table without a key, and at each change in a savepoint that must be read. The next step is to take a whole reading for the last change that it shows, once the log has proved that the commits showed in their order.
+What remains is [busy-keyless-children-stay-pending](busy-keyless-children-stay-pending.md).
 
 ## The test
 

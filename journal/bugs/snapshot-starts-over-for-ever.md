@@ -19,6 +19,7 @@ An unchanged table [keeps its floor, and its places in the copy and in the sweep
 
 That alone failed the tester's case, with 2.75 million videos in 120 s. Each epoch lost up to 200,000 rows, in ranges that were under way or not yet recorded.
 So the checkpoint is now stored whenever it moves, and a session's ranges begin at three pages and grow by one a second.
+All 4 million were then served in 43 s. That run had its three cores to itself, and the failed one shared them with another case.
 
 ## The test
 

@@ -39,7 +39,7 @@ final class TableCopy {
   /** A range takes about one turn of a {@link RangeCopy}. */
   private static final int PAGES_A_RANGE = 25;
 
-private static final int PAGES_OF_A_FIRST_RANGE = 3;
+  private static final int PAGES_OF_A_FIRST_RANGE = 3;
 
   /** Bounds what is read again after a crash, if one range is slow. */
   private static final int RANGES_AHEAD_A_READER = 4;
@@ -76,7 +76,7 @@ private static final int PAGES_OF_A_FIRST_RANGE = 3;
   private final TableReader cutter;
   private final Errands errands;
   private final int readers;
-private final long began = System.nanoTime();
+  private final long began = System.nanoTime();
 
   /** In the ids' order, from the first that is not done. */
   private final Deque<Range> ranges = new ArrayDeque<>();
@@ -107,14 +107,16 @@ private final long began = System.nanoTime();
             Thread.ofPlatform().daemon().name("postgres-range-", 0).factory());
     CompletionService<Result> results = new ExecutorCompletionService<>(threads);
     String saved = cutUpTo;
-try {
+    try {
       while (!isAllCut || !ranges.isEmpty()) {
         String reached = ranges.isEmpty() ? cutUpTo : ranges.getFirst().after;
         if (reached != null && !reached.equals(saved)) {
           checkpoint.save(reached);
           saved = reached;
         }
-        session.activity.enter("snapshot", "copying " + table.name() + (reached == null ? "" : ", past id " + reached));
+        session.activity.enter(
+            "snapshot",
+            "copying " + table.name() + (reached == null ? "" : ", past id " + reached));
         handOut(results);
         note(results.take().get());
       }
@@ -173,9 +175,14 @@ try {
     return range;
   }
 
-  /** The ranges under way are lost with the session, which another table may end every few seconds. */
+  /**
+   * The ranges under way are lost with the session, which another table may end every few seconds.
+   */
   private int pagesARange() {
-    return Math.clamp(Duration.ofNanos(System.nanoTime() - began).toSeconds(), PAGES_OF_A_FIRST_RANGE, PAGES_A_RANGE);
+    return Math.clamp(
+        Duration.ofNanos(System.nanoTime() - began).toSeconds(),
+        PAGES_OF_A_FIRST_RANGE,
+        PAGES_A_RANGE);
   }
 
   private RangeCopy.Receipt copy(RangeCopy.Order order) throws Exception {

@@ -8,7 +8,6 @@ import io.freshet.model.Fields;
 import io.freshet.model.Row;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Context;
-
 import io.freshet.sources.support.Task;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +15,9 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The parents whose bans a batch may lift. Their changes go after all earlier changes of items, or an
- * item would show what it said before the edit that earned the pardon. They are banned meanwhile,
- * so no ban waits with them.
+ * The parents whose bans a batch may lift. Their changes go after all earlier changes of items, or
+ * an item would show what it said before the edit that earned the pardon. They are banned
+ * meanwhile, so no ban waits with them.
  */
 record LatePardons(Set<Target> parents) {
   static final LatePardons NONE = new LatePardons(Set.of());
@@ -39,13 +38,20 @@ record LatePardons(Set<Target> parents) {
                     .exceptionally(_ -> unbanned)));
   }
 
-  private static Set<Target> banned(Set<Target> parents, Context context) throws InterruptedException {
+  private static Set<Target> banned(Set<Target> parents, Context context)
+      throws InterruptedException {
     Map<Target, Row> rows = Target.read(context, parents);
-    return Set.copyOf(Maps.filterEntries(rows, read -> {
-      GroupSpec group = requireNonNull(context.configuration().group(read.getKey().group()));
-      Cell cell = read.getValue().cell(group.id());
-      return cell.owed() != null || context.hides(group, cell.valueOrEmpty(_ -> Fields.EMPTY));
-    }).keySet());
+    return Set.copyOf(
+        Maps.filterEntries(
+                rows,
+                read -> {
+                  GroupSpec group =
+                      requireNonNull(context.configuration().group(read.getKey().group()));
+                  Cell cell = read.getValue().cell(group.id());
+                  return cell.owed() != null
+                      || context.hides(group, cell.valueOrEmpty(_ -> Fields.EMPTY));
+                })
+            .keySet());
   }
 
   Batch.Wave without(Batch.Wave wave) {
@@ -57,6 +63,8 @@ record LatePardons(Set<Target> parents) {
   }
 
   private List<Batch.Entry> entries(Batch.Wave wave, boolean areLate) {
-    return wave.entries().stream().filter(entry -> parents.contains(Target.of(entry.change())) == areLate).toList();
+    return wave.entries().stream()
+        .filter(entry -> parents.contains(Target.of(entry.change())) == areLate)
+        .toList();
   }
 }

@@ -1,7 +1,5 @@
 package io.freshet.sources.stream;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -15,7 +13,9 @@ import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.rules.Overtaking;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -64,7 +64,7 @@ public final class Sink implements AutoCloseable {
   private final boolean ordersPardons;
 
   private final Context context;
-private final Delivery delivery;
+  private final Delivery delivery;
   private final Semaphore room = new Semaphore(ROOM);
   private final List<Flight> flights = new ArrayList<>();
   private CompletableFuture<?> allSent = completedFuture(true);
@@ -77,7 +77,7 @@ private final Delivery delivery;
     configuration = context.configuration();
     ordersPardons = origin.isAtomic() && configuration.groups().stream().anyMatch(this::canBan);
     this.context = context;
-delivery = new Delivery(context, origin, activity);
+    delivery = new Delivery(context, origin, activity);
     open = new Flight(false);
     waiting = new Flight(true);
   }
@@ -249,14 +249,20 @@ delivery = new Delivery(context, origin, activity);
   }
 
   private LatePardons pardonsIn(Batch batch, List<Flight> earlier) throws InterruptedException {
-    boolean mayPassAnEdit = ordersPardons
-        && (changesAnItem(batch) || earlier.stream().anyMatch(one -> !one.done.isDone() && changesAnItem(one.batch)));
+    boolean mayPassAnEdit =
+        ordersPardons
+            && (changesAnItem(batch)
+                || earlier.stream()
+                    .anyMatch(one -> !one.done.isDone() && changesAnItem(one.batch)));
     if (!mayPassAnEdit) {
       return LatePardons.NONE;
     }
     Set<Target> unbanned = new HashSet<>();
     batch.changes().filter(this::mayPardon).forEach(change -> unbanned.add(Target.of(change)));
-    batch.changes().filter(change -> !mayPardon(change)).forEach(change -> unbanned.remove(Target.of(change)));
+    batch
+        .changes()
+        .filter(change -> !mayPardon(change))
+        .forEach(change -> unbanned.remove(Target.of(change)));
     return LatePardons.among(unbanned, context);
   }
 

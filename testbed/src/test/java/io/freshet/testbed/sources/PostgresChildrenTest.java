@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tables in which an item has many rows. */
 class PostgresChildrenTest extends PostgresFixture {
@@ -334,6 +335,21 @@ class PostgresChildrenTest extends PostgresFixture {
     assertThat(shown).doesNotContain("pending");
     assertThat(rig.shown("a", "tags"))
         .isEqualTo(table.equals(KEYLESS) ? "{'tag':['busy']}" : "{'tag':['busy'],'note':['19']}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "busy-keyless-children-stay-pending",
+      withExceptions = AssertionError.class)
+  void busyChildWithoutAKeyIsNotPendingWhenAMappedValueChanges() {
+    String yaml = yamlWithTags(KEYLESS);
+    tag("a", "busy");
+    startWithoutAudit(yaml);
+    Set<String> shown = ConcurrentHashMap.newKeySet();
+    rig.afterEachChange = _ -> shown.add(rig.shown("a", "tags"));
+    sql("update tags set tag = 'busier'");
+    catchUp();
+    assertThat(shown).doesNotContain("pending");
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Gap;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Test;
  * epoch loses anything.
  */
 class PostgresProgressTest extends PostgresFixture {
-  
 
   private String withTrending(String yaml) {
     sql(
@@ -73,7 +71,7 @@ class PostgresProgressTest extends PostgresFixture {
         yaml.replace(
             "type: postgres",
             "type: postgres\n    publication: everything\n    audit_per_second: 0"));
-    
+
     CompletableFuture<Void> saved = new CompletableFuture<>();
     var _ = rig.holdBack(change -> change.id().toString().equals("1299") && saved.complete(null));
     rig.start();
