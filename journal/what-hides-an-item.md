@@ -24,7 +24,7 @@ At the end of a run it mends every other reason to hide the item, so that none c
 
 - **Urgency does not go by links and inputs.** Nearly every write of a catalogue has a title and a creator, so nothing could be throttled. A time is urgent if it hides its item now or within 5 s.
 - **A tombstone keeps no input of a verdict.** That would keep a deleted item's text through every erasure, and judge the next item by it. The next item's own text is judged before it is served.
-- **A time that was never read ends with its item.** If its event is a dead letter when the item is deleted, the id's next item does not wait for that letter, as it would in a group with `hide_when`.
+- **A time that was never read ends with its item.** If its event is a dead letter when the item is deleted, the id's next item does not wait for that letter, as it would in a group with `hide_when`. That is [an open bug](bugs/delete-drops-announced-embargo.md).
 
 The property test leaves out deletes and new lives for those last two.
 

@@ -12,6 +12,7 @@ import io.freshet.model.Version;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is kept of a missing row hides its item, and does no other harm. */
 class KeptToHideTest {
@@ -142,6 +143,72 @@ class KeptToHideTest {
   }
 
   @Test
+  void counterOfTheNextLifeKeepsTheEmbargoAndTakesNoHarmlessLink() {
+    for (boolean namesLife : new boolean[] {true, false}) {
+      JudgedItem item =
+          new JudgedItem(
+              TIMED
+                      .replace("rights: {f", "rights: {versions: staging, f")
+                      .replace("holder: text", "views: long")
+                  + SERVE);
+      item.write(inLife(1, new Change.Put(ID, 0, item.nextVersion(), Fields.of("rye"))));
+      item.write(
+          new Change.Patch(
+              ID, item.id("rights"), Fields.of(FUTURE, "it"), new Change.WriterSeq("w", 1)));
+      item.write(inLife(2, new Change.Put(ID, 0, item.nextVersion(), Fields.of("spelt"))));
+      item.settle();
+      Change view =
+          new Change.Add(
+              ID, item.id("rights"), Fields.of(null, null, 1L), new Change.WriterSeq("w", 2));
+      item.write(namesLife ? inLife(2, view) : view);
+      item.settle();
+
+      assertThat(item.isVisible()).isFalse();
+      assertThat(item.served("rights")).isEqualTo(Fields.of(FUTURE, null, 1L));
+    }
+  }
+
+  @Test
+  void rowOfAnEarlierLifeLeavesNothingOnALivingItem() {
+    JudgedItem item = new JudgedItem(TIMED + SERVE);
+    item.write(inLife(2, new Change.Put(ID, 0, item.nextVersion(), Fields.of("rye"))));
+    item.write(
+        inLife(
+            1, new Change.Put(ID, item.id("rights"), item.nextVersion(), Fields.of(PAST, "it"))));
+
+    assertThat(item.stated("rights").version()).isNull();
+  }
+
+  @Test
+  void olderLineLiftsNoInheritedEmbargoAfterVersionsAreConverted() {
+    JudgedItem item = new JudgedItem(TIMED + SERVE);
+    Change free =
+        new Change.Put(ID, item.id("rights"), Version.of(1_790_000_000_000L), Fields.EMPTY);
+    item.put("catalog", "rye");
+    item.write(
+        new Change.Put(ID, item.id("rights"), Version.of(1_790_000_005_000L), Fields.of(FUTURE)));
+    delete(item);
+    create(item);
+    item.install(
+        item.configuration.next(
+            TIMED.replace("rights: {f", "rights: {version_unit: milliseconds, f") + SERVE));
+
+    assertThat(item.write(free)).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(item.isVisible()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "delete-drops-announced-embargo", withExceptions = AssertionError.class)
+  void announcedTimeOutlastsItsItem() {
+    JudgedItem item = timed(PAST, FUTURE);
+    item.write(new Change.Announce(ID, item.id("rights"), item.nextVersion()));
+    delete(item);
+    create(item);
+
+    assertThat(item.isVisible()).isFalse();
+  }
+
+  @Test
   void parentsDeleteSettlesOnlyItsOwnAnnouncement() {
     for (int deletedAt : new int[] {20, 21}) {
       JudgedItem item =
@@ -187,6 +254,10 @@ class KeptToHideTest {
     assertThat(item.isVisible()).isFalse();
     assertThat(item.served("captions")).isEqualTo(Fields.EMPTY);
     assertThat(item.served("terms")).isEqualTo(Fields.of(List.of("rye")));
+  }
+
+  private static Change inLife(int life, Change change) {
+    return new Change.OfLife(change, new Life(Version.of(life)));
   }
 
   private static void delete(JudgedItem item) {

@@ -45,6 +45,7 @@ record Recount(Step step, GroupSpec group, UnaryOperator<Version> counting) {
         .withVersions(
             Objects.equals(stated, cell.version()) ? marks.given() : stated,
             debtFalls ? cell.highestShown() : marks.shown())
+        .withRemnantOf(counted(marks.remnantOf()))
         .withStreamed(counted(marks.streamed()), marks.streamedDelete())
         .withdrawn(marks.withdrawnAt(), counted(marks.absentAt()))
         .withReplaced(

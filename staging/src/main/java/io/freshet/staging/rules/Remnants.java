@@ -3,6 +3,7 @@ package io.freshet.staging.rules;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Sets;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -15,6 +16,8 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +76,7 @@ record Remnants(Step step) {
 
   private static boolean buildsOnIt(Change change) {
     return switch (change) {
-      case Change.Withdraw _, Change.Patch _, Change.Add _ -> true;
+      case Change.Withdraw _ -> true;
       case Change.Expect expect -> expect.expected() != null;
       default -> false;
     };
@@ -90,17 +93,31 @@ record Remnants(Step step) {
     Cell before = step.row().cell(id);
     Cell after = row.cell(id);
     if (after.version() != null && !after.isRemnant()) {
-      return before.isRemnant() ? following(row, before, after) : row;
+      if (!before.isRemnant() && Objects.equals(before.life(), after.life())) {
+        return row;
+      }
+      Cell written = change == null ? after : withUnstated(change.stated(), before, after);
+      return before.isRemnant() || !written.equals(after)
+          ? following(row.with(written), before, written)
+          : row;
     }
     Cell floor = after.isRemnant() ? floorOf(after) : after;
     Version version = before.isRemnant() ? before.marks().remnantOf() : before.sourceVersion();
     Fields kept;
-    if (change != null && isLastWord(change, before)) {
+    if (change != null && (row.isDeleted() || before.isRemnant()) && isLastWord(change, before)) {
       Change.Valued word = (Change.Valued) change.stated();
       version = word.version();
       Fields value = step.asSent(id, FieldEdits.amend(step.valueOf(before), word.fields()));
-      // No copy in the row is of a parent that this value names.
-      kept = FieldEdits.only(value, Hiding.boundsAndLinks(step.on(Row.EMPTY), group));
+      // Nothing says that a parent hides which only this value names.
+      Set<Integer> bounds = step.configuration().boundsAcrossRollback(id);
+      kept =
+          FieldEdits.only(
+              value,
+              Sets.filter(
+                  Hiding.boundsAndLinks(step, group),
+                  field ->
+                      bounds.contains(field)
+                          || Objects.equals(value.get(field), step.valueOf(before).get(field))));
     } else if (version == null || after.isRemnant()) {
       return row;
     } else {
@@ -117,6 +134,18 @@ record Remnants(Step step) {
           : row;
     }
     return following(row.with(remnant), before, remnant);
+  }
+
+  /** An edit lifts only what it states. The rest of what still hides becomes the item's own. */
+  private Cell withUnstated(Change change, Cell remnant, Cell written) {
+    if (!(change instanceof Change.Add || change instanceof Change.Patch)) {
+      return written;
+    }
+    Fields left =
+        FieldEdits.only(step.valueOf(remnant), Hiding.boundsAndLinks(step, step.groupOf(remnant)));
+    Fields unstated =
+        change instanceof Change.Patch patch ? FieldEdits.patch(left, patch.fields()) : left;
+    return written.withFields(FieldEdits.patch(unstated, step.valueOf(written)));
   }
 
   /** Where an absence hides, a floor does too. */

@@ -1,0 +1,26 @@
+# old-export-fills-and-hides-new-life
+
+Status: fixed
+Rank: 2
+
+An earlier life's row, answered `superseded`, gave the living item its times, or a link by which a later ban hid it. No release had it.
+
+## Who found it
+
+An independent tester, a model that wrote none of the code, on real processes, while attacking the fix of [sweep-lifts-embargo](sweep-lifts-embargo.md).
+
+## The cause
+
+`Remnants` took any losing value for the last word, and kept each of its links.
+
+## The fix
+
+A losing value makes no remnant on a living item, and brings no new link on a tombstone.
+
+## The test
+
+`KeptToHideTest.rowOfAnEarlierLifeLeavesNothingOnALivingItem`
+
+## The cost
+
+An earlier life's embargo binds the next item only if it arrives before that item does.
