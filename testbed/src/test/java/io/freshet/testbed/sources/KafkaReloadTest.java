@@ -489,6 +489,23 @@ class KafkaReloadTest extends KafkaFixture {
         .contains("snapshot.mode=initial");
   }
 
+  /** Nothing older than the snapshot was ever staged, so no skipped change can be missing. */
+  @Test
+  void ownersTopicThatBeginsAmidASnapshotClosesNothing() throws Exception {
+    origin = "'table':'videos','lsn':1";
+    snapshot("a", "b", "c", "d", "e");
+    origin = "'table':'videos'";
+    insert(0, "later");
+    insert(1, "later too");
+    producer.flush();
+    dropEventsBefore(0, 1);
+    start(catalog + ", reuses_ids: false");
+    settle();
+
+    assertThat(shown("c", "later")).containsOnly("{}");
+    assertThat(rig.gaps()).noneMatch(gap -> gap.closes(rig.node.configuration()));
+  }
+
   @Test
   void snapshotEndsNoGapThatLiesAmidItsOwnRows() throws Exception {
     start(catalog);

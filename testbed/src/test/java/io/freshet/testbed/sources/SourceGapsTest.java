@@ -1,5 +1,12 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.sources.NewDefaults;
+import io.freshet.runtime.level.Release;
+import io.freshet.control.Sharding;
+import io.freshet.control.ClusterMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import io.freshet.model.config.Configuration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -92,5 +99,18 @@ class SourceGapsTest {
     assertThat(Gap.decode(stored)).containsExactly(gap);
     List<Gap> accepted = List.of(gap.withAccepted(true));
     assertThat(Gap.decode(Gap.encode(accepted))).isEqualTo(accepted);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Doubt.class)
+  void whatOnlyTheFinishedUpgradeClosesIsAnObstacleToIt(Doubt kind) {
+    Configuration configuration = Configuration.parse("{owner: a, groups: {a: {fields: {down: boolean}, hide_when: {down: true}}}}");
+    List<Gap> open = List.of(Gap.of(kind, "events", configuration.owner(), "", "why"));
+    IntPredicate isClosedAt = level -> new ClusterMap(1, "", new TreeMap<>(), new Sharding(List.of()), configuration, new TreeMap<>(), open, level).closingGap() != null;
+
+    assertThat(isClosedAt.test(Release.FIRST_LEVEL)).isEqualTo(kind.closedBefore06());
+    assertThat(NewDefaults.obstaclesAmong(open, configuration))
+        .hasSize(isClosedAt.test(Release.LEVEL_06) == isClosedAt.test(Release.FIRST_LEVEL) ? 0 : 1);
+    assertThat(NewDefaults.obstaclesAmong(List.of(open.getFirst().withAccepted(true)), configuration)).isEmpty();
   }
 }
