@@ -23,4 +23,4 @@ A topic without a snapshot's row counts only if its connector's settings copy th
 
 ## The cost
 
-A topic that only a blocking or an incremental snapshot has filled needs a yes. A table that was added to a running connector, and whose old rows have not changed since, still looks like an empty one: Connect keeps no history of settings.
+A topic that only a blocking or an incremental snapshot has filled needs a yes. A table that was added to a running connector has [its own file](table-added-to-connector-counts-as-empty.md).

@@ -114,6 +114,30 @@ final class ConnectCheck {
         });
   }
 
+  /**
+   * Whether a writer has committed a change of its database's log. Its settings may then be newer
+   * than its snapshot.
+   */
+  boolean hasStreamed(Secrets secrets, String topic) throws IOException {
+    HttpService connect = new HttpService(address, secrets);
+    for (Connector writer : requireWriters(connect, topic)) {
+      if (hasOffset(connect, writer, topic, (_, _, offset) -> isOfAChange(offset))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A heartbeat may commit a snapshot's end without its marks, and only two databases show that. */
+  private static boolean isOfAChange(JsonNode offset) {
+    if (!offset.path("snapshot").asString("false").equals("false")) {
+      return false;
+    }
+    return offset.has("ts_usec")
+        ? offset.hasNonNull("lsn_proc") || offset.hasNonNull("lsn_commit")
+        : !offset.has("ts_sec") || offset.path("server_id").asLong(0) != 0;
+  }
+
   /** What the connectors that write the topic read. There is at least one. */
   List<CapturedTables> writersOf(Secrets secrets, String topic) throws IOException {
     return requireWriters(new HttpService(address, secrets), topic).stream()
@@ -144,11 +168,20 @@ final class ConnectCheck {
     boolean passes(Connector writer, String server, JsonNode offset);
   }
 
-  /** Connect keeps the offsets of every prefix that a connector of that name has ever had. */
+  
   private boolean hasOffsets(Secrets secrets, String topic, OffsetTest test) throws IOException {
     HttpService connect = new HttpService(address, secrets);
     for (Connector writer : requireWriters(connect, topic)) {
-      String path = "/connectors/" + HttpService.segment(writer.name()) + "/offsets";
+      if (!hasOffset(connect, writer, topic, test)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Connect keeps the offsets of every prefix that a connector of that name has ever had. */
+ private static boolean hasOffset(HttpService connect, Connector writer, String topic, OffsetTest test) throws IOException {
+String path = "/connectors/" + HttpService.segment(writer.name()) + "/offsets";
       String prefix = writer.settings().getOrDefault("topic.prefix", "");
       boolean passes = false;
       for (JsonNode entry : connect.getBelow(path).path("offsets")) {
@@ -160,14 +193,9 @@ final class ConnectCheck {
                 && entry.path("offset").isObject()
                 && test.passes(writer, server, entry.path("offset"));
       }
-      if (!passes) {
-        return false;
-      }
-    }
-    return true;
-  }
+      return passes; }
 
-  private static List<Connector> requireWriters(HttpService connect, String topic)
+ private static List<Connector> requireWriters(HttpService connect, String topic)
       throws IOException {
     List<Connector> writers = writersAmong(connectors(connect), topic);
     if (writers.isEmpty()) {

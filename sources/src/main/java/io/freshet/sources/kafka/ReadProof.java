@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.sources.support.FirstReads.Word;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -44,6 +45,7 @@ final class ReadProof implements AutoCloseable {
   private final Map<Snapshot, SnapshotArrival> arrivals = new HashMap<>();
   private final Map<String, TopicHead> heads = new HashMap<>();
   private Map<String, Snapshot.Taken> eventsAtFirst = Map.of();
+ private boolean sawCapture;
 
   ReadProof(FirstRead read, Sweeper sweeper) {
     this.read = read;
@@ -61,7 +63,8 @@ final class ReadProof implements AutoCloseable {
   /** Null once staging has every row. */
   @Nullable Lack look() throws InterruptedException {
     if (source.isDebezium) {
-      // The reader notes where snapshots begin and end.
+      noteCapture();
+ // The reader notes where snapshots begin and end.
       sweeper.awaitOtherPartitions();
     }
     Lack lack = lookAtEachTopic();
@@ -71,6 +74,30 @@ final class ReadProof implements AutoCloseable {
     // Events may be dropped before they are read, and those that are read may show a new snapshot.
     sweeper.awaitOtherPartitions();
     return lookAtEachTopic();
+  }
+
+  /** Connect keeps no history of settings, and Debezium copies no table that is added later. */
+  private void noteCapture() throws InterruptedException {
+    ConnectCheck connect = source.connectCheck;
+    if (connect == null || wasCaptured()) {
+      return;
+    }
+    try {
+      for (String topic : source.topics) {
+        if (!connect.writersOf(activity.secrets(), topic).stream().allMatch(writer -> writer.copies(topic))
+            || connect.hasStreamed(activity.secrets(), topic)) {
+          return;
+        }
+      }
+      sawCapture = true;
+      read.reads().say(Word.WAS_CAPTURED, read.reads().gapsOf(source.name, read.group()));
+    } catch (IOException e) {
+      // The look that needs Connect says so.
+    }
+  }
+
+  private boolean wasCaptured() throws InterruptedException {
+    return sawCapture || read.reads().wasSaid(Word.WAS_CAPTURED, source.name, read.group());
   }
 
   private @Nullable Lack lookAtEachTopic() throws InterruptedException {
@@ -155,6 +182,9 @@ final class ReadProof implements AutoCloseable {
         return Lack.forGood(
             "its connector's settings do not copy the table of " + topic, START_OVER);
       }
+    }
+    if (!wasCaptured() && connect.hasStreamed(activity.secrets(), topic)) {
+      return Lack.forGood(noSnapshot(topic) + ". Its table was empty then, or was added to the connector later", START_OVER);
     }
     if (eventsAtFirst.isEmpty()) {
       eventsAtFirst = tails.newestTimes();

@@ -41,6 +41,8 @@ public record FirstReads(Context context) {
   public enum Word {
     /** The topics lack no row that staging does not have. */
     IS_WHOLE("whole"),
+    /** Debezium was seen to capture the tables before it had streamed a change. */
+    WAS_CAPTURED("captured"),
     /** New items need not wait for it. */
     GO_ON("go-on");
 

@@ -407,6 +407,27 @@ class KafkaFirstReadTest extends KafkaFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void tableIsEmptyOnlyIfItWasCapturedBeforeItsConnectorStreamed(boolean wasSeenInTime) {
+    broker.createTopic(verdicts, 1);
+    items("last");
+    String streamed = "{'ts_usec':9000,'lsn_proc':9}";
+    try (StandInConnect connect = new StandInConnect(verdicts)) {
+      connect.commit(wasSeenInTime ? "{'ts_usec':1000,'snapshot':'INITIAL'}" : streamed);
+      startBoth(connect.setting());
+      expectClosedFor(wasSeenInTime ? "Wait for Kafka Connect" : "added to the connector later");
+      if (wasSeenInTime) {
+        rig.stop();
+        connect.commit(streamed);
+        rig.start();
+      } else {
+        rig.sources.resume("verdicts").join();
+      }
+      expectOpen();
+    }
+  }
+
   @Test
   void tailOfAbortedRecordsShowsNoEnd() {
     broker.createTopic(verdicts, 1);
