@@ -28,7 +28,7 @@ The configuration with which a cluster is founded passes no route, so its gaps e
 
 A connector that starts over closes searches until its snapshot is swept. A topic of takedowns that has lost events, or has only a snapshot on demand, needs a reload or a yes. Each bug's file has its own cost.
 
-Three older scripts now need the yes that a refusal names, and were run with it: `debezium-reinserted-takedown-lost` (`sources resume`), `restore-uses-stale-kafka-checkpoint` and `reread-after-rollback-is-unmarked` (`--yes`).
+Four older scripts now need the yes that a refusal names, and were run with it: `debezium-reinserted-takedown-lost` (`sources resume`), `added-topic-never-read`, `restore-uses-stale-kafka-checkpoint` and `reread-after-rollback-is-unmarked` (`--yes`).
 
 ## What remains
 

@@ -128,7 +128,9 @@ final class ConnectCheck {
     return false;
   }
 
-  /** A heartbeat may commit a snapshot's end without its marks, and only two databases show that. */
+  /**
+   * A heartbeat may commit a snapshot's end without its marks, and only two databases show that.
+   */
   private static boolean isOfAChange(JsonNode offset) {
     if (!offset.path("snapshot").asString("false").equals("false")) {
       return false;
@@ -168,7 +170,6 @@ final class ConnectCheck {
     boolean passes(Connector writer, String server, JsonNode offset);
   }
 
-  
   private boolean hasOffsets(Secrets secrets, String topic, OffsetTest test) throws IOException {
     HttpService connect = new HttpService(address, secrets);
     for (Connector writer : requireWriters(connect, topic)) {
@@ -180,22 +181,24 @@ final class ConnectCheck {
   }
 
   /** Connect keeps the offsets of every prefix that a connector of that name has ever had. */
- private static boolean hasOffset(HttpService connect, Connector writer, String topic, OffsetTest test) throws IOException {
-String path = "/connectors/" + HttpService.segment(writer.name()) + "/offsets";
-      String prefix = writer.settings().getOrDefault("topic.prefix", "");
-      boolean passes = false;
-      for (JsonNode entry : connect.getBelow(path).path("offsets")) {
-        String server = entry.at("/partition/server").asString(prefix);
-        boolean isPresent =
-            prefix.contains("${") ? topic.startsWith(server + ".") : server.equals(prefix);
-        passes |=
-            isPresent
-                && entry.path("offset").isObject()
-                && test.passes(writer, server, entry.path("offset"));
-      }
-      return passes; }
+  private static boolean hasOffset(
+      HttpService connect, Connector writer, String topic, OffsetTest test) throws IOException {
+    String path = "/connectors/" + HttpService.segment(writer.name()) + "/offsets";
+    String prefix = writer.settings().getOrDefault("topic.prefix", "");
+    boolean passes = false;
+    for (JsonNode entry : connect.getBelow(path).path("offsets")) {
+      String server = entry.at("/partition/server").asString(prefix);
+      boolean isPresent =
+          prefix.contains("${") ? topic.startsWith(server + ".") : server.equals(prefix);
+      passes |=
+          isPresent
+              && entry.path("offset").isObject()
+              && test.passes(writer, server, entry.path("offset"));
+    }
+    return passes;
+  }
 
- private static List<Connector> requireWriters(HttpService connect, String topic)
+  private static List<Connector> requireWriters(HttpService connect, String topic)
       throws IOException {
     List<Connector> writers = writersAmong(connectors(connect), topic);
     if (writers.isEmpty()) {

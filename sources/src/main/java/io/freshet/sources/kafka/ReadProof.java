@@ -1,11 +1,11 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.support.FirstReads.Word;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import io.freshet.model.Gap;
 import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.FirstReads.Word;
 import io.freshet.sources.support.ReadScope;
 import java.io.IOException;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ final class ReadProof implements AutoCloseable {
   private final Map<Snapshot, SnapshotArrival> arrivals = new HashMap<>();
   private final Map<String, TopicHead> heads = new HashMap<>();
   private Map<String, Snapshot.Taken> eventsAtFirst = Map.of();
- private boolean sawCapture;
+  private boolean sawCapture;
 
   ReadProof(FirstRead read, Sweeper sweeper) {
     this.read = read;
@@ -64,7 +64,7 @@ final class ReadProof implements AutoCloseable {
   @Nullable Lack look() throws InterruptedException {
     if (source.isDebezium) {
       noteCapture();
- // The reader notes where snapshots begin and end.
+      // The reader notes where snapshots begin and end.
       sweeper.awaitOtherPartitions();
     }
     Lack lack = lookAtEachTopic();
@@ -84,7 +84,8 @@ final class ReadProof implements AutoCloseable {
     }
     try {
       for (String topic : source.topics) {
-        if (!connect.writersOf(activity.secrets(), topic).stream().allMatch(writer -> writer.copies(topic))
+        if (!connect.writersOf(activity.secrets(), topic).stream()
+                .allMatch(writer -> writer.copies(topic))
             || connect.hasStreamed(activity.secrets(), topic)) {
           return;
         }
@@ -184,7 +185,9 @@ final class ReadProof implements AutoCloseable {
       }
     }
     if (!wasCaptured() && connect.hasStreamed(activity.secrets(), topic)) {
-      return Lack.forGood(noSnapshot(topic) + ". Its table was empty then, or was added to the connector later", START_OVER);
+      return Lack.forGood(
+          noSnapshot(topic) + ". Its table was empty then, or was added to the connector later",
+          START_OVER);
     }
     if (eventsAtFirst.isEmpty()) {
       eventsAtFirst = tails.newestTimes();

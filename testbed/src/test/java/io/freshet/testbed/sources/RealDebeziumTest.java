@@ -175,8 +175,11 @@ class RealDebeziumTest {
       }
       broker.createTopic(name + "." + database.qualified("items"), 1);
       try (Rig rig = new Rig(yaml.toString(), folder).start()) {
-        rig.expectState("verdicts", "retrying", "no Debezium connector");
+        Rig.eventually(() -> assertThat(rig.gaps().toString()).contains("no Debezium connector"));
         prompt.capture(name, database, KafkaConnect.LOSSLESS);
+        // The connector lists no table, so the topic's name could be misspelt.
+        Rig.eventually(() -> assertThat(rig.gaps().toString()).contains("there is no topic"));
+        broker.createTopic(name + "." + database.qualified("verdicts"), 1);
         rig.expect("a", "items", "{'title':'x'}");
       }
     }

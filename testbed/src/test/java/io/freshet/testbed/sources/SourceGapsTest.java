@@ -1,20 +1,20 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.sources.NewDefaults;
-import io.freshet.runtime.level.Release;
-import io.freshet.control.Sharding;
-import io.freshet.control.ClusterMap;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import io.freshet.model.config.Configuration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.freshet.control.ClusterMap;
+import io.freshet.control.Sharding;
 import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
 import io.freshet.model.Proof;
+import io.freshet.model.config.Configuration;
+import io.freshet.runtime.level.Release;
+import io.freshet.sources.NewDefaults;
 import io.freshet.sources.support.SourceGaps;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -104,13 +104,29 @@ class SourceGapsTest {
   @ParameterizedTest
   @EnumSource(Doubt.class)
   void whatOnlyTheFinishedUpgradeClosesIsAnObstacleToIt(Doubt kind) {
-    Configuration configuration = Configuration.parse("{owner: a, groups: {a: {fields: {down: boolean}, hide_when: {down: true}}}}");
+    Configuration configuration =
+        Configuration.parse(
+            "{owner: a, groups: {a: {fields: {down: boolean}, hide_when: {down: true}}}}");
     List<Gap> open = List.of(Gap.of(kind, "events", configuration.owner(), "", "why"));
-    IntPredicate isClosedAt = level -> new ClusterMap(1, "", new TreeMap<>(), new Sharding(List.of()), configuration, new TreeMap<>(), open, level).closingGap() != null;
+    IntPredicate isClosedAt =
+        level ->
+            new ClusterMap(
+                        1,
+                        "",
+                        new TreeMap<>(),
+                        new Sharding(List.of()),
+                        configuration,
+                        new TreeMap<>(),
+                        open,
+                        level)
+                    .closingGap()
+                != null;
 
     assertThat(isClosedAt.test(Release.FIRST_LEVEL)).isEqualTo(kind.closedBefore06());
     assertThat(NewDefaults.obstaclesAmong(open, configuration))
         .hasSize(isClosedAt.test(Release.LEVEL_06) == isClosedAt.test(Release.FIRST_LEVEL) ? 0 : 1);
-    assertThat(NewDefaults.obstaclesAmong(List.of(open.getFirst().withAccepted(true)), configuration)).isEmpty();
+    assertThat(
+            NewDefaults.obstaclesAmong(List.of(open.getFirst().withAccepted(true)), configuration))
+        .isEmpty();
   }
 }
