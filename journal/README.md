@@ -9,6 +9,17 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Bugs](bugs/README.md) | One file for each bug that testers found: its cause, its fix and its test. |
 | [Leads](leads.md) | What is suspected and not yet shown, and what nobody has tried. |
 | [Next steps](next-steps.md) | What each area needs next, and its traps. |
+| **The rules behind the fixes of 0.6.0** | |
+| [What hides an item](what-hides-an-item.md) | Which values and absences hide? One definition, which every rule asks. |
+| [One order](one-order.md) | How are lives, versions and units of time compared on every path? |
+| [Late requests](late-requests.md) | What does a late copy of each request do? Refusals are remembered, and commands take turns. |
+| [Doubts and proofs](doubts-and-proofs.md) | When does a gap or a first read end? Only on proof about its own topics. |
+| [Debezium's rows](debezium-rows.md) | What is inferred from events, what is withheld, and what is refused? |
+| [Each table's own progress](progress-of-tables.md) | How do PostgreSQL's copies, sweeps and children end equal to the join? |
+| [Erasure everywhere](erasure-everywhere.md) | Which stores does erasure reach, and what must background work reserve? |
+| [Outages](outages-by-one-request-or-fault.md) | What keeps one request or one fault from stopping a node? |
+| [Copies of cases](copies-of-cases.md) | Which testers' scripts had to change after a fix, and how? |
+| [Room in the test run](room-in-ci.md) | How was the full run shortened? Two builds side by side, and more JVMs. |
 | **The target** | |
 | [The main job](main-job-and-target.md) | What is timed? The worst source's freshness during a bulk load, and changes a second for each core. |
 | [Tuning the peer](tuning-the-peer.md) | How is OpenSearch set up for a fair comparison? Every doubt goes in its favour. |

@@ -62,6 +62,32 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | | A backup that is taken during an approved sweep does not hold the approval. The `sweep-` letters of 0.3.0 do not keep a restored cluster closed |
 | | A removed source's dead letters are in backups, but cannot be listed |
 
+## From the testers of 0.6.0
+
+These were read in the code, unless a run is named.
+
+| Part | Lead |
+|---|---|
+| Derived groups | One with several inputs was served at a lower version after its removal and rollback, where the id had a new life meanwhile (seen; `Step.lastOfRemoved`) |
+| Derived groups | A verdict is not matched loosely against `hide_when` |
+| Atomic writes | On a deleted id, a wrong `expect` is `deleted` and guards nothing (seen). The resend of a put with a creation is `invalid`, though it applied (seen). The refusal of an item's only line is not remembered |
+| Lives | After an item without lives is deleted at version 9, a put with a life at version 1 is `deleted` (seen). An `add` under a used seq with another life is `duplicate` (seen). The types still allow a change to drop its life |
+| Versions | After a group moves from PostgreSQL to a topic, events may lose in silence if it holds children, or if their versions have three or four parts and the configuration has changed again. So may those of a new `paths.version` with lower values |
+| Commands | A revision that is asked of a 0.5.0 node is missing, so the command goes without one. A question that comes again in the same words has the same revision. A pause just before `resume` reads its question is not noticed |
+| Lookups | A 404 with a version may end a debt that may be a takedown |
+| Kafka | A power cut of a lone broker and of Freshet may open no gap. A mirror that stamps records anew may let an old snapshot end a gap. A topic that leaves a source's list loses its checkpoint. A takedown source whose `brokers` change has no first read |
+| Debezium | A source's log epoch and floors go by its name, so a rename forgets them. Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
+| Upgrades | An owner without lives passes `upgrade finish` with no word, and Debezium's next start-over then closes searches until an operator acts (seen once) |
+| PostgreSQL | The rollback of a removed source opens no gap, so an id that was used again meanwhile keeps the old item's groups |
+| Erasure | A 0.5.0 node that rewrites the order drops its wait for a pass, so a mixed cluster may confirm early. Before the finish, one row that needs the new rules stops a pass. That path was never run |
+| Backups | A failed backup's parts are removed only after a run succeeds. `restore --keys` silently skips a key whose name the new cluster has |
+| TLS | A renewed certificate can outlast its authority, whose expiry nothing reports |
+
+Two checkers were changed with the fixes, and testers that wrote no fix judged them looser:
+
+- The simulator's accepts what a deleted item leaves to hide the next one by the product's own mark. Nothing requires that to exist, and its schema has no `serve`. `LoneSources` no longer runs at level 3.
+- `DebeziumTrial` excuses withheld rows for a whole phase, and no trial runs without lives, though upgraded sources still do.
+
 ## A check that is looser than in 0.3.0
 
 It followed an intended change of behaviour, and a model that did not write it found it looser.
