@@ -81,6 +81,9 @@ These were read in the code, unless a run is named.
 | PostgreSQL | The rollback of a removed source opens no gap, so an id that was used again meanwhile keeps the old item's groups |
 | Erasure | A 0.5.0 node that rewrites the order drops its wait for a pass, so a mixed cluster may confirm early. Before the finish, one row that needs the new rules stops a pass. That path was never run |
 | Backups | A failed backup's parts are removed only after a run succeeds. `restore --keys` silently skips a key whose name the new cluster has |
+| Children | Debezium's withheld children, times of `serve` and verdicts behind a link from an owed list may lift a ban. `Lookahead` may scan a growing table without an index on the stream's thread |
+| Hiding | `FormerTables` does not lower `remnantOf`. A dead letter's hold on a group with a `serve` time may end with a delete. Seconds against milliseconds are not refused as mixed units |
+| Searches | Sixteen clients with huge reranks made an ordinary one answer 503, since `LongReranks` is one queue (seen once) |
 | TLS | A renewed certificate can outlast its authority, whose expiry nothing reports |
 
 Two checkers were changed with the fixes, and testers that wrote no fix judged them looser:
