@@ -28,7 +28,8 @@ Two things remain shared. Sweeps begin once all tables are copied, and tables ar
 
 ## Only the log states a delete
 
-A removal is staged even when the rest of its change becomes a debt, and no payment has the extent `ALL` any more.
+A removal is staged even when the rest of its change becomes a debt, and from `upgrade finish` on no payment has the extent `ALL`.
+That first [served a banned item](bugs/keyless-childs-update-lifts-parents-ban.md), since the owed list had lost its link. Such a list now hides its item.
 Marking the debts that stand for deletes was rejected, because a later debt replaces an earlier one, and the mark with it.
 
 `PostgresRandomChildrenTest` compares six kinds of child table with SQL, order included, after moves, truncations, restarts, new epochs and lost slots. It has no kills, no failover and no restore.

@@ -23,4 +23,4 @@ A payment removes a hiding child only if that was staged at or above the table's
 
 ## The cost
 
-Such a payment looks at the catalog, the epoch and the staged list. Of two equal blocks from before the floor that are both deleted at once, one can stand until an operator lifts it.
+The rule begins at `upgrade finish`. Such a payment looks at the catalog, the epoch and the staged list. Of two equal blocks from before the floor that are both deleted at once, one can stand until an operator lifts it.

@@ -15,7 +15,7 @@ A sweep kept every hiding child that had lost its row.
 
 ## The fix
 
-Such a child goes if one that has its row hides the item by the same values. A block that is deleted while its table's keys change, before the snapshot has reached it, still stands, and the source asks.
+Such a child goes if its key is a number or a uuid, and as many children with all its values have rows as have lost them. A block that is deleted while its table's keys change, before the snapshot has reached it, still stands, and the source asks.
 
 ## The test
 

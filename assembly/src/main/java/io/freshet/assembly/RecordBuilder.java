@@ -262,6 +262,10 @@ public final class RecordBuilder {
       if (group != null && group.inputs().isEmpty() && isNeeded(group) && cell.mayBeTruncated()) {
         return "its row of " + group.name() + " may have been truncated";
       }
+      if (group != null && group.many() && configuration.leadsToAVerdict(group)) {
+        // Any other owed group keeps its last value, and with it the link to a ban.
+        return "children in " + group.name() + ", which could lead to a takedown, are owed";
+      }
       if (group != null && group.inputs().isEmpty() && cell.hidesInDoubt()) {
         return "the source of "
             + group.name()

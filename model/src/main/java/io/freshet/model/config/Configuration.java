@@ -146,6 +146,14 @@ public record Configuration(
     return group.hasHideWhen() || schedule.reads(group.id());
   }
 
+  /**
+   * Whether a group that {@linkplain #isJudged is judged} is linked by this one, or derived from
+   * it.
+   */
+  public boolean leadsToAVerdict(GroupSpec group) {
+    return dependents().stream().anyMatch(other -> isJudged(other) && follows(other, group.id()));
+  }
+
   /** Whether this value of the group hides its item at a time, by its {@link #judgedFields}. */
   public boolean hidesAt(GroupSpec group, Fields value, long millis) {
     return group.hides(value) || schedule.excludes(group.id(), value, millis);

@@ -234,6 +234,9 @@ final class HotItems {
     return switch (logged.given()) {
       case null -> !group.serveStale() && logged.row().hides();
       case Change.Remove _ -> group.required();
+      case Change.Children some when logged.mustBeRead() ->
+          some.children().stream()
+              .anyMatch(child -> logged.row().table().mapping().hides(child.fields()));
       case Change other -> other.deletes() || logged.row().table().mapping().isJudged();
     };
   }

@@ -64,9 +64,7 @@ record TableMapping(
   boolean leavesOnlyBans() {
     return keepsBans()
         && group.hideWhen().keySet().containsAll(outlastingFields())
-        && configuration.dependents().stream()
-            .filter(configuration::valueCanHide)
-            .noneMatch(other -> configuration.follows(other, group.id()));
+        && !configuration.leadsToAVerdict(group);
   }
 
   static TableMapping read(Setting entry, Configuration configuration) {

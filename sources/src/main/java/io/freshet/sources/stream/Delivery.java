@@ -47,7 +47,12 @@ final class Delivery {
       if (result.outcome().isFailure()
           && entry.change() instanceof Change.Versioned change
           && (!event.leavesOutValues() || event.canBeReadAgain())) {
-        change.asDebt().forEach(owing -> withheld.add(event.placed(owing)));
+        GroupSpec group = context.configuration().group(change.group());
+        List<Change.Versioned> debt =
+            group != null && context.mayRemoveFromOwedList(group)
+                ? change.asDebt()
+                : List.of(change.asAnnouncement());
+        debt.forEach(owing -> withheld.add(event.placed(owing)));
       }
       if (result.outcome() == Outcome.SUPERSEDED && event.inStream() != null) {
         rejections.computeIfPresent(event, (_, unfit) -> unfit.as(Rejection.Kind.NOT_HIGHER));

@@ -120,6 +120,11 @@ public record Context(
     return level.getAsInt() >= Release.LEVEL_06;
   }
 
+  /** Release 0.5.0 would serve an item whose owed list has lost the child that leads to a ban. */
+  public boolean mayRemoveFromOwedList(GroupSpec group) {
+    return isSince06() || !configuration.leadsToAVerdict(group);
+  }
+
   public int shards() {
     return shardCount.getAsInt();
   }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
-import com.google.common.base.Suppliers;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
@@ -23,13 +22,16 @@ import io.freshet.model.json.FieldsReader;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,10 @@ import org.jspecify.annotations.Nullable;
 public final class ChildRules {
   /** Only a connector's late copy could need an older one, where each child has its own row. */
   private static final int MOST_COPIED_TOMBSTONES = 4096;
+
+  /** A serial number, a uuid, or the values of a row that has no key. */
+  private static final Pattern MEANINGLESS_KEY =
+      Pattern.compile("\\d+|\\p{XDigit}{8}-[\\p{XDigit}-]{27}|\\[\"[=\"].*");
 
   private final Step step;
   private final GroupSpec group;
@@ -234,7 +240,7 @@ public final class ChildRules {
     private final @Nullable Version forgotten;
     private final boolean feedsATakedown;
     private final Set<Integer> linksToBounds;
-    private final Supplier<Set<Fields>> currentVerdicts = Suppliers.memoize(this::currentVerdicts);
+    private final Map<Integer, Map<Fields, Integer>> surplusByWidth = new HashMap<>();
     private boolean hasMore;
 
     Pass(
@@ -295,23 +301,48 @@ public final class ChildRules {
       return old.isBulk() && !step.bulk();
     }
 
-    /** Whether a child that still has its row hides the item by the very same values. */
+    /**
+     * Whether its key says nothing, and as many children with all its values have rows as have lost
+     * theirs.
+     */
     private boolean isReloaded() {
+      Child child = old.child();
+      int width = old.knownWidth();
       return step.edition().isSince06()
-          && old.state() == Child.State.LIVE
-          && currentVerdicts.get().contains(verdictOf(old.child()));
+          && child.state() == Child.State.LIVE
+          && MEANINGLESS_KEY.matcher(child.key()).matches()
+          && surplusByWidth
+                  .computeIfAbsent(width, this::surplus)
+                  .getOrDefault(valuesOf(child, width), -1)
+              >= 0;
     }
 
-    private Set<Fields> currentVerdicts() {
-      return Stream.concat(ChildList.read(step.valueOf(cell)).stream(), change.children().stream())
-          .filter(child ->
-              child.state() == Child.State.LIVE && !change.version().isAfter(child.version()))
-          .map(this::verdictOf)
-          .collect(Collectors.toSet());
+    /** By their values, the children that have rows, less those that have none. */
+    private Map<Fields, Integer> surplus(int width) {
+      Map<String, Child> newest = new HashMap<>();
+      Stream.concat(ChildList.read(step.valueOf(cell)).stream(), change.children().stream())
+          .forEach(child ->
+              newest.merge(
+                  child.key(), child, BinaryOperator.maxBy(Comparator.comparing(Child::version))));
+      Map<Fields, Integer> surplus = new HashMap<>();
+      for (Child child : newest.values()) {
+        if (child.state() == Child.State.LIVE) {
+          surplus.merge(
+              valuesOf(child, width),
+              change.version().isAfter(child.version()) ? -1 : 1,
+              Integer::sum);
+        }
+      }
+      return surplus;
     }
 
-    private Fields verdictOf(Child child) {
-      return FieldEdits.only(child.fields(), group.hideWhen().keySet());
+    private Fields valuesOf(Child child, int width) {
+      return FieldEdits.only(
+          child.fields(),
+          group.fields().stream()
+              .map(FieldSpec::id)
+              .filter(id -> id < width)
+              .collect(Collectors.toSet()));
     }
 
     /** Whether a child that has no entry applies at this version. */

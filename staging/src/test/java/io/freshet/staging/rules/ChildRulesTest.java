@@ -331,10 +331,10 @@ class ChildRulesTest {
 
   @Test
   void blockThatWasReloadedUnderAnotherKeyGoesWithItsNewRow() {
-    item.live(some(BLOCKS, live("1", 1, "down", "old")));
-    item.live(some(BLOCKS, live("2", 6, "down", "new")));
+    item.live(some(BLOCKS, live("1", 1, "down", "court")));
+    item.live(some(BLOCKS, live("2", 6, "down", "court")));
     item.live(all(BLOCKS, 5, Extent.ALL_FOUND));
-    assertThat(stored(BLOCKS)).containsExactly(live("2", 6, "down", "new"));
+    assertThat(stored(BLOCKS)).containsExactly(live("2", 6, "down", "court"));
   }
 
   @Test
@@ -388,5 +388,24 @@ class ChildRulesTest {
     assertThat(item.live(correction)).isEqualTo(DUPLICATE);
     assertThat(item.live(mistyped)).isEqualTo(CONFLICT);
     assertThat(served(PARTS)).isEqualTo("{'name':['right','next']}");
+  }
+
+  @Test
+  void otherBlockTakesNoStandingBlocksPlace() {
+    item.live(
+        some(
+            BLOCKS,
+            live("1", 1, "down", "court"),
+            live("2", 1, "down", "twin"),
+            live("3", 1, "down", "twin"),
+            live("de", 1, "down", "law")));
+    item.live(
+        some(
+            BLOCKS,
+            live("4", 6, "down", "spam"),
+            live("5", 6, "down", "twin"),
+            live("fr", 6, "down", "law")));
+    item.live(all(BLOCKS, 5, Extent.ALL_FOUND));
+    assertThat(stored(BLOCKS)).hasSize(7);
   }
 }

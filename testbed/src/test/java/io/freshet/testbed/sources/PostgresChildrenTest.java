@@ -353,6 +353,24 @@ class PostgresChildrenTest extends PostgresFixture {
   }
 
   @Test
+  void itemIsHiddenWhileTheListThatCouldLinkItToABanIsOwed() {
+    String lead =
+        "  lead: {link: tags.tag, fields: {banned: boolean}, hide_when: {banned: true}}\n";
+    String yaml =
+        yamlWithTags(KEYLESS)
+            .replace(", hide_when: {tag: [blocked]}", "")
+            .replace("sources:", lead + "sources:");
+    tag("a", "first");
+    rig.close();
+    rig = new Rig(yaml, folder);
+    startWithoutAudit(yaml);
+    Set<String> served = rig.watchServed("tags");
+    sql("update tags set tag = 'second'");
+    expectTags("a", "second");
+    assertThat(served).doesNotContain("a pending");
+  }
+
+  @Test
   void newEpochSweepsChildrenThatWentUnseen() {
     String yaml = yamlWithTags(SERIAL);
     tag("a", "gone");
