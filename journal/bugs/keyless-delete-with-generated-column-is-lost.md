@@ -1,9 +1,9 @@
 # keyless-delete-with-generated-column-is-lost
 
-Status: open
+Status: fixed
 Rank: 3
 
-A block without a key, with a mapped generated column, stands if it is deleted before a new snapshot has reached it. Release 0.5.0 was right.
+A block without a key, with a mapped generated column, stood if it was deleted before a new snapshot had reached it. No release had this bug.
 
 ## Who found it, and how it showed
 
@@ -15,12 +15,12 @@ The log lacks one of the values that name the row, and a payment spares children
 
 ## The fix
 
-None yet. The next step is to have the reader match the staged children by the values that the log gives.
+During a snapshot, the reader removes the staged children that have the values which the log gives. The payment brings back those that still have rows.
 
 ## The test
 
-The tester's script.
+`PostgresChildrenTest.blockWithoutAKeyThatIsDeletedBeforeANewSnapshotReachesItIsLifted`.
 
 ## The cost
 
-None.
+One read of staging for each such change during a snapshot.

@@ -342,7 +342,7 @@ final class LogReader implements AutoCloseable {
               ? LoggedChildren.toReadAgain(before, after)
               : layout.namesChild(change)
                   ? children.of(layout, before, after, change.inserts(), lacksBase)
-                  : LoggedChildren.withoutKey(before, after)) {
+                  : children.withoutKey(before, after)) {
         items.add(held);
       }
     } catch (InvalidInputException e) {

@@ -6,13 +6,20 @@ import com.google.common.collect.Lists;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Child;
+import io.freshet.model.ChildList;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.FieldsReader;
+import io.freshet.sources.support.Task;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -35,23 +42,51 @@ record LoggedChildren(Session session, ChildHomes homes) {
    * The same for a change that surely is the table's. No reading lifts a takedown from before the
    * table's floor, so the old row is removed by its values, and comes back if it has a twin.
    */
-  static List<HeldChange> withoutKey(Table.@Nullable Tuple before, Table.@Nullable Tuple after) {
+  List<HeldChange> withoutKey(Table.@Nullable Tuple before, Table.@Nullable Tuple after)
+      throws InterruptedException {
     ItemId item = before == null ? null : before.item();
-    if (before == null
-        || item == null
-        || before.isPartial()
-        || !requireNonNull(before.table().childKey()).isMissing()) {
+    if (before == null || item == null || !requireNonNull(before.table().childKey()).isMissing()) {
+
       return toReadAgain(before, after);
     }
-    if (after != null && Arrays.equals(before.values(), after.values())) {
+    if (after != null && !before.isPartial() && Arrays.equals(before.values(), after.values())) {
       return List.of();
     }
     List<HeldChange> changes = new ArrayList<>(toReadAgain(before, after));
     long ordinal = before.place().part(Epoch.ORDINAL_PART);
-    changes.add(
-        HeldChange.ofChild(
-            item, before.table().group().id(), ordinal, before.keyByValues(0), null, false));
+    for (String key : before.isPartial() ? stagedLike(before) : List.of(before.keyByValues(0))) {
+      changes.add(HeldChange.ofChild(item, before.table().group().id(), ordinal, key, null, false));
+    }
     return changes;
+  }
+
+  /**
+   * The keys of the children that have all of a partial row's values, if one may be below the
+   * floor.
+   */
+  private List<String> stagedLike(Table.Tuple row) throws InterruptedException {
+    if (session.holdsOnlyThisEpoch()
+        || row.table().isBroken()
+        || !row.table().mapping().valueCanHide()
+        || !row.isUsable()) {
+      return List.of();
+    }
+    GroupSpec group = row.table().group();
+    Fields logged = row.fields();
+    Row staged =
+        requireNonNull(
+            Task.await(session.context.staging().rows(List.of(row.id()), same -> same))
+                .get(row.id()));
+    return ChildList.read(staged.cell(group.id()).valueOrEmpty(_ -> Fields.EMPTY)).stream()
+        .filter(child ->
+            child.state() == Child.State.LIVE
+                && group.fields().stream()
+                    .map(FieldSpec::id)
+                    .allMatch(id ->
+                        Table.UNCHANGED.equals(logged.get(id))
+                            || Objects.equals(logged.get(id), child.fields().get(id))))
+        .map(Child::key)
+        .toList();
   }
 
   /**

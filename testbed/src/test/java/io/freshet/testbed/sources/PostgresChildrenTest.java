@@ -285,9 +285,10 @@ class PostgresChildrenTest extends PostgresFixture {
     expectTags("a", "blocked", "harmless");
   }
 
-  @Test
-  void blockWithoutAKeyThatIsDeletedBeforeANewSnapshotReachesItIsLifted() {
-    String yaml = yamlWithTags(KEYLESS);
+  @ParameterizedTest
+  @ValueSource(strings = {"", " generated always as (nullif(tag, tag)) stored"})
+  void blockWithoutAKeyThatIsDeletedBeforeANewSnapshotReachesItIsLifted(String generated) {
+    String yaml = yamlWithTags(KEYLESS.replace("note text", "note text" + generated));
     tag("a", "blocked");
     tag("b", "other");
     startWithoutAudit(yaml);
