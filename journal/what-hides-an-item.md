@@ -35,7 +35,7 @@ The other rules are shown the bare floor. At first only the group's own writes w
 That test sends the same changes with and without `serve`, and asks for the same outcomes. It passed 60,000 seeds once, and runs 4,000.
 
 The simulator's checker knew no such cell, and `SimulationTest` failed until it did. It now allows a remnant only after a delete, only as the link of a value that was sent, and never in a served record.
-It also asks that the ban behind the link hides the next item.
+It also asks that the ban behind the link hides the next item, and refuses a remnant once a value has been acknowledged that is surely the present item's. It does not ask that a remnant is made; `StaysHiddenTest` does.
 
 In a group that staging numbers, a time that is first written after the delete is not kept.
 

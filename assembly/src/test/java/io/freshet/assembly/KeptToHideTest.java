@@ -5,6 +5,7 @@ import static io.freshet.assembly.JudgedItem.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
+import io.freshet.model.Child;
 import io.freshet.model.Fields;
 import io.freshet.model.Life;
 import io.freshet.model.Outcome;
@@ -202,6 +203,56 @@ class KeptToHideTest {
   void announcedTimeOutlastsItsItem() {
     JudgedItem item = timed(PAST, FUTURE);
     item.write(new Change.Announce(ID, item.id("rights"), item.nextVersion()));
+    delete(item);
+    create(item);
+
+    assertThat(item.isVisible()).isFalse();
+  }
+
+  @Test
+  void rollbackBringsBackTheEmbargoOfAnIdThatWasUsedAgainMeanwhile() {
+    for (String without :
+        List.of(
+            "{owner: catalog, groups: {catalog: {fields: {title: text}}}}",
+            TIMED.replace("publish_at: timestamp, ", ""))) {
+      JudgedItem item = timed(FUTURE, FUTURE);
+      item.install(item.configuration.next(without));
+      delete(item);
+      create(item);
+      item.install(item.configuration.rollback());
+      item.write(new Change.Rederive(ID, item.id("deal")));
+      item.settle();
+
+      assertThat(item.isVisible()).isFalse();
+      assertThat(item.served("rights")).isEqualTo(Fields.of(FUTURE));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "childs-link-to-ban-ends-with-its-item",
+      withExceptions = AssertionError.class)
+  void childsLinkToABanOutlastsItsItem() {
+    JudgedItem item =
+        new JudgedItem(
+            """
+            owner: catalog
+            groups:
+              catalog: {fields: {title: text}}
+              credits: {many: true, fields: {creator: keyword}}
+              creator: {link: credits.creator, fields: {banned: boolean}, hide_when: {banned: true}}
+            """);
+    item.put("catalog", "rye");
+    item.put("creator", true);
+    Child credit = Child.live("1", item.nextVersion(), Fields.of(null, "it"));
+    item.write(
+        new Change.Children(
+            ID,
+            item.id("credits"),
+            credit.version(),
+            List.of(credit),
+            Change.Children.Extent.SOME,
+            null));
     delete(item);
     create(item);
 

@@ -33,6 +33,7 @@ record Remnants(Step step) {
   Decision decide(Change change, Function<Step, Decision> rules) {
     if (!step.edition().isSince06()
         || change.id().isApart()
+        || step.configuration().group(change.group()) == null
         || change instanceof Change.RestoreCell) {
       return rules.apply(step);
     }
@@ -86,7 +87,7 @@ record Remnants(Step step) {
    * @param change the group's own change. Though it has lost, it may be its source's last word
    */
   private Row keeping(Row row, int id, @Nullable Change change) {
-    GroupSpec group = step.configuration().group(id);
+    GroupSpec group = Erasures.specOf(step.configuration(), id);
     if (group == null || !(leavesRemnants(group) || step.row().cell(id).isRemnant())) {
       return row;
     }
@@ -121,11 +122,15 @@ record Remnants(Step step) {
     } else if (version == null || after.isRemnant()) {
       return row;
     } else {
-      kept = FieldEdits.only(step.valueOf(before), Hiding.boundsAndLinks(step, group));
+      // As it is stored, since a rollback may bring back a field that is no longer configured.
+      kept =
+          FieldEdits.only(
+              before.valueOrEmpty(step.largeValues()), Hiding.boundsAndLinks(step, group));
     }
 
     Cell remnant =
-        remnant(floor, Version.max(before.highestShown(), floor.highestShown()), version, kept);
+        remnant(
+            group, floor, Version.max(before.highestShown(), floor.highestShown()), version, kept);
     // A debt must be above its cell's value. One that is not hides the item by itself.
     if (kept.equals(Fields.EMPTY)
         || (floor.owed() != null && !floor.owed().isAfter(remnant.sourceVersion()))) {
@@ -177,9 +182,10 @@ record Remnants(Step step) {
     return row.isDeleted() ? row : step.on(row.with(before)).withDependentsOwed(row, after);
   }
 
-  private Cell remnant(Cell floor, @Nullable Version shown, Version stated, Fields kept) {
+  private Cell remnant(
+      GroupSpec group, Cell floor, @Nullable Version shown, Version stated, Fields kept) {
     Version last = requireNonNullElse(shown, Version.of(0));
-    int part = step.groupOf(floor).numberedByStaging() ? 0 : Math.max(1, last.size() - 1);
+    int part = group.numberedByStaging() ? 0 : Math.max(1, last.size() - 1);
     return new Cell(
         floor.group(),
         step.sequence(),

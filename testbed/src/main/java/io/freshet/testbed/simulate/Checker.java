@@ -335,7 +335,10 @@ final class Checker {
       return null;
     }
     if (!lives.mayBeOfAnEarlierItem(answer, row) && !item.lateDeletes.mayHaveEnded(answer, row)) {
-      return brokenBy(cell, item.id, answer, served, check);
+      // Only an earlier item's value may be cut down to its link.
+      return cell.isRemnant() && !(answer.change() instanceof Change.Announce)
+          ? Check.RECORDS_ARE_TRUE
+          : brokenBy(cell, item.id, answer, served, check);
     }
     if (binds) {
       return brokenBy(cell, item.id, answer, served, Check.TAKEDOWNS_BIND);
