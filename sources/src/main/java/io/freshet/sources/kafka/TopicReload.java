@@ -316,8 +316,8 @@ final class TopicReload implements AutoCloseable {
       List<Reading> due =
           (childKeys == null ? seen : childKeys.found(seen))
               .stream()
-                  .filter(reading ->
-                      reading.target() instanceof Target target && needsMark.test(target.id()))
+                  .filter(
+                      reading -> reading.target() != null && needsMark.test(reading.target().id()))
                   .toList();
       Map<Target, Row> rows =
           Target.read(
