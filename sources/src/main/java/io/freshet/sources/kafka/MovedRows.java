@@ -43,6 +43,7 @@ final class MovedRows {
   static final int MOST_OVERFLOWN = 100;
 
   private static final long PASSED_MILLIS = 60_000;
+ private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
   /**
    * @param life that of the item which it would end
@@ -60,6 +61,9 @@ final class MovedRows {
 
   /** For the transactions of those deletes, when their last event was read. */
   private final Map<String, Long> heardAt = new HashMap<>();
+
+ /** The same for their first delete that waited. */
+ private final Map<String, Long> beganAt = new HashMap<>();
 
   /** Those that found no room since they were last asked for, and each partition's first such. */
   private final List<Reading> overflow = new ArrayList<>();
@@ -109,7 +113,7 @@ final class MovedRows {
 
   /** The readings to stage now, of these and of earlier ones. */
   List<Reading> passed(List<Reading> readings, Map<Target, Row> stored, long nowNanos) {
-    if (deletes.isEmpty() && stored.isEmpty()) {
+    if (isEmpty() && stored.isEmpty()) {
       return readings;
     }
     List<Reading> passed = new ArrayList<>(readings.size());
@@ -156,12 +160,14 @@ final class MovedRows {
           firstOverflown.putIfAbsent(event.inStream().stream(), reading);
           overflown.add(commitOf(event));
           heardAt.put(commitOf(event), nowNanos);
+ beganAt.putIfAbsent(commitOf(event), nowNanos);
         }
       } else {
         deletes.put(
             target,
             new Waiting(reading, lives.containsKey(target) ? lives.get(target) : cell.life()));
         heardAt.put(commitOf(event), nowNanos);
+ beganAt.putIfAbsent(commitOf(event), nowNanos);
         bytes += event.bytes();
       }
     }
@@ -258,8 +264,11 @@ final class MovedRows {
     return overdue;
   }
 
-  private boolean isOver(String commit, long readUpToNanos) {
-    return readUpToNanos - requireNonNull(heardAt.get(commit)) >= GRACE.toNanos();
+  /** A transaction that took long to arrive may pause for as long again. */
+ private boolean isOver(String commit, long readUpToNanos) {
+ long last = requireNonNull(heardAt.get(commit));
+ long lasted = Math.min(last - requireNonNull(beganAt.get(commit)), LONGEST_PAUSE.toNanos());
+ return readUpToNanos - last >= GRACE.toNanos() + lasted;
   }
 
   /** The deletes that wait only in the topic, behind holds, since the last call. */
@@ -296,6 +305,7 @@ final class MovedRows {
                     overflown.stream(),
                     deletes.values().stream().map(each -> commitOf(each.event())))
                 .collect(Collectors.toSet()));
+ beganAt.keySet().retainAll(heardAt.keySet());
     return passed;
   }
 
