@@ -43,7 +43,7 @@ final class MovedRows {
   static final int MOST_OVERFLOWN = 100;
 
   private static final long PASSED_MILLIS = 60_000;
- private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
   /**
    * @param life that of the item which it would end
@@ -62,8 +62,8 @@ final class MovedRows {
   /** For the transactions of those deletes, when their last event was read. */
   private final Map<String, Long> heardAt = new HashMap<>();
 
- /** The same for their first delete that waited. */
- private final Map<String, Long> beganAt = new HashMap<>();
+  /** The same for their first delete that waited. */
+  private final Map<String, Long> beganAt = new HashMap<>();
 
   /** Those that found no room since they were last asked for, and each partition's first such. */
   private final List<Reading> overflow = new ArrayList<>();
@@ -160,14 +160,14 @@ final class MovedRows {
           firstOverflown.putIfAbsent(event.inStream().stream(), reading);
           overflown.add(commitOf(event));
           heardAt.put(commitOf(event), nowNanos);
- beganAt.putIfAbsent(commitOf(event), nowNanos);
+          beganAt.putIfAbsent(commitOf(event), nowNanos);
         }
       } else {
         deletes.put(
             target,
             new Waiting(reading, lives.containsKey(target) ? lives.get(target) : cell.life()));
         heardAt.put(commitOf(event), nowNanos);
- beganAt.putIfAbsent(commitOf(event), nowNanos);
+        beganAt.putIfAbsent(commitOf(event), nowNanos);
         bytes += event.bytes();
       }
     }
@@ -196,7 +196,7 @@ final class MovedRows {
 
   private boolean revealsNothing(Reading delete, Cell cell) {
     return delete.change() instanceof Change.Remove
-        && !((ReadEvent) delete.event()).event().keyChanged()
+        && !((ReadEvent) delete.event()).is(Trait.ID_OUTSIDE_KEY)
         && (!cell.hasRow()
             || (hidesOnlyByList && !group.hides(cell.valueOrEmpty(_ -> Fields.EMPTY))));
   }
@@ -265,10 +265,10 @@ final class MovedRows {
   }
 
   /** A transaction that took long to arrive may pause for as long again. */
- private boolean isOver(String commit, long readUpToNanos) {
- long last = requireNonNull(heardAt.get(commit));
- long lasted = Math.min(last - requireNonNull(beganAt.get(commit)), LONGEST_PAUSE.toNanos());
- return readUpToNanos - last >= GRACE.toNanos() + lasted;
+  private boolean isOver(String commit, long readUpToNanos) {
+    long last = requireNonNull(heardAt.get(commit));
+    long lasted = Math.min(last - requireNonNull(beganAt.get(commit)), LONGEST_PAUSE.toNanos());
+    return readUpToNanos - last >= GRACE.toNanos() + lasted;
   }
 
   /** The deletes that wait only in the topic, behind holds, since the last call. */
@@ -305,7 +305,7 @@ final class MovedRows {
                     overflown.stream(),
                     deletes.values().stream().map(each -> commitOf(each.event())))
                 .collect(Collectors.toSet()));
- beganAt.keySet().retainAll(heardAt.keySet());
+    beganAt.keySet().retainAll(heardAt.keySet());
     return passed;
   }
 

@@ -231,6 +231,13 @@ record QuotedLives(Step step) {
       return refused(decision, cell, line);
     }
     Row row = decision.row();
+    if (isSince06()
+        && row != null
+        && change instanceof Change.Release
+        && cell.namedLife() != null) {
+      // Only its hold may have kept the value when its life ended.
+      return lives().with(decision, new Lives(step.on(row)).settled(row.cell(cell.group())));
+    }
     return row == null
             || cell.life() == null
             || waits

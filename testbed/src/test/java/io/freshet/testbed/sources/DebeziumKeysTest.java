@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import java.time.Duration;
 import java.util.List;
@@ -369,6 +371,21 @@ class DebeziumKeysTest extends KafkaFixture {
       send(0, "b", event.formatted("u", "after", "b", ++lsn));
       assertThat(rig.shown("a", "catalog")).isEqualTo("deleted");
     });
+  }
+
+  @Test
+  void valueThatWasHeldWhenItsLifeEndedGoesWithItsHold() {
+    start(OWNER);
+    ItemId id = ItemId.of("a");
+    Life first = new Life(Version.of(5));
+    Change item = new Change.Put(id, rig.group("catalog"), Version.of(1), Fields.EMPTY);
+    rig.write(item.in(first));
+    rig.write(new Change.Put(id, rig.group("verdict"), Version.of(1), Fields.of("ok")).in(first));
+    rig.write(new Change.Withhold(id, rig.group("verdict"), Version.of(1), Cell.CHANGE_IN_DOUBT));
+    rig.write(item.in(new Life(Version.of(6))));
+    rig.write(new Change.Release(id, rig.group("verdict"), Cell.CHANGE_IN_DOUBT));
+
+    assertThat(rig.shown("a", "verdict")).isEqualTo("absent");
   }
 
   private String withTopics(String... names) {
