@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logged how far the row has come in its database's log
  * @param life in the owner's cell, that of the item; in any other, the one that its write quoted
- * @param refused the highest version that a tombstone has answered with {@code deleted}
+ * @param refused the highest version that a tombstone has answered with {@code deleted}, or that a
+ *     later life has gone back from
  * @param ended the last writes of earlier lives that no later life's version has passed
  * @param formerItems in a child's own row, the items that it has left and that may still list it
  * @param sent in the owner's cell that of its last delete; in any other, that of its snapshot's row

@@ -86,10 +86,12 @@ record QuotedLives(Step step) {
       // No word of the older life may lift a later takedown.
       return keepingLife(change);
     }
-    // Each life may start its versions again.
-    boolean isFirst = isLater || (cell.latest() == null && life != null && !isOver);
-    Decision decision =
-        quoting(quoted, isFirst ? withoutBar(cell, change, ended.setAside(quoted)) : cell, change);
+    // Each life may start its versions again, but only once.
+    boolean hasWritten = isSince06() && quoted.equals(written);
+    boolean isFirst = isLater || (cell.latest() == null && life != null && !isOver && !hasWritten);
+    Cell found =
+        isFirst ? withoutBar(cell, change, notingBar(cell, change, ended.setAside(quoted))) : cell;
+    Decision decision = quoting(quoted, found, change);
     Row row = decision.row();
     if (row == null) {
       return decision;
@@ -189,6 +191,44 @@ record QuotedLives(Step step) {
     return new Cell(cell.group(), cell.changedAt(), null, null, false, 0, null, marks);
   }
 
+  /** The marks with the version that a later life goes back from, for {@link #mayBeACopy}. */
+  private Marks notingBar(Cell cell, Change change, Marks marks) {
+    Version reached = cell.statedVersion();
+    boolean goesOn =
+        change.stated() instanceof Change.Versioned first && first.version().isAfter(reached);
+    return !isSince06() || reached == null || goesOn || step.groupOf(cell).numberedByStaging()
+        ? marks
+        : marks.withLineage(
+            marks.lineage().withRefused(Version.max(reached, marks.lineage().refused())));
+  }
+
+  /**
+   * Whether a line without a life may have been sent for an earlier item. Where versions have
+   * started again, a lookup or a fence still vouches for its own value, and a takedown is in doubt
+   * only at the very version that the earlier item had.
+   */
+  private boolean mayBeACopy(Change change, Version line, Cell cell) {
+    Version refused = cell.marks().lineage().refused();
+    if (refused == null || line.isAfter(refused)) {
+      return false;
+    }
+    if (!isSince06() || !hasGoneBack(cell)) {
+      return true;
+    }
+    boolean isTakedown =
+        new Tombstones(step).takesWrites(step.groupOf(cell)) && lives().mayHide(change);
+    return switch (change.stated()) {
+      case Change.Put _, Change.Amend _, Change.Remove _ -> !isTakedown || line.equals(refused);
+      default -> false;
+    };
+  }
+
+  /** Whether its refused version is an earlier life's value. A tombstone's was never shown. */
+  static boolean hasGoneBack(Cell cell) {
+    Version refused = cell.marks().lineage().refused();
+    return refused != null && !refused.isAfter(cell.highestShown());
+  }
+
   private Decision unquoted(Change change, Cell cell) {
     Version line = versionOfLine(change);
     if (mayBeOfNextItem(change, cell)) {
@@ -217,14 +257,17 @@ record QuotedLives(Step step) {
               + "; give this write a \"life\" too");
     }
     Version refused = cell.marks().lineage().refused();
-    if (line != null && refused != null && isAboveFloor(line, cell) && !line.isAfter(refused)) {
+    if (line != null
+        && refused != null
+        && isAboveFloor(line, cell)
+        && mayBeACopy(change, line, cell)) {
       return step.row().isDeleted()
           ? lost(cell)
           : Decision.invalid(
-              "version "
-                  + refused
-                  + " was answered \"deleted\" before this id was used again. If this write is for"
-                  + " the new item, give it the item's \"life\", or a higher version");
+              "version %s was %s before this id was used again. If this write is for the new item, give it the item's \"life\", or a higher version"
+                  .formatted(
+                      refused,
+                      (isSince06() && hasGoneBack(cell)) ? "written" : "answered \"deleted\""));
     }
     Decision decision = waits ? keepingLife(change) : lives().withinOneLife(change);
     if (decision.outcome() == Outcome.DELETED && decision.row() == null) {
@@ -258,7 +301,7 @@ record QuotedLives(Step step) {
         && change instanceof Change.Placed placed
         && !placed.place().hasSource()
         && line != null
-        && line.isAfter(cell.marks().lineage().refused())
+        && !mayBeACopy(change, line, cell)
         && (lives().isOfNextItem(cell) ? Life.NEXT.equals(cell.life()) : isAboveFloor(line, cell));
   }
 

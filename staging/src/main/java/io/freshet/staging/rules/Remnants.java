@@ -169,10 +169,11 @@ record Remnants(Step step) {
         || (change.life() != null && life != null && life.isAfter(change.life()))) {
       return false;
     }
+    boolean countsAnew = change.life() != null && QuotedLives.hasGoneBack(cell);
     Version last =
         Version.max(
             cell.isRemnant() ? cell.marks().remnantOf() : cell.statedVersion(),
-            cell.marks().lineage().refused());
+            countsAnew ? null : cell.marks().lineage().refused());
     // A row's delete may name the version of its last value.
     return word.version().isAfter(last)
         || (word instanceof Change.Remove && word.version().equals(last));

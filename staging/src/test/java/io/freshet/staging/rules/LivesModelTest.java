@@ -247,6 +247,7 @@ class LivesModelTest {
       Item item = new Item();
       item.configuration = random.nextBoolean() ? FIRST : CHANGED;
       Map<Integer, Newest> model = new TreeMap<>();
+      Map<Integer, Integer> goneBackFrom = new TreeMap<>();
       int present = 0;
       for (int step = 0; step < 16; step++) {
         int group =
@@ -261,11 +262,17 @@ class LivesModelTest {
             group == LIKES
                 ? new Change.Add(A, group, Fields.of(1L), new Change.WriterSeq("w", step))
                 : new Change.Put(A, group, Version.of(version), Fields.of(life + "." + version));
-        item.live(change.in(isNamed ? life(life) : null));
+        Outcome outcome = item.live(change.in(isNamed ? life(life) : null));
 
         boolean isNewer =
             group == LIKES || version > was.version() || (isNamed && life > was.life());
-        if (life >= Math.max(present, was.life()) && isNewer) {
+        boolean wins = life >= Math.max(present, was.life()) && isNewer;
+        if (wins && !isNamed && version <= goneBackFrom.getOrDefault(group, 0)) {
+          assertThat(outcome).as("seed %d, step %d", seed, step).isEqualTo(Outcome.INVALID);
+        } else if (wins) {
+          if (group != LIKES && version <= was.version()) {
+            goneBackFrom.merge(group, was.version(), Math::max);
+          }
           Object value =
               group == LIKES
                   ? (Object) (life > was.life() ? 1 : (long) was.value() + 1)

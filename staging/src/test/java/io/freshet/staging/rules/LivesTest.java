@@ -17,6 +17,7 @@ import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Transition;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -379,6 +380,77 @@ class LivesTest {
     request.forEach(item::live);
     assertThat(served(OWNER)).isEqualTo("new");
     assertThat(item.live(delete(2))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void copyOfAnotherGroupsLineThatNamedNoLifeLeavesTheNextItemAlone() {
+    List<Change> old =
+        List.of(
+            put(VERDICT, 8, "ok"),
+            put(VERDICT, 9, "ok"),
+            Item.event(put(NOTE, 9, "old"), new Change.Place(1, 0)));
+    List<Change> next =
+        List.of(
+            put(OWNER, 1, "new").in(life(2)),
+            put(VERDICT, 1, "down").in(life(2)),
+            put(NOTE, 1, "new").in(life(2)));
+    for (List<Change> order : Collections2.permutations(next)) {
+      item = newItem();
+      item.live(put(OWNER, 1, "old").in(life(1)));
+      old.forEach(item::live);
+      order.forEach(item::live);
+      item = item.restored();
+      assertThat(old.stream().map(item::live)).containsOnly(INVALID);
+      assertThat(item.bulk(put(VERDICT, 9, "ok"))).isEqualTo(INVALID);
+      assertThat(served(VERDICT)).isEqualTo("down");
+      assertThat(served(NOTE)).isEqualTo("new");
+      assertThat(item.live(put(VERDICT, 2, "ok").in(life(2)))).isEqualTo(APPLIED);
+      assertThat(item.live(put(NOTE, 10, "newer"))).isEqualTo(APPLIED);
+    }
+  }
+
+  @Test
+  void takedownOrAnnouncementNeedsNoLifeWhereVersionsHaveStartedAgain() {
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(put(VERDICT, 9, "down"));
+    item.live(put(NOTE, 9, "old"));
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    item.live(put(VERDICT, 1, "ok").in(life(2)));
+    item.live(put(NOTE, 1, "new").in(life(2)));
+    assertThat(item.live(put(VERDICT, 9, "down"))).isEqualTo(INVALID);
+    assertThat(item.live(put(VERDICT, 2, "down"))).isEqualTo(APPLIED);
+    assertThat(item.live(put(NOTE, 2, "").asAnnouncement())).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void itemThatIsCreatedAgainInItsOldLifeKeepsItsFloors() {
+    for (Life named : new Life[] {life(1), null}) {
+      item = newItem();
+      item.live(put(OWNER, 1, "item").in(life(1)));
+      item.live(put(NOTE, 2, "newer").in(named));
+      item.live(delete(2).in(life(1)));
+      item.live(put(OWNER, 3, "item").asCreation(null).in(life(1)));
+      assertThat(item.bulk(put(NOTE, 1, "older").in(life(1)))).isEqualTo(SUPERSEDED);
+      assertThat(item.live(put(NOTE, 1, "older").in(life(1)))).isEqualTo(SUPERSEDED);
+      assertThat(item.live(put(NOTE, 3, "newest").in(life(1)))).isEqualTo(APPLIED);
+    }
+  }
+
+  @Test
+  void lateEmbargoOfALifeWhoseVersionsStartedAgainOutlastsItsItem() {
+    item.configuration =
+        Configuration.parse(
+            CONFIGURATION.yaml().replace("text: text", "start: timestamp")
+                + "serve: {from: note.start}");
+    Instant embargo = Instant.parse("2090-01-01T00:00:00Z");
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(put(NOTE, 9, Instant.EPOCH));
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    item.live(put(NOTE, 1, Instant.EPOCH).in(life(2)));
+    item.live(delete(2).in(life(2)));
+    item.live(put(NOTE, 2, embargo).in(life(2)));
+    item.live(put(NOTE, 9, Instant.EPOCH));
+    assertThat(item.cell(NOTE).fields()).isEqualTo(Fields.of(embargo));
   }
 
   private Change correction(int group, long version, long fence) {
