@@ -33,6 +33,7 @@ The code that infers reused ids and searches topics for deleted rows stays, sinc
 The first version released a row's hold before any batch that had a harmless change of that row. With a delete and the next item's insert in one batch, the deleted item showed again for a moment.
 `DebeziumRandomTest` found that. Now only a row's first change decides.
 It also found that a hold kept an old life's verdict for the next item. A release now ends such a value.
+And it found that a move with a snapshot was taken for a failover that had lost transactions. A snapshot's row now clears its partition's GTIDs.
 
 That test changed in two ways. Its sources now always name lives, since the others are refused, so it has no excuse left for an old item's row.
 And it lets a row be withheld: at each step of staging only while the cell has such a hold, and in searches only if the row has changed since the index last equalled the database, with a snapshot since. The item's other groups are still judged.

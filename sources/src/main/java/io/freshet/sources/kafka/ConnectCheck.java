@@ -306,11 +306,13 @@ final class ConnectCheck {
     return !lastWriters.isEmpty();
   }
 
-  /** Whether Connect answers, and those writers still run. */
+  /** Whether Connect answers, and those writers still run or have given way to others. */
   boolean doWritersRun(Secrets secrets) {
     try {
       JsonNode all = new HttpService(address, secrets).getBelow("/connectors?expand=status");
-      return lastWriters.stream().allMatch(name -> isRunning(all.path(name).path("status")));
+      return lastWriters.stream()
+          .allMatch(name ->
+              (!all.isEmpty() && !all.has(name)) || isRunning(all.path(name).path("status")));
     } catch (IOException | InvalidInputException _) {
       return false;
     }

@@ -37,7 +37,7 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
     }
     List<Gtids> all = ofTopic.get();
     Gtids last = Collections.max(all, Comparator.comparingLong(Gtids::millis));
-    last = own.newest().isEmpty() ? last : own;
+    last = own.equals(Gtids.NONE) ? last : own;
     boolean isLower =
         change.sourcePosition() < last.position()
             && change.sourceMillis() > last.millis()
@@ -53,7 +53,11 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
       }
       return;
     }
-    long copiedAt = epochs.lastCopy().map(Snapshot.Taken::millis).orElse(0L);
+    long copiedAt =
+        all.stream()
+            .filter(each -> each.newest().isEmpty())
+            .mapToLong(Gtids::millis)
+            .reduce(epochs.lastCopy().map(Snapshot.Taken::millis).orElse(0L), Math::max);
     Map<String, Gtid> staged = new TreeMap<>();
     all.stream()
         .filter(each -> each.millis() >= copiedAt)

@@ -101,6 +101,11 @@ record Gtids(List<Gtid> newest, long position, long millis) {
         || (knowsServerOf(gtid) && change.sourcePosition() >= position);
   }
 
+  /** A connector that starts with a snapshot need not go on from any earlier transaction. */
+  Gtids afterSnapshot(long takenAt) {
+    return equals(NONE) ? this : new Gtids(List.of(), 0, Math.max(millis, takenAt));
+  }
+
   boolean knowsServerOf(Gtid gtid) {
     return newest.stream().anyMatch(each -> each.server().equals(gtid.server()));
   }

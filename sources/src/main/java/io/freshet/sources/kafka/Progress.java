@@ -1,6 +1,7 @@
 package io.freshet.sources.kafka;
 
 import com.google.common.hash.Hashing;
+import io.freshet.model.LogEvent;
 import io.freshet.sources.stream.Event;
 import java.util.List;
 import java.util.Optional;
@@ -222,6 +223,10 @@ final class Progress {
       Gtids.Gtid gtid = read.gtid();
       gtids = gtid != null ? gtids.after(gtid, read.inStream()) : gtids;
       if (read.log() != null) {
+        gtids =
+            read.log().kind() == LogEvent.Kind.INITIAL_ROW
+                ? gtids.afterSnapshot(read.inStream().sourceMillis())
+                : gtids;
         snapshot = Math.max(snapshot, read.log().aheadUntil());
         boolean isLowest =
             read.event().offset() == 0 && (origin == 0 || read.log().position() < origin);

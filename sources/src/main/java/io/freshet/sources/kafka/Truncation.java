@@ -11,6 +11,7 @@ import io.freshet.model.json.Json;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Evidence.Verdict;
 import io.freshet.staging.rules.Holds;
+import io.freshet.staging.rules.LogOrder;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -93,7 +94,12 @@ record Truncation(Change.Place place, Set<Long> ofTopic, Set<Integer> listed) im
   }
 
   Verdict judge(Change.Place row) {
-    if (place.isBefore(row) || row.wasMadeAfter(place)) {
+    // A truncation that is read again may meet the rows of a database with a lower log.
+    boolean isOfALaterLog =
+        place.sourceMillis() != 0
+            && !row.liesBefore(place)
+            && row.sourceMillis() > place.latestMillis() + LogOrder.CLOCKS_MILLIS;
+    if (place.isBefore(row) || row.wasMadeAfter(place) || isOfALaterLog) {
       return Verdict.KEPT;
     }
     if (row.table() != place.table()) {

@@ -223,6 +223,19 @@ class DebeziumSnapshotsTest extends KafkaFixture {
   }
 
   @Test
+  void moveWithASnapshotIsNoFailover() throws Exception {
+    String event =
+        "{'op':'%s','after':{'id':'a','title':null},'source':{'file':'log.1','pos':%d,'ts_ms':%2$d,%s}}";
+    send(0, "a", event.formatted("c", 1001, "'gtid':'" + new UUID(0, 1) + ":7'"));
+    send(0, "a", event.formatted("r", 5001, "'snapshot':'last'"));
+    send(0, "a", event.formatted("u", 9001, "'gtid':'" + new UUID(0, 2) + ":1'")).get();
+    start(owner);
+    settle();
+
+    assertThat(rig.gaps()).isEmpty();
+  }
+
+  @Test
   void ownerThatCannotTellAnIdsItemsApartIsRefusedUnlessItIsInForce() {
     Configuration unguarded = Configuration.parse(yaml("group: catalog, format: debezium"));
 
