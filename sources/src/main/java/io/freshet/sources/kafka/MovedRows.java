@@ -118,6 +118,7 @@ final class MovedRows {
     }
     List<Reading> passed = new ArrayList<>(readings.size());
     Map<Target, Life> lives = new HashMap<>();
+    Map<Target, Boolean> hiding = new HashMap<>();
     for (Reading reading : readings) {
       ReadEvent event = (ReadEvent) reading.event();
       Target target = reading.target();
@@ -131,6 +132,10 @@ final class MovedRows {
       if (target != null && event.life() != null) {
         lives.put(target, event.life());
       }
+      Boolean hid =
+          (target != null && reading.change() instanceof Change.Valued value)
+              ? hiding.put(target, mayHide(value.fields()))
+              : null;
       if (before != null && areOneUpdate(before, event)) {
         passed.add(reading.with(event.continuing(before.event())));
         continue;
@@ -152,7 +157,11 @@ final class MovedRows {
               || (bytes > maxBytes
                   && overflown.size() >= MOST_OVERFLOWN
                   && !overflown.contains(commitOf(event)))
-              || revealsNothing(reading, cell))) {
+              || revealsNothing(
+                  reading,
+                  hid != null
+                      ? hid
+                      : (cell.hasRow() && mayHide(cell.valueOrEmpty(_ -> Fields.EMPTY)))))) {
         passed.add(reading);
       } else if (bytes > maxBytes) {
         if (mayBeStaged) {
@@ -194,11 +203,14 @@ final class MovedRows {
         : event.transaction() + "@" + event.inStream().sourceMillis();
   }
 
-  private boolean revealsNothing(Reading delete, Cell cell) {
+  private boolean mayHide(Fields value) {
+    return !hidesOnlyByList || group.hides(value);
+  }
+
+  private static boolean revealsNothing(Reading delete, boolean mayHide) {
     return delete.change() instanceof Change.Remove
         && !((ReadEvent) delete.event()).is(Trait.ID_OUTSIDE_KEY)
-        && (!cell.hasRow()
-            || (hidesOnlyByList && !group.hides(cell.valueOrEmpty(_ -> Fields.EMPTY))));
+        && !mayHide;
   }
 
   private boolean areOneUpdate(Waiting delete, ReadEvent insert) {
