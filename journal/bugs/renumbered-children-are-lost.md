@@ -15,7 +15,8 @@ A row's insert under its new key came before the delete of the row that had that
 
 ## The fix
 
-`SharedKeys` keeps back an insert of a changed key that finds its key taken, and stages it just after that delete, which so loses with all its copies. A plain insert before the delete of its key, under a deferred constraint, is not recognised. See [Debezium's rows](../debezium-rows.md).
+`SharedKeys` keeps back an insert of a changed key that finds its key taken, and stages it just after that delete, which so loses with all its copies. Both must be changes of keys.
+Suspected: a row that passes through a key twice in one transaction is kept there, if staging still has a truncated row under that key. See [Debezium's rows](../debezium-rows.md).
 
 ## The test
 

@@ -84,6 +84,7 @@ final class SharedKeys {
 
   private static boolean freesTheKeyFor(ReadEvent delete, ReadEvent insert) {
     return delete.is(Trait.PRECEDES_TOMBSTONE)
+        && delete.event().keyChanged()
         && delete.transaction().equals(insert.transaction())
         && delete.inStream().wasMadeAfter(insert.inStream());
   }

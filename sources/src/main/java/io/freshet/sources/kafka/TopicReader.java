@@ -403,9 +403,9 @@ final class TopicReader {
     safeOffsets.keepBefore(
         Stream.of(halves, behind, movedRows.firstOverflown()).flatMap(Collection::stream).toList());
     withheld.holdForGood(movedRows.takeOverflow());
-    withheld.holdOnly(Stream.concat(halves.stream(), due.stream()).toList());
+    withheld.holdOnly(Stream.concat(movedRows.waiting().stream(), due.stream()).toList());
     withheld.holdForGood(behindSnapshot.takeSkipped().stream().filter(withheld::mayHide).toList());
-    return due.size() == behind.size();
+    return due.size() == behind.size() && sharedKeys.waiting().isEmpty();
   }
 
   private void stageUnlessKeyIsTaken(List<Reading> readings, Topics topics)
