@@ -15,7 +15,7 @@ It was taken for a map by its name and fields. A real map's unsigned keys also g
 
 ## The fix
 
-A message of the top level is never an entry of a map. A nested one that was not declared as a map stays a list if a key repeats.
+Where a list was not declared as a map, a key that repeats gets an array of its values. Turning the whole list into an array [broke paths](protobuf-entries-change-shape-and-lift-takedown.md).
 
 ## The test
 
@@ -23,4 +23,4 @@ A message of the top level is never an entry of a map. A nested one that was not
 
 ## The cost
 
-Such a list of the top level is now an array, where it was an object.
+None.

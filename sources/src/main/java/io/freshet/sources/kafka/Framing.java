@@ -1,5 +1,9 @@
 package io.freshet.sources.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import java.util.Arrays;
+import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Setting;
@@ -85,7 +89,9 @@ final class Framing {
     }
     if (key != null && hasFramedKey) {
       try {
-        key = registry().key(key, event.topic(), secrets);
+        byte[] bySchema = registry().key(key, event.topic(), secrets);
+        // A key that reads both ways stays as it is, and whatever needs it refuses it.
+        key = (isJson && mayBeTextUnderAnothersHeader(event, key, secrets)) ? key : bySchema;
       } catch (SchemaRegistry.UnknownSchemaException e) {
         if (needsItsKey.test(event.with(key, value, flaw))) {
           waitIfLate(e, sentAt);
@@ -101,6 +107,19 @@ final class Framing {
       }
     }
     return event.with(key, value, flaw).sharing(schemas);
+  }
+
+  private boolean mayBeTextUnderAnothersHeader(KafkaEvent json, byte[] key, Secrets secrets) {
+    byte[] bare = SchemaRegistry.bare(key);
+    if (!Utf8.isWellFormed(bare) || new String(bare, UTF_8).chars().anyMatch(Character::isISOControl)) {
+      return false;
+    }
+    byte[] value = requireNonNull(json.value());
+    try {
+      return !Arrays.equals(registry().value(value, secrets), SchemaRegistry.bare(value));
+    } catch (InvalidInputException notItsSchema) {
+      return true;
+    }
   }
 
   private static boolean isJsonObject(byte[] bytes) {

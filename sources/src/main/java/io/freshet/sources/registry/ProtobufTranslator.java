@@ -11,6 +11,8 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import io.freshet.model.InvalidInputException;
+import java.util.ArrayList;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -159,17 +161,8 @@ final class ProtobufTranslator implements Translator {
   private static void writeField(Message message, FieldDescriptor field, JsonGenerator out) {
     if (!(message.getField(field) instanceof List<?> items)) {
       writeValue(message.getField(field), field, out);
-    } else if (isMap(field) && (ProtoFiles.isDeclaredMap(field) || haveDistinctKeys(items))) {
-      FieldDescriptor value = field.getMessageType().findFieldByName("value");
-      Map<String, Message> lastByKey = new LinkedHashMap<>();
-      for (Object entry : items) {
-        lastByKey.put(keyOf((Message) entry), (Message) entry);
-      }
-      out.writeStartObject();
-      lastByKey.forEach((key, entry) ->
-          writeValue(
-              isAbsent(entry, value) ? null : entry.getField(value), value, out.writeName(key)));
-      out.writeEndObject();
+    } else if (isMap(field)) {
+      writeMap(items, field, out);
     } else {
       out.writeStartArray();
       items.forEach(item -> writeValue(item, field, out));
@@ -177,9 +170,26 @@ final class ProtobufTranslator implements Translator {
     }
   }
 
-  private static boolean haveDistinctKeys(List<?> entries) {
-    return entries.stream().map(entry -> keyOf((Message) entry)).distinct().count()
-        == entries.size();
+  /** A map keeps a key's last value. A list that only looks like one gives such a key an array. */
+  private static void writeMap(List<?> entries, FieldDescriptor field, JsonGenerator out) {
+    FieldDescriptor value = field.getMessageType().findFieldByName("value");
+    Consumer<Message> write = entry -> writeValue(isAbsent(entry, value) ? null : entry.getField(value), value, out);
+    Map<String, List<Message>> byKey = new LinkedHashMap<>();
+    for (Object entry : entries) {
+      byKey.computeIfAbsent(keyOf((Message) entry), _ -> new ArrayList<>()).add((Message) entry);
+    }
+    out.writeStartObject();
+    byKey.forEach((key, ofKey) -> {
+      out.writeName(key);
+      if (ofKey.size() == 1 || ProtoFiles.isDeclaredMap(field)) {
+        write.accept(ofKey.getLast());
+      } else {
+        out.writeStartArray();
+        ofKey.forEach(write);
+        out.writeEndArray();
+      }
+    });
+    out.writeEndObject();
   }
 
   private static String keyOf(Message entry) {
@@ -230,7 +240,6 @@ final class ProtobufTranslator implements Translator {
     FieldDescriptor key = entry.findFieldByName("key");
     FieldDescriptor value = entry.findFieldByName("value");
     return entry.getName().endsWith("Entry")
-        && entry.getContainingType() != null
         && entry.getFields().size() == 2
         && key != null
         && value != null

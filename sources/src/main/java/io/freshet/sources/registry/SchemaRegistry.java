@@ -125,8 +125,7 @@ public final class SchemaRegistry {
     int id = ByteBuffer.wrap(key).getInt(1);
     String use = id + " " + topic;
     if (key.length == Long.BYTES && !keySchemasOfTopics.contains(use)) {
-      JsonNode uses =
-          ask(new HttpService(address, secrets), "/schemas/ids/" + id + "/versions?deleted=true");
+      JsonNode uses = usesOf(id, secrets);
       if (uses == null
           ? !isString
           : uses.valueStream()
@@ -137,9 +136,19 @@ public final class SchemaRegistry {
     keySchemasOfTopics.add(use);
   }
 
-  /** A subject may begin with its context, and a mirrored topic with the name of its origin. */
+  /** Null if the registry answers, but does not list them for this user. */
+  private @Nullable JsonNode usesOf(int id, Secrets secrets) {
+    try {
+      return ask(new HttpService(address, secrets), "/schemas/ids/" + id + "/versions?deleted=true");
+    } catch (UnavailableException e) {
+      requireAnswer(secrets);
+      return null;
+    }
+  }
+
+  /** A subject may begin with its context. */
   private static boolean isForKeysOf(String topic, String subject) {
-    return ("." + topic + "-key").endsWith("." + subject.substring(subject.lastIndexOf(':') + 1));
+    return subject.substring(subject.lastIndexOf(':') + 1).equals(topic + "-key");
   }
 
   private Translator schema(Object id, Secrets secrets) {

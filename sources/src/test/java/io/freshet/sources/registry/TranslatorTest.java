@@ -196,7 +196,7 @@ class TranslatorTest {
     String credits = "credits {key: 'actor' value: 'Ann'} credits {key: 'actor' value: 'Bob'}";
     for (String end : List.of("} " + entry, entry + " }")) {
       assertThat(firstMessage("message Film { repeated CreditEntry credits = 1; " + end, credits))
-          .contains("Ann", "Bob");
+          .isEqualTo(json("{'credits':{'actor':['Ann','Bob']}}"));
     }
   }
 

@@ -64,6 +64,9 @@ class SchemaRegistryTest extends KafkaFixture {
       return new JsonServer.Reply(status, Map.of("error_code", status));
     }
     Object entry = entries.get(request.uri());
+    if (entry instanceof JsonServer.Reply refusal) {
+      return refusal;
+    }
     if (entry == null) {
       afterAMiss.run();
     }
@@ -287,6 +290,31 @@ class SchemaRegistryTest extends KafkaFixture {
     record.headers().add("__key_schema_id", guid).add("__value_schema_id", guid);
     bytes.send(record);
     rig.expect("a", "catalog", "{'title':'Plain'}");
+  }
+
+  @Test
+  void keyThatReadsAsTextAndByAnothersHeaderNamesNoItem() {
+    start(withRegistry());
+    entries.put("/schemas/guids/" + new UUID(7, 1), Map.of("schema", json("'long'")));
+    byte[] guid = ByteBuffer.allocate(17).put((byte) 1).putLong(7).putLong(1).array();
+    byte[] event = json("{'version':1,'fields':{'title':'Plain'}}").getBytes(UTF_8);
+    var record = new ProducerRecord<>(topic, 0, "8".getBytes(UTF_8), event);
+    record.headers().add("__key_schema_id", guid).add("__value_schema_id", guid);
+    bytes.send(record);
+    awaitCommit(1);
+    assertThat(rig.shown("28", "catalog")).isEqualTo("absent");
+    assertThat(rig.letters("events")).hasSize(1);
+  }
+
+  @Test
+  void registryThatRefusesToListSubjectsStopsNothing() throws IOException {
+    register(1, ITEM.formatted(TITLE));
+    register(2, "'string'");
+    entries.put("/schemas/ids/2/versions?deleted=true", new JsonServer.Reply(403, Map.of()));
+    start(withRegistry() + ", paths: {fields: .}");
+    sendAvro("ab", 1, 1, "First");
+    bytes.send(new ProducerRecord<>(topic, 0, avro(2, "ab"), null));
+    rig.expect("ab", "catalog", "deleted");
   }
 
   private void register(int id, String schema) {
