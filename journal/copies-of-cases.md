@@ -6,3 +6,11 @@ A fix can leave a tester's script without a verdict. These were run as copies.
 |---|---|
 | `woken-node-lifts-later-takedowns` | The command now passes a frozen node by, so the copy sends the bare request to that node and stays connected. A model that wrote no fix judged it as strict, and saw it show the bug on 0.5.0 |
 | `rollback-of-field-loses-debezium-takedown`, `reread-after-rollback-is-unmarked`, `rollback-from-postgres-drops-kafka-events` | The rollback has the yes that its refusal names |
+| `added-topic-never-read`, `restore-uses-stale-kafka-checkpoint` | Adds `--yes` |
+| `debezium-reinserted-takedown-lost` | Adds `sources resume` |
+| `snapshot-ends-the-gap-in-its-own-middle` | Adds `accept-gap` |
+| `rollback-of-derived-group-opens-key-filter` | Accepts 403 for the old key. A model that wrote no fix found that too loose, and its own copy, which also needs the labels back and a new key to work, is right |
+| `restore-after-unclean-election-skips-takedowns` | Adds `--open-early`. Nobody has checked this copy |
+| `naming-a-life-unmarks-old-items-values` | Upgrades from 0.5.0, sees the finish refused, names lives, and needs the old value gone. Nobody has checked this copy |
+
+`LivesModelTest` now predicts which puts without a life are `invalid`. Nobody has checked that change either.

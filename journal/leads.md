@@ -85,11 +85,20 @@ These were read in the code, unless a run is named.
 | Hiding | `FormerTables` does not lower `remnantOf`. A dead letter's hold on a group with a `serve` time may end with a delete. Seconds against milliseconds are not refused as mixed units |
 | Searches | Sixteen clients with huge reranks made an ordinary one answer 503, since `LongReranks` is one queue (seen once) |
 | TLS | A renewed certificate can outlast its authority, whose expiry nothing reports |
+| Encodings | A forwarded key GUID that the registry lacks keeps its header. Proof of a key's schema is kept only in memory, and a refusal is not cached |
 
-Two checkers were changed with the fixes, and testers that wrote no fix judged them looser:
+These fixes are known to be partial, and what remains has no test:
 
-- The simulator's accepts what a deleted item leaves to hide the next one by the product's own mark. Nothing requires that to exist, and its schema has no `serve`. `LoneSources` no longer runs at level 3.
-- `DebeziumTrial` excuses withheld rows for a whole phase, and no trial runs without lives, though upgraded sources still do.
+- An item that arrives after a lookup's reload is served until the lookup answers. A table that is added to a connector before it has streamed any change looks empty. An unfenced import still withdraws a later import's rows.
+- Questions on truncation and compaction are still dead letters, outside the one store of doubts. Reads that 0.5.0 noted are believed.
+- A block that is deleted during a change of keys stands. A resent line of children without a life counts for the id's next item.
+- The cut can still rest on one copy, and the heap's shares still add up to more than the heap.
+- The stricter check of renamed keys begins with the first upgraded node, and not at `upgrade finish`.
+
+Two checkers were changed with the fixes, and models that wrote no fix read them:
+
+- The simulator's allows the link that a deleted item leaves. After one tightening it was judged as strict. Nothing requires such a link to exist, and its schema has no `serve`. `LoneSources` no longer runs at level 3.
+- `DebeziumTrial` was judged **looser**, twice. From a snapshot until the next equality, any table's change excuses an item's absence. Steps trust the product's own flag of doubt, and no trial runs without lives, though upgraded sources do.
 
 ## A check that is looser than in 0.3.0
 

@@ -1,6 +1,6 @@
 # forwarded-key-header-takes-down-other-item
 
-Status: fixed
+Status: open
 Rank: 2
 
 Under a forwarded header, the text key `8` was read as the Avro number 28.
@@ -15,7 +15,8 @@ A key that fitted its header's schema was believed, though the value showed the 
 
 ## The fix
 
-A key that reads both ways names no item, so an event that needs it is a dead letter.
+A key that reads both ways names no item, so an event that needs it is a dead letter. No other item is taken down any more, but the letter withholds nothing, so the item that it meant stays served.
+A source that states the encoding of its keys would decide it.
 
 ## The test
 

@@ -4,6 +4,7 @@
 import sys
 sys.path.insert(0, sys.path[0] + "/..")
 from lib import *
+from lib import _cleanups
 
 import lib
 import ssl

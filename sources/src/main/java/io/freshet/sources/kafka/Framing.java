@@ -2,7 +2,7 @@ package io.freshet.sources.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import java.util.Arrays;
+
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
 import io.freshet.model.InvalidInputException;
@@ -13,6 +13,7 @@ import io.freshet.sources.registry.SchemaRegistry;
 import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Secrets;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -111,7 +112,8 @@ final class Framing {
 
   private boolean mayBeTextUnderAnothersHeader(KafkaEvent json, byte[] key, Secrets secrets) {
     byte[] bare = SchemaRegistry.bare(key);
-    if (!Utf8.isWellFormed(bare) || new String(bare, UTF_8).chars().anyMatch(Character::isISOControl)) {
+    if (!Utf8.isWellFormed(bare)
+        || new String(bare, UTF_8).chars().anyMatch(Character::isISOControl)) {
       return false;
     }
     byte[] value = requireNonNull(json.value());

@@ -11,17 +11,17 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import io.freshet.model.InvalidInputException;
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
@@ -173,7 +173,8 @@ final class ProtobufTranslator implements Translator {
   /** A map keeps a key's last value. A list that only looks like one gives such a key an array. */
   private static void writeMap(List<?> entries, FieldDescriptor field, JsonGenerator out) {
     FieldDescriptor value = field.getMessageType().findFieldByName("value");
-    Consumer<Message> write = entry -> writeValue(isAbsent(entry, value) ? null : entry.getField(value), value, out);
+    Consumer<Message> write =
+        entry -> writeValue(isAbsent(entry, value) ? null : entry.getField(value), value, out);
     Map<String, List<Message>> byKey = new LinkedHashMap<>();
     for (Object entry : entries) {
       byKey.computeIfAbsent(keyOf((Message) entry), _ -> new ArrayList<>()).add((Message) entry);

@@ -139,7 +139,8 @@ public final class SchemaRegistry {
   /** Null if the registry answers, but does not list them for this user. */
   private @Nullable JsonNode usesOf(int id, Secrets secrets) {
     try {
-      return ask(new HttpService(address, secrets), "/schemas/ids/" + id + "/versions?deleted=true");
+      return ask(
+          new HttpService(address, secrets), "/schemas/ids/" + id + "/versions?deleted=true");
     } catch (UnavailableException e) {
       requireAnswer(secrets);
       return null;
