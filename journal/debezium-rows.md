@@ -33,6 +33,7 @@ The code that infers reused ids and searches topics for deleted rows stays, sinc
 The first version released a row's hold before any batch that had a harmless change of that row. With a delete and the next item's insert in one batch, the deleted item showed again for a moment.
 `DebeziumRandomTest` found that. Now only a row's first change decides.
 It also found that a hold kept an old life's verdict for the next item. A release now ends such a value.
+After a crash, a row's earlier events released its hold before its delete was read again. Such a hold now stays until the reader has caught up.
 And it found that a move with a snapshot was taken for a failover that had lost transactions. A snapshot's row now clears its partition's GTIDs.
 
 That test changed in two ways. Its sources now always name lives, since the others are refused, so it has no excuse left for an old item's row.

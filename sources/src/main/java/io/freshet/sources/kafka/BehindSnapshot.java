@@ -113,6 +113,10 @@ final class BehindSnapshot {
     return rows.isEmpty() && !skipsOtherRows;
   }
 
+  boolean hasWaiting(Target row) {
+    return rows.containsKey(row);
+  }
+
   List<Reading> waiting() {
     return rows.values().stream().flatMap(row -> row.inOrder().stream()).toList();
   }

@@ -321,6 +321,10 @@ final class MovedRows {
     return passed;
   }
 
+  boolean hasWaiting(Target row) {
+    return deletes.containsKey(row);
+  }
+
   boolean isEmpty() {
     return deletes.isEmpty() && heardAt.isEmpty();
   }

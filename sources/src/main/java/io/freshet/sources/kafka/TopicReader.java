@@ -134,6 +134,9 @@ final class TopicReader {
           readings.addAll(poll(topics, POLL_FOR_INSERT));
         }
         stageInTheirTurn(readings, topics, ends);
+        if (skippedFrom.isEmpty()) {
+          withheld.noteReadUpTo(() -> ends.readUpTo(consumer));
+        }
         boolean isInForce = withholdWhatWaits();
         Future<?> staged = sink.send();
         if (behindSnapshot.beginsToSkip()) {
@@ -422,7 +425,8 @@ final class TopicReader {
   }
 
   private void stage(List<Reading> readings, Topics topics) throws InterruptedException {
-    withheld.releaseFor(readings);
+    withheld.releaseFor(
+        readings, row -> behindSnapshot.hasWaiting(row) || movedRows.hasWaiting(row));
     int from = 0;
     for (int creation : creationsThatMayFollowANamelessDelete(readings)) {
       take(readings.subList(from, creation), topics);

@@ -24,6 +24,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Withholds the rows whose changes a reader keeps back, so that no value is served which one of
@@ -40,6 +42,11 @@ final class WithheldRows {
   /** The stamp of each row's hold. */
   private final Map<Target, Long> held = new HashMap<>();
 
+  /** An earlier reader's holds. Their changes may be unread until this one has caught up. */
+  private final Map<Target, Long> adopted = new HashMap<>();
+
+  private long adoptedAtNanos;
+
   WithheldRows(Context context, Activity activity, Sink sink) {
     this.context = context;
     this.activity = activity;
@@ -55,8 +62,9 @@ final class WithheldRows {
     Map<Target, Row> rows = Target.read(context, targets, cell -> cell);
     rows.forEach((target, row) -> {
       Cell cell = row.cell(target.group());
-      if (cell.isInDoubt()) {
-        held.put(target, Holds.stampOf(cell));
+      if (cell.isInDoubt() && !held.containsKey(target)) {
+        adoptedAtNanos = adopted.isEmpty() ? System.nanoTime() : adoptedAtNanos;
+        adopted.put(target, Holds.stampOf(cell));
       }
     });
     return rows;
@@ -66,7 +74,8 @@ final class WithheldRows {
    * Call it before they are staged. If a row's first one hides, that replaces the hold, so nothing
    * shows between.
    */
-  void releaseFor(List<Reading> readings) throws InterruptedException {
+  void releaseFor(List<Reading> readings, Predicate<Target> stillWaits)
+      throws InterruptedException {
     if (!held.isEmpty()) {
       Set<Target> seen = new HashSet<>();
       release(
@@ -74,6 +83,7 @@ final class WithheldRows {
               .filter(reading ->
                   seen.add(reading.target()) && reading.change() != null && !mayHide(reading))
               .map(reading -> requireNonNull(reading.target()))
+              .filter(stillWaits.negate())
               .toList());
     }
   }
@@ -100,6 +110,7 @@ final class WithheldRows {
   /** Withholds the rows that these changes would replace, until a newer value is staged. */
   void holdForGood(List<Reading> readings) throws InterruptedException {
     readings.forEach(reading -> held.remove(reading.target()));
+    readings.forEach(reading -> adopted.remove(reading.target()));
     hold(readings);
   }
 
@@ -120,6 +131,16 @@ final class WithheldRows {
       }
     }
     context.deliver(Origin.live(activity.name()), holds, activity);
+  }
+
+  /**
+   * Once all that the topics held at their adoption has been read, holds count as this reader's.
+   */
+  void noteReadUpTo(LongSupplier nanos) {
+    if (!adopted.isEmpty() && nanos.getAsLong() - adoptedAtNanos >= 0) {
+      adopted.forEach((target, stamp) -> held.merge(target, stamp, Math::max));
+      adopted.clear();
+    }
   }
 
   boolean holds(Reading reading) {
@@ -155,7 +176,8 @@ final class WithheldRows {
     List<Change> releases = new ArrayList<>();
     for (Target target : targets) {
       Long stamp = held.remove(target);
-      if (stamp != null) {
+      if (stamp != null
+          && adopted.computeIfPresent(target, (_, old) -> Math.max(old, stamp)) == null) {
         releases.add(new Change.Release(target.id(), target.group(), stamp));
       }
     }

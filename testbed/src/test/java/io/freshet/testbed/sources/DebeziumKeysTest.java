@@ -388,6 +388,24 @@ class DebeziumKeysTest extends KafkaFixture {
     assertThat(rig.shown("a", "verdict")).isEqualTo("absent");
   }
 
+  @Test
+  void earlierEventsThatAreReadAgainLiftNoHoldOfALaterDelete() {
+    post(event(0, "d", "{'id':'a'}", "'id':'a'"));
+    transaction++;
+    post(event(0, "c", "{'id':'a'}", "'id':'a','title':'old'"));
+    transaction++;
+    post(event(0, "d", "{'id':'a'}", "'id':'a'"));
+    start(OWNER + ", reuses_ids: false");
+    Rig.eventually(
+        () -> assertThat(rig.appliedTo("a")).anyMatch(Change.Withhold.class::isInstance));
+    rig.stop();
+    Set<String> served = rig.watchServed("catalog");
+    rig.start();
+
+    rig.expect("a", "catalog", "deleted");
+    assertThat(served).isEmpty();
+  }
+
   private String withTopics(String... names) {
     return yaml(CHILDREN).replace("topic: " + topic, "topic: " + List.of(names));
   }
