@@ -9,11 +9,11 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 |---|---|---|---|
 | 2 | [aborted-transaction-taken-for-compaction](aborted-transaction-taken-for-compaction.md) | One crash of an exactly-once Connect turns a whole backlog of updates into dead letters that no replay mends. | [Case](../../testbed/open-bugs/connectors/aborted-transaction-taken-for-compaction/show.py) |
 | 2 | [busy-keyless-children-stay-pending](busy-keyless-children-stay-pending.md) | In a child table without a key, an item whose mapped values keep changing is pending nearly all the time. A primary key avoids that. | `PostgresChildrenTest` |
-| 2 | [childs-link-to-ban-ends-with-its-item](childs-link-to-ban-ends-with-its-item.md) | A link to a banned parent does not bind an id's next item if a child that HTTP wrote holds it. | [Case](../../testbed/open-bugs/hiding/childs-link-to-ban-ends-with-its-item/show.py) |
+| 2 | [childs-link-to-ban-ends-with-its-item](childs-link-to-ban-ends-with-its-item.md) | A link to a banned parent does not bind an id's next item if a child that HTTP wrote holds it. | [Case](../../testbed/open-bugs/answers/childs-link-to-ban-ends-with-its-item/show.py) |
 | 2 | [complete-import-misses-recreated-item](complete-import-misses-recreated-item.md) | A complete import ends the gap, though the item whose creation was lost stays deleted. | [Case](../../testbed/open-bugs/connectors/complete-import-misses-recreated-item/show.py) |
-| 2 | [delete-drops-announced-embargo](delete-drops-announced-embargo.md) | A delete and a creation drop a time of `serve` that was announced and not yet read, so the new item is served. An announced takedown stays. | [Case](../../testbed/open-bugs/hiding/delete-drops-announced-embargo/show.py) |
-| 2 | [forwarded-key-header-takes-down-other-item](forwarded-key-header-takes-down-other-item.md) | Under a forwarded header, the text key `8` was read as the Avro number 28. | [Case](../../testbed/open-bugs/registry/forwarded-key-header-takes-down-other-item/show.py) |
-| 2 | [forwarded-schema-header-loses-tombstone](forwarded-schema-header-loses-tombstone.md) | A tombstone with forwarded schema headers deletes nothing. | [Case](../../testbed/open-bugs/registry/forwarded-schema-header-loses-tombstone/show.py) |
+| 2 | [delete-drops-announced-embargo](delete-drops-announced-embargo.md) | A delete and a creation drop a time of `serve` that was announced and not yet read, so the new item is served. An announced takedown stays. | [Case](../../testbed/open-bugs/answers/delete-drops-announced-embargo/show.py) |
+| 2 | [forwarded-key-header-takes-down-other-item](forwarded-key-header-takes-down-other-item.md) | Under a forwarded header, the text key `8` was read as the Avro number 28. | [Case](../../testbed/open-bugs/assumed/forwarded-key-header-takes-down-other-item/show.py) |
+| 2 | [forwarded-schema-header-loses-tombstone](forwarded-schema-header-loses-tombstone.md) | A tombstone with forwarded schema headers deletes nothing. | [Case](../../testbed/open-bugs/assumed/forwarded-schema-header-loses-tombstone/show.py) |
 | 2 | [reads-go-back-by-outside-clocks](reads-go-back-by-outside-clocks.md) | Behind a snapshot a row can show an older change, if the database's clock is ahead of Kafka Connect's. | `DebeziumSnapshotsTest` |
 | 2 | [snapshot-at-reused-offsets-keeps-searches-closed](snapshot-at-reused-offsets-keeps-searches-closed.md) | After a partition loses a snapshot's end, the next snapshot is ignored and searches stay closed. | [Case](../../testbed/open-bugs/connectors/snapshot-at-reused-offsets-keeps-searches-closed/show.py) |
 | 2 | avro-times-misread-in-unions | Avro's dates and times lose their types inside a union of several branches, or a map. | [Case](../../testbed/open-bugs/inputs/avro-times-misread-in-unions/show.py) |
@@ -34,7 +34,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [offline-partition-stops-the-others](offline-partition-stops-the-others.md) | A connector that starts while one partition has no leader reads none of the others. | [Case](../../testbed/open-bugs/connectors/offline-partition-stops-the-others/show.py) |
 | 3 | [restore-keys-fails-after-new-credentials](restore-keys-fails-after-new-credentials.md) | `restore --keys` fails with "this is the last admin key" once the credentials have been replaced. | [Case](../../testbed/open-bugs/operator/restore-keys-fails-after-new-credentials/show.py) |
 | 3 | [search-flood-on-new-connections](search-flood-on-new-connections.md) | In a flood over 8,000 new connections, a writer's new connection waits up to 16 s. | [Case](../../testbed/open-bugs/record/search-flood-on-new-connections/show.py) |
-| 3 | avro-field-named-payload-is-refused | Every Avro event is a dead letter if its fields are in a record named `payload`. | [Case](../../testbed/open-bugs/streams/avro-field-named-payload-is-refused/show.py) |
+| 3 | avro-field-named-payload-is-refused | Every Avro event is a dead letter if its fields are in a record named `payload`. | [Case](../../testbed/open-bugs/connectors/avro-field-named-payload-is-refused/show.py) |
 | 3 | bulk-job-takes-shared-primary | A bulk job of moderation's announcements takes a shared primary, and live title edits wait up to 20 s. | [Case](../../testbed/open-bugs/fetching/bulk-job-takes-shared-primary/show.py) |
 | 3 | bulk-notices-delay-live-lookups | Once a replica lags by half a second, live announcements queue among those of a bulk job. | [Case](../../testbed/open-bugs/fetching/bulk-notices-delay-live-lookups/show.py) |
 | 3 | connector-waits-behind-unknown-takedown | On a full shard, a throttled takedown of an unknown id holds up its source's other takedowns. | [Case](../../testbed/open-bugs/inputs/connector-waits-behind-unknown-takedown/show.py) |
