@@ -464,7 +464,7 @@ class KafkaReloadTest extends KafkaFixture {
 
   @Test
   void questionOnARepeatedSnapshotClosesAndOutlastsTheDiscardOfAllLetters() throws Exception {
-    start(catalog);
+    start(catalog + ", reuses_ids: false");
     snapshot("a", "b", "gone", "gone2", "gone3");
     settle();
     snapshot("a", "b");
