@@ -7,3 +7,6 @@ Two builds in one tree would write the same files, and Maven cannot run a module
 
 On eight cores that were shared with other builds, and with four JVMs, the 3,611 tests took 48 minutes. `SimulationTest` took 1,083 s of that, `RestoreTest` 621 s and `DebeziumRandomTest` 554 s.
 Sharing Kafka and PostgreSQL among classes, and shortening the connectors' timers, were not tried.
+
+On 32 cores, with other work beside it, a run of 3,977 tests took 25 minutes. Four of those went to the open bugs, of which a dozen got no verdict.
+`DebeziumRandomTest` and `KafkaReloadTest` begin late, and run alone for the last minutes.
