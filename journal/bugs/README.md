@@ -7,6 +7,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
+| 2 | [change-waits-behind-snapshot-after-move](change-waits-behind-snapshot-after-move.md) | After a MySQL database moves, a change can wait behind the new snapshot for as long as its partition is quiet, and its item is withheld meanwhile. | `DebeziumRandomTest` |
 | 2 | [aborted-transaction-taken-for-compaction](aborted-transaction-taken-for-compaction.md) | One crash of an exactly-once Connect turns a whole backlog of updates into dead letters that no replay mends. | [Case](../../testbed/open-bugs/connectors/aborted-transaction-taken-for-compaction/show.py) |
 | 2 | [busy-keyless-children-stay-pending](busy-keyless-children-stay-pending.md) | In a child table without a key, an item whose mapped values keep changing is pending nearly all the time. A primary key avoids that. | `PostgresChildrenTest` |
 | 2 | [childs-link-to-ban-ends-with-its-item](childs-link-to-ban-ends-with-its-item.md) | A link to a banned parent does not bind an id's next item if a child that HTTP wrote holds it. | [Case](../../testbed/open-bugs/answers/childs-link-to-ban-ends-with-its-item/show.py) |

@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
 import com.google.common.io.Closer;
 import io.freshet.testbed.sources.DebeziumTrial.Fault;
 import java.nio.file.Path;
@@ -8,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +32,15 @@ class DebeziumRandomTest {
 
   @Test
   void indexFollowsMySql() throws Exception {
-    follow(CapturedMySql::new, true);
+    try {
+      follow(CapturedMySql::new, true);
+    } catch (ConditionTimeoutException stuck) {
+      // It shows only in some runs, so @ExpectedToFail cannot mark it.
+      assumeFalse(
+          stuck.getMessage().contains("wait until Debezium sends a later one"),
+          "expected to fail: change-waits-behind-snapshot-after-move");
+      throw stuck;
+    }
   }
 
   @Test
