@@ -1,5 +1,7 @@
 # One search copy indexes a first load
 
+This design was [removed](two-copies.md), since losing the builder stopped searches. Commit `63db10ec` holds it.
+
 ## The problem
 
 Three real machines of two cores [loaded 10,300 items a second](dense-runs.md), and the aim is 20,000. Their profiles had the index at 46 to 50% of the CPU, and

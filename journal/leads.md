@@ -92,7 +92,7 @@ These fixes are known to be partial, and what remains has no test:
 - An item that arrives after a lookup's reload is served until the lookup answers. A table that is added to a connector before it has streamed any change looks empty. An unfenced import still withdraws a later import's rows.
 - Questions on truncation and compaction are still dead letters, outside the one store of doubts. Reads that 0.5.0 noted are believed.
 - A block that is deleted during a change of keys stands. A resent line of children without a life counts for the id's next item.
-- The cut can still rest on one copy, and the heap's shares still add up to more than the heap.
+- The heap's shares still add up to more than the heap.
 - The stricter check of renamed keys begins with the first upgraded node, and not at `upgrade finish`.
 
 Two checkers were changed with the fixes, and models that wrote no fix read them:

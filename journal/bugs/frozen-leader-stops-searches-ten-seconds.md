@@ -20,6 +20,7 @@ The other copies' catch-up asked the frozen node, and waited 10 s for a handshak
 ## The fix
 
 `GenerationSource` gives up a call to a replica that has lost the lead, or that the map calls dead, and passes over dead ones when it chooses the next. In one run of the case, searches then waited 1.3 s, and none failed.
+The cut now also [waits for a second copy](../two-copies.md) for 2 s.
 
 ## The test
 
@@ -28,8 +29,3 @@ The other copies' catch-up asked the frozen node, and waited 10 s for a handshak
 ## The cost
 
 A change of leader repeats one page of a catch-up.
-
-## What remains
-
-The cut still rests on one copy once the others are 800 ms late. If that one is lost just then, searches wait for an election and a catch-up.
-The next step is to wait for a second copy for about 2 s, which must stay below the 2.5 s after which `AssemblerChoice` moves the assembler.

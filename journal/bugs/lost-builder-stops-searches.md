@@ -1,6 +1,6 @@
 # lost-builder-stops-searches
 
-Status: open
+Status: fixed
 Rank: 3
 
 A frozen builder stopped a first load's searches for 18 s.
@@ -15,20 +15,17 @@ Two of three replicas were resting when the builder froze.
 
 ## The cause
 
-They asked the frozen node for its last files, and waited 4 s for one connection and 10 s for the next.
+Only the builder held the cut. The others had closed their indexes, and first asked the frozen node for its last files.
 
 ## The fix
 
-A resting replica gives a round up as soon as the map calls its peer dead. In one run of the case, searches then waited 4.8 s, and none failed.
+No replica rests: every one indexes a first load. See [two copies](../two-copies.md).
+An earlier fix only ended the wait for the frozen node's files, and searches then still waited 4.8 s.
 
 ## The test
 
-`BuildOnceTest.nobodyWaitsForTheFilesOfAFrozenBuilder`.
+`TwoCopiesTest.firstLoadNeverRestsOnOneCopy`, which fails without the fix.
 
 ## The cost
 
-None.
-
-## What remains
-
-Searches still wait while another replica opens and catches up, and fail if a large shard makes that long. The next step is to delete the resting replicas.
+About 30% of a first load's speed, by [the earlier runs](../building-once.md). It was not measured again.

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,50 +61,64 @@ final class IndexLinks {
         || (!link.hasApplied(1) && stream().anyMatch(other -> other.isPrompt(front)));
   }
 
+  private boolean serves() {
+    return index == configuration().index();
+  }
+
   private boolean isBeingBuilt() {
     return index > configuration().index();
   }
 
   /**
-   * Two, unless fewer replicas are alive and in step. A second index counts only once it has
-   * reached the cut, and from then on keeps pace, so that either index can answer at any cut.
+   * Two, unless fewer replicas are worth {@linkplain Straggling waiting for}. A second index counts
+   * only once it has reached the cut, and from then on keeps pace, so that either index can answer
+   * at any cut.
    */
   long copiesNeeded(long front, long cut) {
-    boolean serves = index == configuration().index();
-    long prompt =
-        stream().filter(link -> link.isPrompt(front) && (serves || link.hasApplied(cut))).count();
-    return Math.clamp(prompt, serves ? 1 : 0, COPIES_BEFORE_RELEASE);
+    long awaited =
+        stream()
+            .filter(link ->
+                serves()
+                    ? link.straggling().holdsTheCut()
+                    : link.isPrompt(front) && link.hasApplied(cut))
+            .count();
+    return Math.clamp(awaited, serves() ? 1 : 0, COPIES_BEFORE_RELEASE);
   }
 
   /** Whether a replica that takes searches is still at work on the generation up to the front. */
   boolean isAboutToServe(long front) {
-    return index == configuration().index()
-        && stream().anyMatch(link -> link.keepsUp(front) && !link.hasApplied(front));
+    return serves() && stream().anyMatch(link -> link.keepsUp(front) && !link.hasApplied(front));
   }
 
   /** Whether bulk rows should wait for a replica that takes searches. */
-  boolean hasStraggler(long front, boolean hasBuilder) {
+  boolean hasStraggler() {
+    return serves() && stream().anyMatch(link -> link.straggling().holdsBulkRows());
+  }
+
+  /**
+   * Decides which replicas are waited for. Call it before each step.
+   *
+   * @param cutWaitedNanos how long the cut has stood still with changes waiting
+   */
+  void judge(long front, long cutWaitedNanos) {
     ClusterMap map = requireNonNull(cluster.map());
-    boolean has = false;
-    for (Map.Entry<NodeId, ReplicaLink> link : links.entrySet()) {
-      has |= link.getValue().straggles(front, hasBuilder) && map.isAlive(link.getKey());
-    }
-    return has && index == configuration().index();
+    links.values().forEach(link -> link.judge(map, front, cutWaitedNanos));
   }
 
-  boolean hasApplied(NodeId node, long sequence) {
-    ReplicaLink link = links.get(node);
-    return link != null && link.hasApplied(sequence);
+  /** Whether a replica that takes searches will move the cut, given time. */
+  boolean isIndexing() {
+    ClusterMap map = requireNonNull(cluster.map());
+    return serves() && stream().anyMatch(link -> link.isAtWork(map) && !link.isSilent());
   }
 
-  /** The node whose files a resting replica copies; empty if none rests. */
-  String builderOfResting() {
-    for (ReplicaLink link : links.values()) {
-      if (link.rests()) {
-        return link.builder();
-      }
+  /** While the cut rests on one copy, how far those have come that are catching up. */
+  LongStream secondCopies(long front, long cut, long nowNanos) {
+    if (!serves() || copiesNeeded(front, cut) == COPIES_BEFORE_RELEASE) {
+      return LongStream.empty();
     }
-    return "";
+    return stream()
+        .filter(link -> link.straggling().isCatchingUp(nowNanos) && !link.isSilent())
+        .mapToLong(link -> link.straggling().sequence());
   }
 
   /** Whether the staging replica knew of this index, and so sent and checked what it needs. */

@@ -3,6 +3,7 @@ package io.freshet.assembly;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
+import io.freshet.control.ClusterMap;
 import io.freshet.model.ItemId;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An assembler's dealings with one search replica. A replica that is in step takes the shared
  * generations. One that is not is brought up on its own, by notices if staging still has them and
- * else by a scan, and only bulk rows wait for it, and only at first.
+ * else by a scan. {@link Straggling} says who waits for it.
  */
 final class ReplicaLink {
   /**
@@ -74,7 +75,7 @@ final class ReplicaLink {
   private final Supplier<Publication.Builder> publications;
   private final Runnable changed;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
-  private final Straggling straggling = new Straggling();
+  private final Straggling straggling;
   private @Nullable ReplicaState state;
   private @Nullable Scan scan;
 
@@ -90,6 +91,10 @@ final class ReplicaLink {
   private long changedAtNanos;
   private long pausedUntilNanos;
   private boolean fetching;
+  private boolean hasAnswered;
+
+  /** Whether its last call failed before the timeout, so that it is not merely slow. */
+  private boolean hasFailed;
 
   // The last piece of a catch-up, from its fetch to the replica's answer.
   private boolean afterPiece;
@@ -113,6 +118,7 @@ final class ReplicaLink {
     this.index = index;
     this.publications = publications;
     this.changed = changed;
+    this.straggling = new Straggling(env.loop().nanoTime());
     this.pausedUntilNanos = env.loop().nanoTime();
   }
 
@@ -137,21 +143,34 @@ final class ReplicaLink {
     return follows(front) && answersWithin(TRAILING);
   }
 
-  /** See {@link Straggling}. A scan is too long to wait for. */
-  boolean straggles(long front, boolean hasBuilder) {
+  /** Whether it is applying generations, however slowly. One that a scan is filling is not. */
+  boolean isAtWork(ClusterMap map) {
+    return map.isAlive(node) && !hasFailed && scan == null && !takesNothing();
+  }
+
+  boolean isSilent() {
+    return env.rpc().silence(node).compareTo(OVERDUE) > 0;
+  }
+
+  /** Brings its {@link #straggling} up to date. */
+  void judge(ClusterMap map, long front, long cutWaitedNanos) {
     long now = env.loop().nanoTime();
-    return rests()
-        ? straggling.isEndingARest(hasBuilder, now)
-        : straggling.isWorthWaitingFor(isPrompt(front), now) && scan == null;
+    if (isPrompt(front)) {
+      straggling.keptUp(now);
+    } else if (isAtWork(map) && (hasAnswered || answersWithin(OVERDUE))) {
+      straggling.fellBehind(cutWaitedNanos, now);
+    } else {
+      straggling.droppedOut();
+    }
   }
 
-  /** Whether it leaves the indexing of a first load to its {@link #builder}. */
-  boolean rests() {
-    return !builder().isEmpty();
+  Straggling straggling() {
+    return straggling;
   }
 
-  String builder() {
-    return state == null ? "" : state.getBuilder();
+  /** It then names neither its progress nor its run, so it is only probed. */
+  private boolean takesNothing() {
+    return state != null && (state.getOutOfHeap() || !state.getBuilder().isEmpty());
   }
 
   private boolean answersWithin(Duration time) {
@@ -203,8 +222,7 @@ final class ReplicaLink {
       return;
     }
     ReplicaState known = state;
-    // One that has no room, or rests, names neither its progress nor its run, so it is only probed.
-    if (known != null && !known.getOutOfHeap() && !rests() && promised < front) {
+    if (known != null && !takesNothing() && promised < front) {
       catchUp(known, front, pace != null);
     } else if (known == null || now - lastSentNanos > probePeriodNanos(now)) {
       send(ReplicaMethods.PUBLISH, publications.get().build());
@@ -212,12 +230,8 @@ final class ReplicaLink {
   }
 
   private long probePeriodNanos(long now) {
-    return rests()
-        ? SHORTEST_PROBE_NANOS
-        : Math.clamp(
-            (now - changedAtNanos) / PROBES_FOR_EACH_QUIET,
-            SHORTEST_PROBE_NANOS,
-            LONGEST_PROBE_NANOS);
+    return Math.clamp(
+        (now - changedAtNanos) / PROBES_FOR_EACH_QUIET, SHORTEST_PROBE_NANOS, LONGEST_PROBE_NANOS);
   }
 
   private void catchUp(ReplicaState known, long front, boolean paced) {
@@ -319,6 +333,11 @@ final class ReplicaLink {
                 answeredNumber = sent.number();
                 changedAtNanos = Objects.equals(state, reply) ? changedAtNanos : answeredAtNanos;
                 state = reply;
+                hasFailed = failure != null && answeredAtNanos - sent.atNanos() < timeout.toNanos();
+                if (failure == null) {
+                  hasAnswered = true;
+                  straggling.reached(reply.getOldest(), answeredAtNanos);
+                }
               }
               if (failure != null || (publication.hasGeneration() && !reply.getAccepted())) {
                 // A scan with a page missing would skip rows, so it starts again.

@@ -50,7 +50,6 @@ final class ShardAssembler {
   private static final Duration SILENCE = Duration.ofMillis(600);
 
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(1);
-  private static final Duration BUILDER_MEMORY = Duration.ofSeconds(3);
 
   /** A leader that hears nothing for four times as long turns to another assembler. */
   private static final Duration ANSWER_PERIOD = Duration.ofMillis(200);
@@ -65,7 +64,6 @@ final class ShardAssembler {
   private final BuildPace pace = new BuildPace();
   private final GenerationPace generations;
   private NodeId leader;
-  private String builder = "";
   private long noticed;
   private long noticedAtNanos;
 
@@ -121,7 +119,6 @@ final class ShardAssembler {
       boolean repeated = notices.getSequence() == noticed || !from.equals(leader);
       noticed = notices.getSequence();
       leader = from;
-      builder = notices.getBuilder();
       source.prefer(from);
       if (notices.getHurry()) {
         generations.hurry();
@@ -143,7 +140,7 @@ final class ShardAssembler {
         silence > LONGEST_SILENCE.toNanos()
             || (silence > SILENCE.toNanos()
                 && links().anyMatch(link -> link.hasApplied(ownWork + 1)));
-    pace.tick(noticed > cut ? env.loop().nanoTime() - waitingSinceNanos : 0);
+    pace.tick(cutWaitedNanos());
     followPlacement();
     source.giveUpOnSilentReplicas();
     step();
@@ -183,23 +180,12 @@ final class ShardAssembler {
         node,
         source,
         index,
-        () ->
-            Publication.newBuilder()
-                .setShard(shard)
-                .setIndex(index.index)
-                .setCut(cut)
-                .setBuilder(builder()),
+        () -> Publication.newBuilder().setShard(shard).setIndex(index.index).setCut(cut),
         this::step);
   }
 
-  /** The one that the leader has named, if the others may rely on it; else empty. */
-  private String builder() {
-    return !builder.isEmpty()
-            && indexes.size() == 1
-            && env.loop().nanoTime() - noticedAtNanos < BUILDER_MEMORY.toNanos()
-            && indexes.getFirst().hasApplied(new NodeId(builder), Math.max(1, cut))
-        ? builder
-        : "";
+  private long cutWaitedNanos() {
+    return noticed > cut ? env.loop().nanoTime() - waitingSinceNanos : 0;
   }
 
   private void step() {
@@ -215,6 +201,7 @@ final class ShardAssembler {
               .min()
               .orElse(front);
     }
+    watchForStragglers();
     boolean frontIsApplied = inEveryIndex(link -> link.follows(front) && link.hasApplied(front));
     if (releasesFail && frontIsApplied && front > indexed) {
       // Writes go on without the keepers, at the pace of the index.
@@ -225,7 +212,6 @@ final class ShardAssembler {
               StagingMethods.INDEXED,
               Released.newBuilder().setShard(shard).setSequence(front).build());
     }
-    watchForStragglers();
     boolean awaitsTheRest = frontIsApplied && awaitsTheRest();
     release(awaitsTheRest ? front - 1 : Long.MAX_VALUE);
     if ((frontIsApplied && !awaitsTheRest) || maySendAhead()) {
@@ -247,8 +233,8 @@ final class ShardAssembler {
 
   private void watchForStragglers() {
     boolean had = hasStraggler;
-    hasStraggler = false;
-    indexes.forEach(index -> hasStraggler |= index.hasStraggler(front, !builder().isEmpty()));
+    indexes.forEach(index -> index.judge(front, cutWaitedNanos()));
+    hasStraggler = indexes.stream().anyMatch(IndexLinks::hasStraggler);
     if (had != hasStraggler) {
       tellLeader();
     }
@@ -391,15 +377,16 @@ final class ShardAssembler {
     toldAtNanos = env.loop().nanoTime();
     // That signal may have been lost, or the leader may be new.
     indexed = 0;
-    env.rpc()
-        .send(
-            leader,
-            StagingMethods.RELEASED,
-            Released.newBuilder()
-                .setShard(shard)
-                .setSequence(cut)
-                .setHasStraggler(hasStraggler)
-                .setBuilder(indexes.getFirst().builderOfResting())
-                .build());
+    Released.Builder report =
+        Released.newBuilder()
+            .setShard(shard)
+            .setSequence(cut)
+            .setHasStraggler(hasStraggler)
+            .setIsIndexing(indexes.stream().anyMatch(IndexLinks::isIndexing));
+    indexes.stream()
+        .flatMapToLong(index -> index.secondCopies(front, cut, toldAtNanos))
+        .max()
+        .ifPresent(report::setSecondCopy);
+    env.rpc().send(leader, StagingMethods.RELEASED, report.build());
   }
 }

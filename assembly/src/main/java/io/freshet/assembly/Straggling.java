@@ -1,40 +1,82 @@
 package io.freshet.assembly;
 
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Tells whether a search replica has only just fallen behind, so that bulk rows should wait for it.
- * Left behind by a load, it would outlast staging's notices, and then scan the shard for far longer
- * than the load had saved.
+ * Says who waits for a search replica that has fallen behind. The cut does at first, if it has no
+ * other second copy. Then only writes do, so that the replica can catch up: left behind by a load,
+ * it would outlast staging's notices, and scan the shard for far longer than the load had saved.
  */
 final class Straggling {
+  /** A change waits for two releases at most, and both must fit into the 5 s. */
+  private static final Duration PATIENCE_OF_THE_CUT = Duration.ofSeconds(2);
+
   /** Longer than a large merge holds a replica up. One that needs more is given up. */
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration PATIENCE_OF_WRITES = Duration.ofSeconds(30);
 
-  /** For copying the last files of a first load, and opening the index. */
-  private static final Duration PATIENCE_AFTER_A_REST = Duration.ofMinutes(2);
+  /** Live writes do not wait for a replica that hangs. */
+  private static final Duration LONGEST_STANDSTILL = Duration.ofSeconds(3);
 
-  private @Nullable Long restEndedAtNanos;
-  private boolean wasPrompt;
-  private long promptAtNanos;
-
-  /** Call it in place of {@link #isWorthWaitingFor} while the replica says that it rests. */
-  boolean isEndingARest(boolean hasBuilder, long nowNanos) {
-    long endedAtNanos = restEndedAtNanos == null || hasBuilder ? nowNanos : restEndedAtNanos;
-    restEndedAtNanos = endedAtNanos;
-    wasPrompt = true;
-    promptAtNanos = nowNanos;
-    return !hasBuilder && nowNanos - endedAtNanos < PATIENCE_AFTER_A_REST.toNanos();
+  private enum Standing {
+    PROMPT,
+    AWAITED,
+    LET_GO,
+    /** Nobody waits for it until it is prompt again. */
+    OUT
   }
 
-  /** Call it at least on every tick. */
-  boolean isWorthWaitingFor(boolean isPrompt, long nowNanos) {
-    restEndedAtNanos = null;
-    if (isPrompt) {
-      wasPrompt = true;
-      promptAtNanos = nowNanos;
+  private Standing standing = Standing.AWAITED;
+  private long promptAtNanos;
+  private long movedAtNanos;
+  private long sequence;
+
+  Straggling(long nowNanos) {
+    promptAtNanos = nowNanos;
+    movedAtNanos = nowNanos;
+  }
+
+  void keptUp(long nowNanos) {
+    standing = Standing.PROMPT;
+    promptAtNanos = nowNanos;
+    movedAtNanos = nowNanos;
+  }
+
+  /**
+   * @param cutWaitedNanos how long the cut has stood still with changes waiting
+   */
+  void fellBehind(long cutWaitedNanos, long nowNanos) {
+    if (nowNanos - promptAtNanos >= PATIENCE_OF_WRITES.toNanos()) {
+      standing = Standing.OUT;
+    } else if (holdsTheCut()) {
+      standing =
+          cutWaitedNanos < PATIENCE_OF_THE_CUT.toNanos() ? Standing.AWAITED : Standing.LET_GO;
     }
-    return !isPrompt && wasPrompt && nowNanos - promptAtNanos < PATIENCE.toNanos();
+  }
+
+  void droppedOut() {
+    standing = Standing.OUT;
+  }
+
+  void reached(long applied, long nowNanos) {
+    movedAtNanos = applied > sequence ? nowNanos : movedAtNanos;
+    sequence = applied;
+  }
+
+  /** How far it had come when it last answered. */
+  long sequence() {
+    return sequence;
+  }
+
+  boolean holdsTheCut() {
+    return standing == Standing.PROMPT || standing == Standing.AWAITED;
+  }
+
+  boolean holdsBulkRows() {
+    return standing == Standing.AWAITED || standing == Standing.LET_GO;
+  }
+
+  /** Whether the cut has gone on without it, and it is making its way back. */
+  boolean isCatchingUp(long nowNanos) {
+    return standing == Standing.LET_GO && nowNanos - movedAtNanos < LONGEST_STANDSTILL.toNanos();
   }
 }

@@ -44,11 +44,6 @@ final class Gateways implements AutoCloseable {
           : Verdict.NO_ANSWER;
     }
 
-    @Override
-    public boolean isBusy() {
-      return response != null && response.headers().firstValue("Freshet-Busy").isPresent();
-    }
-
     HttpResponse<byte[]> require() {
       if (response == null) {
         throw unreachable(url, Objects.requireNonNull(failure));

@@ -38,11 +38,6 @@ public interface ShardIndex extends AutoCloseable {
       return null;
     }
 
-    /** Whether another node's files of an index would fit beside this node's. */
-    default boolean hasRoomForFiles(int shard, long index) {
-      return false;
-    }
-
     /**
      * Starts the next configuration's index from the present one's files on this node, with which
      * it shares all that stays the same. Its progress is then that of a scan that has just begun.

@@ -160,8 +160,7 @@ public final class Node {
         sources,
         control.watermarks(),
         new Erasure(
-            env, control, shards, new Purger(env, control, consensus, shards, search, queries)),
-        search::isBusyWithALoad);
+            env, control, shards, new Purger(env, control, consensus, shards, search, queries)));
   }
 
   /** Hands leadership over, then closes the log and the indexes. Any thread may call. */

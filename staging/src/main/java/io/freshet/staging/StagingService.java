@@ -107,15 +107,7 @@ public final class StagingService {
     rpc.serve(StagingMethods.CATCH_UP, (_, request) -> fetches.answerCatchUp(request));
     rpc.listen(
         StagingMethods.RELEASED,
-        (_, released) ->
-            stepLeader(
-                released.getShard(),
-                leader -> {
-                  if (!released.getBuilder().isEmpty()) {
-                    leader.heardOfBuilder(new NodeId(released.getBuilder()));
-                  }
-                  leader.released(released.getSequence(), released.getHasStraggler());
-                }));
+        (_, released) -> stepLeader(released.getShard(), leader -> leader.released(released)));
     rpc.listen(
         StagingMethods.INDEXED,
         (_, indexed) -> {

@@ -21,11 +21,6 @@ final class Gateway {
   /** A refusal weighs as much as a request that stays open for this long. */
   private static final double REFUSAL_WEIGHT = MILLISECONDS.toNanos(250);
 
-  /** A gateway that says that it is busy is asked once the others hold so many times as much. */
-  private static final int BUSY_WEIGHT = 16;
-
-  private static final long BUSY_MEMORY = MILLISECONDS.toNanos(10_000);
-
   final int number;
   private final LongSupplier clock;
   private final Function<String, CompletableFuture<? extends Answer>> healthCheck;
@@ -34,7 +29,6 @@ final class Gateway {
   private double refusals;
   private long refusedAt;
   private long heardAt;
-  private long busyUntil;
   private boolean doubted;
   private boolean unreachable;
 
@@ -57,7 +51,6 @@ final class Gateway {
     this.healthCheck = healthCheck;
     heardAt = clock.getAsLong();
     refusedAt = heardAt;
-    busyUntil = heardAt;
     askedReadyAt = heardAt - CHECK_GAP;
   }
 
@@ -65,11 +58,9 @@ final class Gateway {
     open++;
   }
 
-  synchronized void ended(Answer answer) {
-    Verdict verdict = answer.verdict();
+  synchronized void ended(Verdict verdict) {
     open--;
     note(verdict);
-    busyUntil = answer.isBusy() ? heardAt + BUSY_MEMORY : busyUntil;
     if (verdict == Verdict.REFUSED || verdict == Verdict.UNAVAILABLE) {
       refusals = recentRefusals(heardAt) + 1;
       refusedAt = heardAt;
@@ -84,8 +75,7 @@ final class Gateway {
 
   /** Refusals count, or a gateway that refuses at once would always look idle. */
   synchronized long load(long now) {
-    long load = open + Math.round(recentRefusals(now));
-    return busyUntil - now > 0 ? BUSY_WEIGHT * (load + 1) : load;
+    return open + Math.round(recentRefusals(now));
   }
 
   /** A doubted gateway is asked whether it is ready, and only a yes ends the doubt. */

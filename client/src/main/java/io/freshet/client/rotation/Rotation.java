@@ -84,7 +84,7 @@ public final class Rotation {
   public <T extends Answer> CompletableFuture<T> watch(int number, CompletableFuture<T> answer) {
     Gateway gateway = gateways.get(number);
     gateway.began();
-    return answer.whenComplete((ended, _) -> gateway.ended(ended));
+    return answer.whenComplete((ended, _) -> gateway.ended(ended.verdict()));
   }
 
   /** Sends a request to the best gateway, and to others as its urgency allows. */
@@ -179,7 +179,7 @@ public final class Rotation {
       long took = clock.getAsLong() - attempt.sent();
       boolean oldest = open.indexOf(attempt) == 0;
       open.remove(attempt);
-      attempt.gateway().ended(answer);
+      attempt.gateway().ended(verdict);
       if (verdict == Verdict.ANSWERED && urgency.isPrompt()) {
         spares.answered(took);
       }

@@ -28,20 +28,6 @@ class RotationTest {
   }
 
   @Test
-  void aBusyGatewayIsAskedOnlyOnceTheOthersHoldMuch() {
-    record Busy(Verdict verdict, boolean isBusy) implements Answer {}
-    Rotation rotation = rotation(3, 0);
-    int[] asked = new int[3];
-    for (int request = 0; request < 40; request++) {
-      rotation.watch(0, completedFuture(new Busy(Verdict.ANSWERED, true))).join();
-      int gateway = rotation.pick();
-      asked[gateway]++;
-      var _ = rotation.watch(gateway, new CompletableFuture<Reply>());
-    }
-    assertThat(asked[0]).isOne();
-  }
-
-  @Test
   void aRequestLeavesASilentZoneInOneMove() throws InterruptedException {
     Rotation.Result<Reply> sent =
         rotation(300, 100).send(Urgency.WRITE, silentBelow(100, ANSWERED));

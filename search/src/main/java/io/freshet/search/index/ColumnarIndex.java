@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
@@ -89,9 +88,6 @@ final class ColumnarIndex implements ShardIndex {
    * The snapshots of the checkpoints that are being read for other nodes, whose files must stay.
    */
   private final Queue<Long> offered = new ConcurrentLinkedQueue<>();
-
-  /** See {@link IndexFiles.Holdings}. */
-  private final long origin = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
 
   /** Until the scan that builds a second index has ended. */
   private @Nullable InheritedItems inherited;
@@ -382,7 +378,7 @@ final class ColumnarIndex implements ShardIndex {
     return new OfferedFiles(
         folder,
         latest,
-        new IndexFiles.Start(origin, List.of(), accountedBytes),
+        accountedBytes,
         node.cachedLogBytes(),
         () -> !closed,
         () -> offered.remove(latest.snapshot()),

@@ -12,8 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -39,7 +37,7 @@ final class OfferedFiles implements IndexFiles.Source {
 
   private final Path folder;
   private final Checkpoint checkpoint;
-  private final IndexFiles.Start whole;
+  private final long heldBytes;
   private final long cachedBytes;
   private final BooleanSupplier indexIsOpen;
   private final Runnable whenClosed;
@@ -56,20 +54,20 @@ final class OfferedFiles implements IndexFiles.Source {
   private EntryCheck check = new EntryCheck(Path.of(CheckpointFile.NAME));
 
   /**
-   * @param whole how a copy starts that keeps nothing
+   * @param heldBytes the memory that the index takes
    * @param cachedBytes if the files are larger, it leaves only what is in use in the page cache
    */
   OfferedFiles(
       Path folder,
       Checkpoint checkpoint,
-      IndexFiles.Start whole,
+      long heldBytes,
       long cachedBytes,
       BooleanSupplier indexIsOpen,
       Runnable whenClosed,
       Consumer<RuntimeException> whenDamaged) {
     this.folder = folder;
     this.checkpoint = checkpoint;
-    this.whole = whole;
+    this.heldBytes = heldBytes;
     this.cachedBytes = cachedBytes;
     this.indexIsOpen = indexIsOpen;
     this.whenClosed = whenClosed;
@@ -78,33 +76,25 @@ final class OfferedFiles implements IndexFiles.Source {
   }
 
   @Override
-  public IndexFiles.Start begin(IndexFiles.Holdings held) {
+  public long begin() {
     hasBegun = true;
-    List<String> kept = new ArrayList<>();
     try {
       byte[] own = checkpoint.job.await();
       file = new ByteArrayInputStream(own);
       size = own.length;
       Map<Path, Long> sizes = checkpoint.files.sizes();
       staysCached = sizes.values().stream().mapToLong(Long::longValue).sum() <= cachedBytes;
-      for (Map.Entry<Path, Long> named : sizes.entrySet()) {
-        String name = folder.relativize(named.getKey()).toString();
-        if (held.origin() == whole.origin() && named.getValue().equals(held.sizes().get(name))) {
-          kept.add(name);
-        } else {
-          left.add(named);
-        }
-      }
+      left.addAll(sizes.entrySet());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new IndexFiles.Start(whole.origin(), kept, whole.heldBytes());
+    return heldBytes;
   }
 
   @Override
   public IndexFiles.@Nullable Piece next() {
     if (!hasBegun) {
-      begin(IndexFiles.Holdings.NONE);
+      begin();
     }
     try {
       IndexFiles.Piece piece = read();

@@ -8,8 +8,6 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.index.records.EntryCheck;
-import io.freshet.search.index.upkeep.Job;
-import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,14 +15,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,23 +24,12 @@ import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gathers another index's files in a folder beside the index's own, and then swaps the two. What an
- * earlier copy brought is linked, and not sent again.
- */
+/** Gathers another index's files in a folder beside the index's own, and then swaps the two. */
 final class ReceivedFiles implements IndexFiles.Target {
   private static final String RECORDS = "records";
 
   /** An index reads its newest records when it opens. The others would push out what ranks. */
   private static final int RECORD_FILES_CACHED = 48;
-
-  /** Tells a file from another that has taken its name. */
-  private record Stamp(long size, @Nullable Object key, FileTime modified) {
-    static Stamp of(Path file) throws IOException {
-      BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
-      return new Stamp(now.size(), now.fileKey(), now.lastModifiedTime());
-    }
-  }
 
   private final Path folder;
   private final Path incoming;
@@ -56,14 +37,6 @@ final class ReceivedFiles implements IndexFiles.Target {
   private final Supplier<ByteBuffer> buffer = Suppliers.memoize(NewFile::newBuffer);
   private long heldBytes;
 
-  // Of the copy that was installed last.
-  private long installedOrigin;
-  private Map<String, Stamp> installed = Map.of();
-  private AtomicBoolean isUntouched = new AtomicBoolean();
-
-  // Of the copy that is under way.
-  private long origin;
-  private final Map<String, Stamp> gathered = new HashMap<>();
   private final Queue<Path> cachedRecords = new ArrayDeque<>();
   private @Nullable OutputStream file;
   private String name = "";
@@ -89,29 +62,9 @@ final class ReceivedFiles implements IndexFiles.Target {
   }
 
   @Override
-  public IndexFiles.Holdings holdings() {
-    Map<String, Long> sizes = new HashMap<>();
-    installed.forEach((path, stamp) ->
-        unchecked(() -> {
-          Path held = folder.resolve(path);
-          if (Files.exists(held) && Stamp.of(held).equals(stamp)) {
-            sizes.put(path, stamp.size);
-          }
-        }));
-    return new IndexFiles.Holdings(installedOrigin, sizes);
-  }
-
-  @Override
-  public void begin(IndexFiles.Start start) {
+  public void begin(long heldBytes) {
     discard();
-    account(start.heldBytes());
-    origin = start.origin();
-    unchecked(() -> {
-      for (String kept : start.kept()) {
-        link(placeOf(kept), folder.resolve(kept));
-        noteWhole(kept);
-      }
-    });
+    account(heldBytes);
   }
 
   static void link(Path link, Path existing) throws IOException {
@@ -158,7 +111,6 @@ final class ReceivedFiles implements IndexFiles.Target {
   }
 
   private void noteWhole(String path) throws IOException {
-    gathered.put(path, Stamp.of(placeOf(path)));
     if (Path.of(path).startsWith(RECORDS)) {
       cachedRecords.add(placeOf(path));
       if (cachedRecords.size() > RECORD_FILES_CACHED) {
@@ -179,7 +131,6 @@ final class ReceivedFiles implements IndexFiles.Target {
 
   @Override
   public void install() {
-    isUntouched.set(false);
     unchecked(() -> {
       finishFile();
       try (Stream<Path> all = Files.walk(incoming)) {
@@ -197,35 +148,6 @@ final class ReceivedFiles implements IndexFiles.Target {
       IOUtils.fsync(requireNonNull(folder.getParent()), /* isDir= */ true);
       IOUtils.rm(replaced);
     });
-    installedOrigin = origin;
-    installed = Map.copyOf(gathered);
-    isUntouched = new AtomicBoolean(true);
-  }
-
-  @Override
-  public IndexFiles.@Nullable Source passOn(long wanted) {
-    Map<String, Long> held = holdings().sizes();
-    if (!isUntouched.get() || wanted != installedOrigin || held.size() < installed.size()) {
-      return null;
-    }
-    NamedFiles named = new NamedFiles();
-    held.forEach((path, size) -> {
-      if (!path.equals(CheckpointFile.NAME)) {
-        named.add(folder.resolve(path), size);
-      }
-    });
-    Job<byte[]> own =
-        Job.start(Runnable::run, () -> Files.readAllBytes(folder.resolve(CheckpointFile.NAME)));
-    AtomicBoolean passed = isUntouched;
-    return new OfferedFiles(
-        folder,
-        new OfferedFiles.Checkpoint(0, named, own),
-        new IndexFiles.Start(installedOrigin, List.of(), heldBytes),
-        // The next copy drops the records from the page cache.
-        /* cachedBytes= */ Long.MAX_VALUE,
-        passed::get,
-        () -> {},
-        _ -> passed.set(false));
   }
 
   private static Path replacedFor(Path folder) {
@@ -242,18 +164,15 @@ final class ReceivedFiles implements IndexFiles.Target {
     heldBytes = bytes;
   }
 
-  @Override
-  public void discard() {
+  private void discard() {
     IOUtils.closeWhileHandlingException(file);
     file = null;
-    gathered.clear();
     cachedRecords.clear();
     unchecked(() -> removeLeftovers(folder));
   }
 
   @Override
   public void close() {
-    isUntouched.set(false);
     account(0);
     discard();
   }

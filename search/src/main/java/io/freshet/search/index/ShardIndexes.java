@@ -143,12 +143,6 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
     return new ReceivedFiles(folder(shard, index), resources.heldBytes);
   }
 
-  @Override
-  public boolean hasRoomForFiles(int shard, long index) {
-    // Twice, since the index grows meanwhile, and a node that is short of disk stops a load.
-    return hasRoomFor(2 * bytesIn(folder(shard, index)));
-  }
-
   private boolean hasRoomFor(long bytes) {
     return resources.disk.spareBytes() + DiskRoom.KEPT_FREE_BYTES
         >= bytes + FREE_BYTES_BESIDE_A_COPY;

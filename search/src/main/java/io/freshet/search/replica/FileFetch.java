@@ -1,11 +1,9 @@
 package io.freshet.search.replica;
 
-import io.freshet.control.ClusterMap;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
-import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.replica.wire.FilePiece;
 import io.freshet.search.replica.wire.FilesRequest;
@@ -20,7 +18,7 @@ import java.util.function.Consumer;
 
 /** One try at copying a peer's files of an index, piece by piece. On the loop only. */
 final class FileFetch {
-  /** For a new copy, since the peer is serving. In a load the files must keep up with it. */
+  /** The peer is serving meanwhile. */
   private static final double BYTES_A_SECOND = 64 << 20;
 
   /** Reading, sending and writing then overlap. */
@@ -57,43 +55,22 @@ final class FileFetch {
     this.wanted = wanted;
   }
 
-  /** Makes it a round of a {@link Rest}, which neither waits for a turn nor is paced. */
-  FileFetch whileResting() {
-    request.setRests(true);
-    return this;
-  }
-
-  /** The peer rests too, and is asked only for what it has got from the target's own origin. */
-  FileFetch passedOn(boolean isSo) {
-    request.setPassedOn(isSo);
-    return this;
-  }
-
   /** Completes with the number of bytes that were sent, once the target has them all. */
   CompletableFuture<Long> run(int shard, long index) {
     request.setShard(shard).setIndex(index).setCopy(loop.random().nextLong());
-    then(Futures.supply(loop, writer, target::holdings), this::begin);
+    begin();
     return result;
   }
 
-  /** Fails the copy at once if the map no longer has its peer alive. */
-  void giveUpIfDead(ClusterMap map) {
-    if (!map.isAlive(peer)) {
-      result.completeExceptionally(new UnavailableException(peer + " is down"));
-    }
-  }
-
-  private void begin(IndexFiles.Holdings held) {
+  private void begin() {
     then(
-        call(request.clone().setOrigin(held.origin()).putAllHeld(held.sizes())),
+        call(request),
         first -> {
           if (first.getBusy()) {
-            loop.schedule(WAIT_FOR_A_TURN, () -> begin(held));
+            loop.schedule(WAIT_FOR_A_TURN, this::begin);
             return;
           }
-          IndexFiles.Start start =
-              new IndexFiles.Start(first.getOrigin(), first.getKeptList(), first.getHeldBytes());
-          then(onWriter(() -> target.begin(start)), _ -> takeNext());
+          then(onWriter(() -> target.begin(first.getHeldBytes())), _ -> takeNext());
         });
   }
 
@@ -116,7 +93,7 @@ final class FileFetch {
   private void write(FilePiece piece, long beganNanos) {
     int size = piece.getContent().size();
     bytes += size;
-    long due = beganNanos + (request.getRests() ? 0 : (long) (size * 1e9 / BYTES_A_SECOND));
+    long due = beganNanos + (long) (size * 1e9 / BYTES_A_SECOND);
     then(
         onWriter(() ->
             target.write(

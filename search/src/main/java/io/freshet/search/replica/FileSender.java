@@ -19,10 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gives a replica's files to other nodes. Those that start a new copy take turns, and those that
- * rest during a load do not. On the loop only.
- */
+/** Gives a replica's files to other nodes, which take turns. On the loop only. */
 final class FileSender {
   /**
    * The files take room for as long as they are offered, so a receiver that has left is given up.
@@ -42,7 +39,7 @@ final class FileSender {
 
   CompletableFuture<FilePiece> answer(FilesRequest request) {
     if (request.getPiece() == 0 && !transfers.containsKey(request.getCopy())) {
-      if (!transfers.isEmpty() && !request.getRests()) {
+      if (!transfers.isEmpty()) {
         return completedFuture(FilePiece.newBuilder().setBusy(true).build());
       }
       transfers.put(request.getCopy(), new Transfer(request));
@@ -92,13 +89,7 @@ final class FileSender {
 
   private static FilePiece read(IndexFiles.Source files, FilesRequest request) {
     if (request.getPiece() == 0) {
-      IndexFiles.Start start =
-          files.begin(new IndexFiles.Holdings(request.getOrigin(), request.getHeldMap()));
-      return FilePiece.newBuilder()
-          .setOrigin(start.origin())
-          .addAllKept(start.kept())
-          .setHeldBytes(start.heldBytes())
-          .build();
+      return FilePiece.newBuilder().setHeldBytes(files.begin()).build();
     }
     IndexFiles.Piece piece = files.next();
     return piece == null

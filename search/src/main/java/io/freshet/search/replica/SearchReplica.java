@@ -182,40 +182,6 @@ final class SearchReplica {
         });
   }
 
-  /** Whether another node's files may take the index's place, for a {@link Rest}. */
-  CompletableFuture<Boolean> mayRest(boolean needsRoom) {
-    return Futures.supply(
-        loop,
-        worker,
-        () -> isReplaceable() && (!needsRoom || indexes.hasRoomForFiles(shard, indexNumber)));
-  }
-
-  /** Closes the index if that is still so, and says whether it did. */
-  CompletableFuture<Boolean> rest() {
-    return Futures.supply(
-        loop,
-        worker,
-        () -> {
-          boolean may = isReplaceable();
-          if (may) {
-            quietly(this::closeIndex);
-            closedUntilNanos = loop.nanoTime();
-          }
-          return may;
-        });
-  }
-
-  /** Another's files could hide a fork, or bring back a fault or what has been erased. */
-  private boolean isReplaceable() {
-    return index != null
-        && !forked
-        && !stalled
-        && !isReplacement
-        && cleanCopy == null
-        && refillsPast == 0
-        && indexes.cleanThrough(shard, indexNumber) == 0;
-  }
-
   CompletableFuture<Void> replaceWith(IndexFiles.Target files) {
     return Futures.run(
         loop,

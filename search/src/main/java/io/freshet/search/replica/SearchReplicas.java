@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
-import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
@@ -32,7 +31,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -53,7 +51,6 @@ public final class SearchReplicas implements Views {
   private static final long LEAST_DISK_FOR_SECOND_INDEX = 256 << 20;
 
   private static final Duration TRAILING_CHECK = Duration.ofMillis(500);
-  private static final Duration BUSY_MEMORY = Duration.ofSeconds(2);
 
   private static final Logger LOG = LoggerFactory.getLogger(SearchReplicas.class);
 
@@ -74,7 +71,6 @@ public final class SearchReplicas implements Views {
   private final Map<Key, SearchReplica> replicas = new ConcurrentSkipListMap<>(Key.ORDER);
 
   private final Map<Key, HeadStart> headStarts = new HashMap<>();
-  private final Map<Key, Rest> rests = new TreeMap<>(Key.ORDER);
 
   /** An index keeps its worker, so that removing it comes before opening it again. */
   private final Map<Key, Executor> workers = new HashMap<>();
@@ -85,7 +81,6 @@ public final class SearchReplicas implements Views {
   private final Set<Integer> ready = new HashSet<>();
   private final Map<Key, Trailing> trailing = new HashMap<>();
   private volatile Loading loading = Loading.AT_START;
-  private volatile long busyUntilNanos;
   private long servingIndex;
   private boolean closed;
 
@@ -96,19 +91,12 @@ public final class SearchReplicas implements Views {
     this.indexes = indexes;
     indexes.stored().forEach((shard, index) -> found.add(new Key(shard, index)));
     this.readiness = readiness;
-    this.busyUntilNanos = env.loop().nanoTime();
     env.rpc().serve(ReplicaMethods.PUBLISH, (_, publication) -> receive(publication));
     env.rpc().serve(ReplicaMethods.PUBLISH_PIECE, (_, publication) -> receive(publication));
     FileSender sender = new FileSender(env, this::offerFiles);
     env.rpc().serve(ReplicaMethods.FILES, (_, request) -> sender.answer(request));
     cluster.watch(this::follow);
-    env.loop()
-        .repeat(
-            TRAILING_CHECK,
-            () -> {
-              findTrailing();
-              rests.values().forEach(Rest::step);
-            });
+    env.loop().repeat(TRAILING_CHECK, this::findTrailing);
   }
 
   @Override
@@ -201,7 +189,6 @@ public final class SearchReplicas implements Views {
       if (!placedHere || configuration.ofIndex(key.index()) == null) {
         requireNonNull(replicas.remove(key)).delete();
         headStarts.remove(key);
-        requireNonNull(rests.remove(key)).release();
         trailing.remove(key);
       }
       if (!placedHere) {
@@ -230,10 +217,6 @@ public final class SearchReplicas implements Views {
       SearchReplica replica = new SearchReplica(env, shard, key.index(), indexes, workerOf(key));
       replicas.put(key, replica);
       headStarts.put(key, new HeadStart(env, shard, key.index(), indexes, workerOf(key)));
-      rests.put(
-          key,
-          new Rest(
-              env, shard, configuration, indexes, replica, workerOf(key), wanted(key, replica)));
       loading = loading.plusOpening(1);
       // Opens the index now, so that it can serve the cut even while no assembler runs.
       Futures.guard(
@@ -293,14 +276,6 @@ public final class SearchReplicas implements Views {
     if (key.index() > present.index() && !hasRoomForSecondIndex()) {
       return completedFuture(ReplicaState.newBuilder().setOutOfHeap(true).build());
     }
-    noteBuilder(publication.getBuilder(), map);
-    Rest rest = requireNonNull(rests.get(key));
-    NodeId builder = rest.hear(publication, configuration, map);
-    if (builder != null) {
-      loading = loading.withBehind(shard, true);
-      report(shard, false);
-      return completedFuture(ReplicaState.newBuilder().setBuilder(builder.address()).build());
-    }
     CompletableFuture<ReplicaState> answer = replica.receive(publication, configuration);
     BooleanSupplier wanted = wanted(key, replica);
     if (key.index() != present.index()) {
@@ -328,37 +303,14 @@ public final class SearchReplicas implements Views {
           && replica.equals(replicas.get(key))) {
         loading = loading.withBehind(shard, false);
         report(shard, !lag.isFarBehind());
-      } else if (!rest.isUnderWay()
-          && (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)
-              || (aPeerIsCurrent
-                  && publication.getGeneration().getIncarnation() != 0
-                  && headStart.wouldBeatAScan(state, publication.getCut())))) {
+      } else if (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)
+          || (aPeerIsCurrent
+              && publication.getGeneration().getIncarnation() != 0
+              && headStart.wouldBeatAScan(state, publication.getCut()))) {
         loading = loading.withBehind(shard, wanted.getAsBoolean() && map.placement(shard).serves());
         headStart.begin(replica, state, null, peersOf(shard, map), wanted);
       }
     });
-  }
-
-  private void noteBuilder(String builder, ClusterMap map) {
-    NodeInfo self = builder.isEmpty() ? null : map.nodes().get(env.self());
-    if (self != null && (builder.equals(env.self().address()) || isWeak(self, map))) {
-      busyUntilNanos = env.loop().nanoTime() + BUSY_MEMORY.toNanos();
-    }
-  }
-
-  /** Such a machine needs all its time to keep up with a usual builder. */
-  private static boolean isWeak(NodeInfo self, ClusterMap map) {
-    long faster =
-        map.nodes().values().stream().filter(node -> 4 * node.speed() > 5 * self.speed()).count();
-    return self.slow() || 2 * faster > map.nodes().size();
-  }
-
-  /**
-   * Whether a first load probably waits for this node, as its builder or a slow one. Any thread may
-   * call.
-   */
-  public boolean isBusyWithALoad() {
-    return busyUntilNanos - env.loop().nanoTime() > 0;
   }
 
   private BooleanSupplier wanted(Key key, SearchReplica replica) {
@@ -401,9 +353,7 @@ public final class SearchReplicas implements Views {
     if (closed || replica == null) {
       return failedFuture(new UnavailableException("it has no such replica"));
     }
-    return request.getPassedOn()
-        ? requireNonNull(rests.get(key)).passOn(request.getOrigin())
-        : replica.offerFiles();
+    return replica.offerFiles();
   }
 
   private void report(int shard, boolean isReady) {

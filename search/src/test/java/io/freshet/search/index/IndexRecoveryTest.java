@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,105 +99,6 @@ class IndexRecoveryTest {
       new ViewCheck(view, history.get(copy.progress().newest())).run(shard);
       view.release();
       advance(copy, shard.change(1)).run(shard);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {31, 32, 33})
-  void laterCopiesKeepWhatIsUnchangedEvenIfTheReceiverOpenedItOrTheSenderRestarted(long seed)
-      throws IOException {
-    Random random = new Random(seed);
-    ModelShard shard = new ModelShard(random, 1000);
-    Map<Long, ModelShard.State> history = new HashMap<>();
-    SteppedNode node = new SteppedNode(random, TINY_HEAP);
-    Path folder = root.resolve("copy");
-    AtomicLong heldBytes = new AtomicLong();
-    try (IndexFiles.Target target = new ReceivedFiles(folder, heldBytes)) {
-      for (int life = 0; life < 2; life++) {
-        try (ShardIndex index = node.open(root.resolve("source"))) {
-          for (int round = 0; round < 6; round++) {
-            for (int generation = history.isEmpty() ? -20 : 0; generation < 3; generation++) {
-              ModelShard.State state = shard.change(50);
-              history.put(state.sequence(), state);
-              advance(index, state).view().release();
-              node.step();
-            }
-            try (IndexFiles.Source source = index.offerFiles()) {
-              IndexFiles.Start start = source.begin(target.holdings());
-              assertThat(start.kept().isEmpty()).isEqualTo(round == 0);
-              target.begin(start);
-              assertThat(heldBytes).hasPositiveValue();
-              // One round breaks off, which must leave the last one's files.
-              Stream.generate(source::next)
-                  .limit(round == 3 ? 2 : Long.MAX_VALUE)
-                  .takeWhile(Objects::nonNull)
-                  .forEach(target::write);
-            }
-            if (round != 3) {
-              target.install();
-            }
-            if (round % 2 == 1) {
-              try (ShardIndex copy = new SteppedNode(random, TINY_HEAP).open(folder)) {
-                SearchView view = (SearchView) copy.openView();
-                new ViewCheck(view, history.get(copy.progress().newest())).run(shard);
-                view.release();
-                advance(copy, shard.change(50)).run(shard);
-              }
-            }
-          }
-        }
-      }
-    }
-    assertThat(heldBytes).hasValue(0);
-  }
-
-  @Test
-  void filesThatArePassedOnAreTheOriginsOwnUntilTheRelayReplacesThem() throws IOException {
-    Random random = new Random(34);
-    ModelShard shard = new ModelShard(random, 1000);
-    Map<Long, ModelShard.State> history = new HashMap<>();
-    SteppedNode node = new SteppedNode(random, TINY_HEAP);
-    try (ShardIndex index = node.open(root.resolve("source"));
-        IndexFiles.Target relay = new ReceivedFiles(root.resolve("relay"));
-        IndexFiles.Target last = new ReceivedFiles(root.resolve("last"))) {
-      assertThat(relay.passOn(last.holdings().origin())).isNull();
-      for (int round = 0; round < 5; round++) {
-        for (int generation = round == 0 ? -20 : 0; generation < 3; generation++) {
-          ModelShard.State state = shard.change(50);
-          history.put(state.sequence(), state);
-          advance(index, state).view().release();
-          node.step();
-        }
-        copy(index.offerFiles(), relay);
-        IndexFiles.Source source =
-            round % 3 == 0 ? index.offerFiles() : relay.passOn(last.holdings().origin());
-        assertThat(copy(source, last).kept().isEmpty()).isEqualTo(round == 0);
-        Path image = SteppedNode.crashImage(root.resolve("last"), root.resolve("image" + round));
-        try (ShardIndex opened = new SteppedNode(random, TINY_HEAP).open(image)) {
-          SearchView view = (SearchView) opened.openView();
-          new ViewCheck(view, history.get(opened.progress().newest())).run(shard);
-          view.release();
-        }
-      }
-      long origin = last.holdings().origin();
-      assertThat(relay.passOn(origin + 1)).isNull();
-      IndexFiles.Source replaced = relay.passOn(origin);
-      copy(index.offerFiles(), relay);
-      assertThatThrownBy(replaced::next).hasMessageContaining("closed");
-      IndexFiles.Source closed = relay.passOn(origin);
-      relay.close();
-      assertThatThrownBy(closed::next).hasMessageContaining("closed");
-      assertThat(relay.passOn(origin)).isNull();
-    }
-  }
-
-  private static IndexFiles.Start copy(IndexFiles.Source source, IndexFiles.Target target) {
-    try (source) {
-      IndexFiles.Start start = source.begin(target.holdings());
-      target.begin(start);
-      Stream.generate(source::next).takeWhile(Objects::nonNull).forEach(target::write);
-      target.install();
-      return start;
     }
   }
 

@@ -28,17 +28,12 @@ class FileFetchTest {
     public void write(IndexFiles.Piece piece) {}
 
     @Override
-    public IndexFiles.Start begin(IndexFiles.Holdings held) {
-      return new IndexFiles.Start(1, List.of(), 0);
+    public long begin() {
+      return 0;
     }
 
     @Override
-    public void begin(IndexFiles.Start start) {}
-
-    @Override
-    public IndexFiles.Holdings holdings() {
-      return IndexFiles.Holdings.NONE;
-    }
+    public void begin(long heldBytes) {}
 
     @Override
     public void install() {}

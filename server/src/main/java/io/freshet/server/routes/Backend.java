@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
@@ -50,8 +49,7 @@ public record Backend(
     QueryCoordinator queries,
     Sources sources,
     WatermarkExchange watermarks,
-    Erasure erasure,
-    BooleanSupplier isBusyWithALoad) {
+    Erasure erasure) {
 
   public static final String CLOSED =
       "the cluster is closed for a restore, and answers no query until `freshet restore` has ended";

@@ -31,16 +31,6 @@ final class LoadPractice {
 
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(15);
 
-  private static final Duration BETWEEN_GLANCES = Duration.ofMillis(500);
-  private static final int BURSTS = 15;
-  private static final Duration BURST = Duration.ofSeconds(3);
-
-  /** Just too few to count as many searches. */
-  private static final Duration BETWEEN_HURRIED_SEARCHES = Duration.ofMillis(3);
-
-  /** Long enough for the node to tell whether it has other searches. */
-  private static final Duration BETWEEN_BURSTS = Duration.ofMillis(1100);
-
   private static final double IDLE_CORES = 0.4;
 
   /** The heap that must be free, since a load may leave a rehearsal none. */
@@ -83,7 +73,7 @@ final class LoadPractice {
       if (shard.isPresent() && mayPractise() && load.callsForPractice(isIdle)) {
         searches += searchUntilNextLook(Sample.of(backend, shard.get()));
       } else {
-        awaitNextLook(load);
+        Thread.sleep(BETWEEN_LOOKS);
       }
       isIdle = Warming.cpuNanos() - cpuBefore < IDLE_CORES * (System.nanoTime() - began);
     }
@@ -91,49 +81,13 @@ final class LoadPractice {
 
   private void rehearseOnceInALongLoad(LoadWatch load) {
     isInALongLoad = load.isInALongLoad();
-    // Its peers have time to spare, and will take more than their share at first.
-    boolean setsThePace =
-        backend.isBusyWithALoad().getAsBoolean() && loading.get().behind().isEmpty();
     Runtime jvm = Runtime.getRuntime();
     if (needsRehearsal
         && isInALongLoad
-        && !setsThePace
         && !isSearched.getAsBoolean()
         && jvm.maxMemory() - jvm.totalMemory() + jvm.freeMemory() > ROOM_TO_REHEARSE) {
       needsRehearsal = false;
       rehearse.accept(() -> !isInALongLoad || isSearched.getAsBoolean());
-    }
-  }
-
-  private void awaitNextLook(LoadWatch load) throws InterruptedException {
-    for (long left = BETWEEN_LOOKS.dividedBy(BETWEEN_GLANCES); left > 0; left--) {
-      if (load.hasReopened(!loading.get().behind().isEmpty())) {
-        hurry();
-      }
-      Thread.sleep(BETWEEN_GLANCES);
-    }
-  }
-
-  /**
-   * A replica that rested during a load has never ranked, and real searches may come at any time.
-   */
-  private void hurry() throws InterruptedException {
-    Optional<Integer> shard = ownShard();
-    if (shard.isEmpty()) {
-      return;
-    }
-    SampleSearches searches =
-        new SampleSearches(Sample.of(backend, shard.get()), new SplittableRandom());
-    for (int burst = 0;
-        burst < BURSTS && mayPractise() && loading.get().behind().isEmpty();
-        burst++) {
-      for (long end = System.nanoTime() + BURST.toNanos(); System.nanoTime() - end < 0; ) {
-        backend
-            .attempt(backend.queries().searchOwnShards(searches.nextCheap(/* maySort= */ true)))
-            .join();
-        Thread.sleep(BETWEEN_HURRIED_SEARCHES);
-      }
-      Thread.sleep(BETWEEN_BURSTS);
     }
   }
 
@@ -144,11 +98,7 @@ final class LoadPractice {
     for (; System.nanoTime() - end < 0 && mayPractise(); made++) {
       long began = System.nanoTime();
       backend
-          .attempt(
-              backend
-                  .queries()
-                  .searchOwnShards(
-                      searches.nextCheap(/* maySort= */ false), loading.get().behind()))
+          .attempt(backend.queries().searchOwnShards(searches.nextCheap(), loading.get().behind()))
           .join();
       Thread.sleep(BETWEEN_SEARCHES.plusNanos(REST_PER_SEARCH * (System.nanoTime() - began)));
     }

@@ -10,8 +10,6 @@ final class LoadWatch {
   private long items = Long.MAX_VALUE;
   private int growingLooks;
   private boolean wasLoaded;
-  private boolean wasCurrent;
-  private boolean fellBehind;
 
   void saw(long itemsNow) {
     growingLooks = itemsNow - items >= LEAST_ITEMS_GAINED ? growingLooks + 1 : 0;
@@ -22,14 +20,6 @@ final class LoadWatch {
   /** The shard did not answer. */
   void sawNothing() {
     growingLooks = 0;
-  }
-
-  /** True once, when replicas that were current and then were not have all caught up again. */
-  boolean hasReopened(boolean anyIsBehind) {
-    boolean has = fellBehind && !anyIsBehind;
-    fellBehind = wasCurrent && anyIsBehind;
-    wasCurrent |= !anyIsBehind;
-    return has;
   }
 
   boolean isInALongLoad() {

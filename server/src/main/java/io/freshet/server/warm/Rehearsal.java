@@ -144,7 +144,7 @@ final class Rehearsal {
     SampleSearches forOwn = new SampleSearches(sample, new SplittableRandom());
     Supplier<Callable<Long>> next =
         () -> {
-          JsonNode search = forOwn.nextCheap(/* maySort= */ true);
+          JsonNode search = forOwn.nextCheap();
           return counted(realSearches, () -> real.queries().searchOwnShards(search).get());
         };
     repeat(

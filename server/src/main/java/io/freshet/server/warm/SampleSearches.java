@@ -115,12 +115,10 @@ final class SampleSearches {
    * a field are alike, and all keywords are of one field: the index keeps the items of every filter
    * that comes again, and real ones need that room.
    */
-  JsonNode nextCheap(boolean maySort) {
+  JsonNode nextCheap() {
     ObjectNode search =
-        next(anyOf(categories)).without(List.of("count", "facets", "match", "prefix", "typos"));
-    if (!maySort) {
-      search.remove("sort");
-    }
+        next(anyOf(categories))
+            .without(List.of("count", "facets", "sort", "match", "prefix", "typos"));
     for (JsonNode condition : search.path("filter")) {
       if (condition instanceof ObjectNode range) {
         range.put("lte", Integer.MAX_VALUE);

@@ -1111,7 +1111,6 @@ components:
       headers:
         Freshet-Token: {schema: {type: string}, description: Covers every line.}
         Freshet-Failed: {schema: {type: integer}, description: How many lines failed.}
-        Freshet-Busy: {schema: {type: boolean}, description: A first load goes faster through other gateways.}
       content:
         application/x-ndjson: {schema: {$ref: "#/components/schemas/Answer"}}
         application/json: {schema: {$ref: "#/components/schemas/Error"}}

@@ -38,7 +38,6 @@ class OpenApiTest {
             null,
             null,
             null,
-            null,
             null);
     List<String> served =
         Api.routes(

@@ -2,17 +2,10 @@ package io.freshet.server.warm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LoadWatchTest {
   private final LoadWatch load = new LoadWatch();
-
-  @Test
-  void onlyCatchingUpAgainCountsAsReopening() {
-    assertThat(Stream.of(true, false, false, true, true, false, false).map(load::hasReopened))
-        .containsExactly(false, false, false, false, false, true, false);
-  }
 
   @Test
   void fullShardThatGrowsSlowlyIsNoLoad() {

@@ -38,7 +38,7 @@ public final class Crowding {
     WAITING
   }
 
-  private record Heard(Searches searches, boolean areMany, long atNanos) {}
+  private record Heard(Searches searches, long atNanos) {}
 
   private final Environment env;
   private final ClusterView cluster;
@@ -56,7 +56,6 @@ public final class Crowding {
                     from,
                     new Heard(
                         crowd.getWaited() ? Searches.WAITING : Searches.MANY,
-                        crowd.getAreMany(),
                         env.loop().nanoTime())));
   }
 
@@ -83,11 +82,6 @@ public final class Crowding {
   /** The worst of the shard's search nodes. */
   Searches of(int shard) {
     return heardOf(shard).map(Heard::searches).max(Comparator.naturalOrder()).orElse(Searches.FEW);
-  }
-
-  /** Whether one of them has many, which a few that wait are not. */
-  boolean hasMany(int shard) {
-    return heardOf(shard).anyMatch(Heard::areMany);
   }
 
   private Stream<Heard> heardOf(int shard) {

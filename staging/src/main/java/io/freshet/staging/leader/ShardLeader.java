@@ -27,6 +27,7 @@ import io.freshet.staging.wire.Lineage;
 import io.freshet.staging.wire.LogEntry;
 import io.freshet.staging.wire.Noticed;
 import io.freshet.staging.wire.Redirect;
+import io.freshet.staging.wire.Released;
 import io.freshet.staging.wire.Standing;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
@@ -56,7 +57,6 @@ public final class ShardLeader {
   private final UnreadWrites unread;
   private final Admission admission;
   private final Pacer pacer;
-  private final FirstLoad firstLoad;
   private final LiveWindow liveWindow;
   private final RightOfWay rightOfWay;
   private final AssemblerChoice assemblerChoice;
@@ -102,13 +102,6 @@ public final class ShardLeader {
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
-    this.firstLoad =
-        new FirstLoad(
-            number,
-            env.heapBytes(),
-            shard.rowsAtLastLiveWrite(),
-            shard.livingRows(),
-            electedAtNanos);
     this.rightOfWay = new RightOfWay(electedAtNanos);
     this.liveWindow = new LiveWindow(electedAtNanos);
     this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);
@@ -190,18 +183,15 @@ public final class ShardLeader {
     return through;
   }
 
-  /** A search replica has left the indexing of a first load to this node. */
-  public void heardOfBuilder(NodeId builder) {
-    firstLoad.heardOf(builder);
-  }
-
-  public void released(long cut, boolean hasStraggler) {
-    boolean resumesBulk = pacer.noteStraggler(hasStraggler, env.loop().nanoTime());
+  public void released(Released report) {
+    long cut = report.getSequence();
+    boolean resumesBulk = pacer.noteStraggler(report.getHasStraggler(), env.loop().nanoTime());
     assemblerChoice.heard(cut > released);
     released = Math.max(released, cut);
     lateCopies.released(released);
     cutProofs.prove();
-    indexed(cut);
+    // At the pace of a lone copy, a slower second one would never reach the cut again.
+    indexed(report.hasSecondCopy() ? Math.min(cut, report.getSecondCopy()) : cut);
     if (resumesBulk) {
       proposeNext();
     }
@@ -230,9 +220,6 @@ public final class ShardLeader {
     admission.expire(now);
     cutProofs.tick();
     bulkRate.adjust(crowding.of(number), pacer.isBesideLive(now), now);
-    if (crowding.hasMany(number)) {
-      firstLoad.interrupt();
-    }
     links.step();
     proposeNext();
     assemblerChoice.tick(shard.sequence() > released, now);
@@ -468,7 +455,6 @@ public final class ShardLeader {
         bulkRate.took(write.batch().hasLinks() ? 0 : write.batch().getCount());
       } else {
         pacer.tookLive(env.loop().nanoTime());
-        firstLoad.interrupt();
       }
     }
     if (applied > 0) {
@@ -521,7 +507,6 @@ public final class ShardLeader {
       return;
     }
 
-    NodeId builder = firstLoad.builder(shard.livingRows(), map, noticedAtNanos);
     env.rpc()
         .send(
             assemblerChoice.among(assemblers, map),
@@ -530,7 +515,6 @@ public final class ShardLeader {
                 .setShard(number)
                 .setSequence(shard.sequence())
                 .setHurry(hurry)
-                .setBuilder(builder == null ? "" : builder.address())
                 .setUnlisted(!map.placement(number).serves())
                 .build());
   }

@@ -91,7 +91,6 @@ public final class Shard implements StateMachine<List<ByteString>> {
   private long items;
   private long livingRows;
   private long livingRowsWhenTaken;
-  private long rowsAtLastLiveWrite;
 
   /**
    * @param first the state to begin with if the store is empty
@@ -119,7 +118,6 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
     this.livingRows = state.hasLivingRows() ? state.getLivingRows() : estimateLivingRows(state);
     this.livingRowsWhenTaken = livingRows;
-    this.rowsAtLastLiveWrite = livingRows;
     this.changes = new ChangeLog(state.getSequence(), env.heapBytes(), env.disk(), this.cacheBytes);
     this.listed = new ListedChanges(store, state.getSequence());
     this.logHash = new LogHash(state.getLogHash(), env.loop().random().nextLong());
@@ -214,11 +212,6 @@ public final class Shard implements StateMachine<List<ByteString>> {
   /** Its items, and the rows that wait for their owner's value. An index holds both. */
   public long livingRows() {
     return Math.max(items, livingRows);
-  }
-
-  /** Its {@link #livingRows} then, or else when it opened. */
-  public long rowsAtLastLiveWrite() {
-    return rowsAtLastLiveWrite;
   }
 
   public long configurationVersion() {
@@ -361,7 +354,6 @@ public final class Shard implements StateMachine<List<ByteString>> {
               budget,
               decision -> ChangeCodec.write(out, conflicts.bounded(decision)));
       batch.getWritersList().forEach(writers::merge);
-      rowsAtLastLiveWrite = batch.getBulk() ? rowsAtLastLiveWrite : livingRows;
       if (batch.hasLinks()) {
         new LinkApplier(this, edition, now).apply(batch.getLinks(), out);
         rows.shrinkTo(budget);

@@ -52,11 +52,7 @@ public final class Http implements AutoCloseable {
    * @param status 0 if no answer came; the body then says why
    * @param attempts how many nodes were asked
    */
-  public record Reply(int status, byte[] body, int attempts, boolean isBusy) implements Answer {
-    public Reply(int status, byte[] body, int attempts) {
-      this(status, body, attempts, false);
-    }
-
+  public record Reply(int status, byte[] body, int attempts) implements Answer {
     public Reply(int status, byte[] body) {
       this(status, body, 1);
     }
@@ -294,14 +290,7 @@ public final class Http implements AutoCloseable {
               });
           return request.send(body);
         })
-        .compose(head ->
-            head.body()
-                .map(bytes ->
-                    new Reply(
-                        head.statusCode(),
-                        bytes.getBytes(),
-                        1,
-                        head.headers().contains("Freshet-Busy"))))
+        .compose(head -> head.body().map(bytes -> new Reply(head.statusCode(), bytes.getBytes())))
         .otherwise(failure -> new Reply(0, failure.toString().getBytes(UTF_8)))
         .onSuccess(reply::complete);
   }

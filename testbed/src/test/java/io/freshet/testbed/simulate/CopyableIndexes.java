@@ -1,7 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Multimap;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
@@ -18,13 +16,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Simulated indexes that give and take files. */
 final class CopyableIndexes implements ShardIndex.Factory {
-  private static final long ORIGIN = 1;
-
   private final ShardIndex.Factory plain;
   private final Disk disk;
 
@@ -54,23 +49,11 @@ final class CopyableIndexes implements ShardIndex.Factory {
   }
 
   @Override
-  public boolean hasRoomForFiles(int shard, long index) {
-    return true;
-  }
-
-  @Override
   public IndexFiles.Target receiveFiles(int shard, long index) {
     List<KeyValueStore.Write> entries = new ArrayList<>();
     return new IndexFiles.Target() {
-      private @Nullable List<KeyValueStore.Write> installed;
-
       @Override
-      public IndexFiles.Holdings holdings() {
-        return new IndexFiles.Holdings(ORIGIN, Map.of());
-      }
-
-      @Override
-      public void begin(IndexFiles.Start start) {
+      public void begin(long heldBytes) {
         entries.clear();
       }
 
@@ -88,40 +71,6 @@ final class CopyableIndexes implements ShardIndex.Factory {
           store.write(entries);
           store.sync();
         }
-        installed = List.copyOf(entries);
-      }
-
-      @Override
-      public IndexFiles.@Nullable Source passOn(long origin) {
-        return installed == null ? null : sourceOf(installed);
-      }
-
-      @Override
-      public void close() {
-        installed = null;
-      }
-    };
-  }
-
-  private static IndexFiles.Source sourceOf(List<KeyValueStore.Write> entries) {
-    Deque<ByteWriter> pieces = new ArrayDeque<>();
-    for (KeyValueStore.Write entry : entries) {
-      if (pieces.isEmpty() || pieces.getLast().size() > 16 << 10) {
-        pieces.add(new ByteWriter(0));
-      }
-      pieces.getLast().sized(entry.key()).sized(requireNonNull(entry.value()));
-    }
-    return new IndexFiles.Source() {
-      @Override
-      public IndexFiles.Start begin(IndexFiles.Holdings held) {
-        return new IndexFiles.Start(ORIGIN, List.of(), 0);
-      }
-
-      @Override
-      public IndexFiles.@Nullable Piece next() {
-        return pieces.isEmpty()
-            ? null
-            : new IndexFiles.Piece("entries", 0, pieces.remove().toByteArray());
       }
 
       @Override
@@ -132,9 +81,30 @@ final class CopyableIndexes implements ShardIndex.Factory {
   private record Offering(StoreIndex index) implements ShardIndex {
     @Override
     public IndexFiles.Source offerFiles() {
-      List<KeyValueStore.Write> entries = new ArrayList<>();
-      index.scan((key, value) -> entries.add(new KeyValueStore.Write(key, value)));
-      return sourceOf(entries);
+      Deque<ByteWriter> pieces = new ArrayDeque<>();
+      index.scan((key, value) -> {
+        if (pieces.isEmpty() || pieces.getLast().size() > 16 << 10) {
+          pieces.add(new ByteWriter(0));
+        }
+        pieces.getLast().sized(key).sized(value);
+        return true;
+      });
+      return new IndexFiles.Source() {
+        @Override
+        public long begin() {
+          return 0;
+        }
+
+        @Override
+        public IndexFiles.@Nullable Piece next() {
+          return pieces.isEmpty()
+              ? null
+              : new IndexFiles.Piece("entries", 0, pieces.remove().toByteArray());
+        }
+
+        @Override
+        public void close() {}
+      };
     }
 
     @Override

@@ -22,8 +22,6 @@ import io.freshet.staging.Origin;
 import io.freshet.staging.wire.Atomicity;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -97,17 +95,7 @@ public final class ChangeRoutes {
                     : submit(call, configuration, origin, batch),
             call.eventLoop())
         .thenCompose(_ -> batch.proveRefusals(proof))
-        .thenApply(_ -> askingToBeSpared(batch.reply(counts -> counters.add(origin, counts))));
-  }
-
-  /** Reading rows is a sixth of the work of a node that also indexes a first load for others. */
-  private Reply askingToBeSpared(Reply reply) {
-    if (!backend.isBusyWithALoad().getAsBoolean()) {
-      return reply;
-    }
-    Map<String, String> headers = new TreeMap<>(reply.headers());
-    headers.put("Freshet-Busy", "true");
-    return reply.withHeaders(headers);
+        .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)));
   }
 
   private @Nullable ReloadToken reload(Call call, Origin origin) {

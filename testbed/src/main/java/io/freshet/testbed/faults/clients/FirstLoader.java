@@ -10,10 +10,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
-/**
- * Fills an empty cluster with bulk rows, and searches for them. It makes no live write and few
- * searches, so each shard leaves the indexing to one of its search copies.
- */
+/** Fills an empty cluster with bulk rows, and searches for them. */
 public final class FirstLoader implements Client {
   private static final int ROWS_A_BATCH = 50;
   private static final Duration PACE = Duration.ofMillis(100);

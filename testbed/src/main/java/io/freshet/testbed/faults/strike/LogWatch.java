@@ -24,9 +24,6 @@ final class LogWatch {
   /** The line's last word is the sender of the store. */
   static final String TRANSFER = "Copying shard";
 
-  /** The line's last word is the node that indexes a first load for the one that logs it. */
-  static final String REST = "leaves the load to";
-
   private static final Duration POLL = Duration.ofMillis(1);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 

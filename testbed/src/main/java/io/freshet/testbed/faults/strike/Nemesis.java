@@ -61,21 +61,11 @@ public final class Nemesis {
     blows.awaitHealth();
   }
 
-  /**
-   * Beside a first load, kills a node that indexes it for other copies. They have some of its files
-   * by then.
-   */
+  /** Beside a first load, kills one of the nodes that index it. */
   public void killBuilder() {
-    try {
-      String builder = new LogWatch(nodes, nodes.all()).await(LogWatch.REST).lastWord();
-      int victim = nodes.named(builder).orElseThrow();
-      blows.note("a first load is left to", victim);
-      blows.hold();
-      blows.crash(victim);
-      blows.hold();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    blows.hold();
+    blows.crash(victims.withRole("search"));
+    blows.hold();
   }
 
   public void strike(Fault fault, Traffic traffic, Crowd crowd) {

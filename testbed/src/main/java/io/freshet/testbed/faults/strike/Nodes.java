@@ -99,13 +99,11 @@ public final class Nodes implements AutoCloseable {
   private final Ports ports;
   private final @Nullable Relay relay;
   private final @Nullable Clocks clocks;
-  private final boolean hasFirstLoad;
 
   public Nodes(Path dir, Layout layout, List<Fault> faults, String configuration)
       throws IOException {
     boolean relayed = faults.stream().anyMatch(Fault::needsRelay);
     clocks = faults.stream().anyMatch(Fault::setsClocks) ? new Clocks(dir) : null;
-    hasFirstLoad = faults.contains(Fault.KILL_BUILDER);
     this.dir = dir;
     this.layout = layout;
     ports = layout.port() == 0 ? Ports.free(layout.roles().size()) : new Ports(layout.port());
@@ -206,10 +204,6 @@ public final class Nodes implements AutoCloseable {
     command.add("-Xmx" + Math.min(1024, LocalCluster.heapMib(all().size())) + "m");
     command.add("-XX:ActiveProcessorCount=2");
     command.add("-Djdk.net.hosts.file=" + dir.resolve("hosts" + node));
-    if (hasFirstLoad) {
-      // Each item of a history is read at the end, so the load is far smaller than a real one.
-      command.add("-Dfreshet.buildOnceFrom=1000");
-    }
     String first = earlier == null ? OWN_CLASS_PATH : earlier + "/*";
     command.addAll(List.of("-cp", upgraded.contains(node) ? layout.later() : first));
     command.addAll(

@@ -9,17 +9,15 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
-import io.freshet.runtime.NodeId;
 import io.freshet.search.query.ItemLookup;
+import io.freshet.search.replica.SearchReplicas;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,34 +25,33 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * One shard's first load, which one search copy indexes for all three. A viewer checks all along
- * that no item which it has seen goes away, and the checker that equal sequences give equal views.
+ * Two search copies hold a shard's cut, in its first load too. A viewer checks all along that no
+ * item which it has seen goes away, and the checker that equal sequences give equal views.
  */
-class BuildOnceTest {
+class TwoCopiesTest {
   private static final int ITEMS_A_BATCH = 20;
   private static final Duration BETWEEN_BATCHES = Duration.ofMillis(100);
 
-  private final Simulation simulation = new Simulation(new Trial(Scenario.SNAPSHOT, 3, 1), _ -> {});
-  private final World world = simulation.world;
-  private final Cluster cluster = simulation.cluster;
+  private Simulation simulation = new Simulation(new Trial(Scenario.SNAPSHOT, 3, 1), _ -> {});
+  private World world = simulation.world;
+  private Cluster cluster = simulation.cluster;
+  private Origin origin = Origin.bulk("load");
   private boolean loads = true;
   private int loaded;
   private int seen;
 
   enum Fault {
     NONE(_ -> {}),
-    BUILDER_CRASHES(test -> test.builder().crash()),
-    BUILDER_IS_WIPED(test -> test.builder().disk().wipe()),
-    BUILDER_FREEZES(test -> test.builder().pause()),
-    RELAY_CRASHES(test -> test.relay().crash()),
-    RELAY_FREEZES(test -> test.relay().pause()),
+    FOLLOWER_CRASHES(test -> test.follower().crash()),
+    FOLLOWER_IS_WIPED(test -> test.follower().disk().wipe()),
+    FOLLOWER_FREEZES(test -> test.follower().pause()),
     LEADER_CRASHES(test -> test.simulation.health.shardLeader(0).orElseThrow().crash()),
     ALL_CRASH(test -> test.cluster.machines().forEach(SimulatedNode::crash));
 
     @SuppressWarnings("ImmutableEnumChecker")
-    private final Consumer<BuildOnceTest> strike;
+    private final Consumer<TwoCopiesTest> strike;
 
-    Fault(Consumer<BuildOnceTest> strike) {
+    Fault(Consumer<TwoCopiesTest> strike) {
       this.strike = strike;
     }
   }
@@ -62,7 +59,7 @@ class BuildOnceTest {
   @ParameterizedTest
   @EnumSource
   void everyCopyEndsWithEveryItem(Fault fault) {
-    loadUntilTwoCopiesRest();
+    beginTheLoad();
     world.runFor(Duration.ofSeconds(8));
     int seenBefore = seen;
     fault.strike.accept(this);
@@ -70,16 +67,13 @@ class BuildOnceTest {
     if (fault != Fault.ALL_CRASH) {
       assertThat(seen).isGreaterThan(seenBefore + 1000);
     }
-    if (fault == Fault.NONE) {
-      assertThat(copiesBehind()).hasSize(2);
-    }
     simulation.heal();
     endTheLoad();
   }
 
   @Test
-  void liveWriteIsFreshBeatsTheLoadAndBringsTheOtherCopiesBack() {
-    loadUntilTwoCopiesRest();
+  void liveWriteIsFreshAndBeatsTheLoad() {
+    beginTheLoad();
     world.runFor(Duration.ofSeconds(8));
     int item = loaded + 1000;
     write(Origin.live("edits"), List.of(put(item, 2)), () -> {});
@@ -94,50 +88,75 @@ class BuildOnceTest {
   }
 
   @Test
-  void builderSendsItsFilesToOneCopyWhichPassesThemOn() {
-    loadUntilTwoCopiesRest();
-    world.runFor(Duration.ofSeconds(8));
-    Set<Set<NodeId>> pairs = new HashSet<>();
-    world
-        .network()
-        .observe(message -> {
-          if (message.header().name().equals("search.files")) {
-            pairs.add(Set.of(message.from(), message.to()));
-          }
-        });
-    world.runFor(Duration.ofSeconds(35));
-
-    NodeId leader = simulation.health.shardLeader(0).orElseThrow().id();
-    assertThat(pairs)
-        .isEqualTo(Set.of(Set.of(builder().id(), relay().id()), Set.of(relay().id(), leader)));
-    endTheLoad();
+  void firstLoadNeverRestsOnOneCopy() {
+    beginTheLoad();
+    assertTwoCopiesHoldTheCutFor(Duration.ofSeconds(30));
+    assertThat(copiesBehind()).isEmpty();
   }
 
   @Test
-  void nobodyWaitsForTheFilesOfAFrozenBuilder() {
-    loadUntilTwoCopiesRest();
-    world.runFor(Duration.ofSeconds(8));
-    builder().pause();
+  void cutWaitsForASecondCopyThatIsLate() {
+    beginEditsBesideSlowCopies(Duration.ofMillis(1300));
     int loadedBefore = loaded;
-    world.runFor(Duration.ofSeconds(5));
-
-    assertThat(seen).isGreaterThan(loadedBefore);
+    assertTwoCopiesHoldTheCutFor(Duration.ofSeconds(20));
+    assertThat(servedVersion(loadedBefore + 2000)).isEqualTo(Version.of(1));
   }
 
-  private SimulatedNode relay() {
+  @Test
+  void stragglersAreLetGoBeforeTheFiveSecondsAreAtRisk() {
+    beginEditsBesideSlowCopies(Duration.ofSeconds(7));
+    for (int round = 0; round < 4; round++) {
+      int acknowledged = loaded - 1;
+      world.runFor(Duration.ofMillis(4500));
+      assertThat(servedVersion(acknowledged)).isEqualTo(Version.of(1));
+    }
+  }
+
+  private void beginEditsBesideSlowCopies(Duration generation) {
+    // On a tiny heap, staging's notices would not outlast one slow generation.
+    simulation = new Simulation(new Trial(Scenario.FLOOD, 3, 1), _ -> {});
+    world = simulation.world;
+    cluster = simulation.cluster;
+    origin = Origin.live("edits");
+    beginTheLoad();
+    followers().forEach(machine -> cluster.slowIndexDown(machine, generation));
+  }
+
+  private void assertTwoCopiesHoldTheCutFor(Duration time) {
+    for (long look = time.dividedBy(BETWEEN_BATCHES); look > 0; look--) {
+      world.runFor(BETWEEN_BATCHES);
+      long cut =
+          world
+              .await(requireNonNull(cluster.nodeOn(cluster.anyMachine())).control().cuts().read())
+              .sequence(0);
+      assertThat(cluster.machines())
+          .filteredOn(machine -> hasReached(machine, cut))
+          .hasSizeGreaterThan(1);
+    }
+  }
+
+  private boolean hasReached(SimulatedNode machine, long cut) {
+    SearchReplicas replicas = (SearchReplicas) requireNonNull(cluster.nodeOn(machine)).views();
+    var view = replicas.acquireNewest(0, configuration().index(), cut);
+    if (view != null) {
+      view.release();
+    }
+    return view != null;
+  }
+
+  private List<SimulatedNode> followers() {
     List<SimulatedNode> others = new ArrayList<>(cluster.machines());
-    others.removeAll(List.of(builder(), simulation.health.shardLeader(0).orElseThrow()));
-    cluster.avoid(others.getFirst());
-    return others.getFirst();
+    others.remove(simulation.health.shardLeader(0).orElseThrow());
+    return others;
   }
 
-  private void loadUntilTwoCopiesRest() {
+  private void beginTheLoad() {
     cluster.wrapIndexes(CopyableIndexes::new);
     simulation.bootQuietly();
     world.runFor(Duration.ofSeconds(3));
     loadNext();
     lookNext();
-    simulation.await(() -> Optional.of("copies index").filter(_ -> copiesBehind().size() < 2));
+    simulation.await(() -> Optional.of("few items are served").filter(_ -> seen < 2000));
   }
 
   private void endTheLoad() {
@@ -164,7 +183,7 @@ class BuildOnceTest {
   private void loadNext() {
     if (loads) {
       write(
-          Origin.bulk("load"),
+          origin,
           IntStream.range(loaded, loaded + ITEMS_A_BATCH).mapToObj(item -> put(item, 1)).toList(),
           () -> {
             loaded += ITEMS_A_BATCH;
@@ -225,15 +244,10 @@ class BuildOnceTest {
             cluster.anyMachine(), node -> node.control().admin().missingCopies(), done, failed));
   }
 
-  private SimulatedNode builder() {
-    String behind = copiesBehind().toString();
-    SimulatedNode builder =
-        cluster.machines().stream()
-            .filter(machine -> !behind.contains(" on " + machine.id() + " "))
-            .findAny()
-            .orElseThrow();
-    cluster.avoid(builder);
-    return builder;
+  private SimulatedNode follower() {
+    SimulatedNode follower = followers().getFirst();
+    cluster.avoid(follower);
+    return follower;
   }
 
   private Configuration configuration() {
