@@ -113,7 +113,6 @@ It followed an intended change of behaviour, and a model that did not write it f
 - `BacklogTest` no longer asks that a write commits while the members' reads hang.
 - `EarlierGateway` stands in for 0.3.0 with today's binary rows.
 - `BansTest` waits 3 s for handovers in one case, since a new leader forgets that its shard was late.
-- `ModelDatabaseTest` writes one more change before its last comparison after lost edits, a move or compaction, since changes may wait behind a snapshot.
 - Two cases of `RoomTest` now use atomic writes. Plain writes no longer keep a release together with its item's next row.
 - The simulator believes a refusal's own claim that its version was once answered `deleted`.
 - The check of unmarked stale replies does not cover fan-outs, and the simulator lacks it.

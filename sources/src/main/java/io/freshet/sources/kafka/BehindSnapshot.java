@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.LogEvent;
 import io.freshet.model.Row;
+import io.freshet.model.Version;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
 import io.freshet.staging.rules.LogOrder;
@@ -17,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A snapshot may be ahead of the stream, so the changes that follow one of its rows may be older.
@@ -28,7 +31,8 @@ import java.util.Set;
  */
 final class BehindSnapshot {
   static final String WORK =
-      "changes that may be older than a snapshot's rows wait until Debezium sends a later one to their partition";
+      "changes that may be older than a snapshot's rows wait until Debezium sends a later one to their partition."
+          + " If it has sent every change, resume the source";
 
   /** After a change that is only narrowly later, the stream has so long to bring more. */
   private static final Duration GRACE = Duration.ofSeconds(20);
@@ -43,6 +47,7 @@ final class BehindSnapshot {
 
   private final EventReader reader;
   private final long maxBytes;
+  private final Predicate<Reading> hides;
   private final Map<Target, WaitingChanges> rows = new LinkedHashMap<>();
 
   /** The latest time of the changes since the last snapshot. */
@@ -54,11 +59,15 @@ final class BehindSnapshot {
   /** When each row's changes were first found waiting. */
   private final Map<Target, Long> waitingSince = new HashMap<>();
 
+  /** The stream has reached these rows, by changes that staging may not have yet. */
+  private final Set<Target> overtaken = new HashSet<>();
+
   private final List<Reading> skipped = new ArrayList<>();
   private long bytes;
   private boolean skipsOtherRows;
 
-  BehindSnapshot(EventReader reader, long maxBytes) {
+  BehindSnapshot(EventReader reader, long maxBytes, Predicate<Reading> hides) {
+    this.hides = hides;
     this.reader = reader;
     this.maxBytes = maxBytes;
   }
@@ -80,6 +89,11 @@ final class BehindSnapshot {
     }
     parts.add(readings.subList(from, readings.size()));
     return parts;
+  }
+
+  /** Says that staging has all that has passed, except for some changes of these rows. */
+  void noteStagedBut(Predicate<Target> isKeptBack) {
+    overtaken.removeIf(isKeptBack.negate());
   }
 
   /** Those whose rows {@link #passed} needs. Staging must have all that has passed before. */
@@ -143,22 +157,22 @@ final class BehindSnapshot {
 
   /** The readings to stage now, of one of the {@link #parts} and of earlier ones. */
   List<Reading> passed(List<Reading> readings, Map<Target, Row> stored) {
-    Map<Target, Row> unchanged = new HashMap<>(stored);
     List<Reading> passed = new ArrayList<>(readings.size());
     for (Reading reading : readings) {
       noteTime(reading);
-      Target target = unchanged.isEmpty() && isEmpty() ? null : reading.target();
+      Target target =
+          stored.isEmpty() && overtaken.isEmpty() && isEmpty() ? null : reading.target();
       if (skipsOtherRows && !rows.containsKey(target)) {
         skipped.add(reading);
         continue;
       }
-      Row row = mayBeBehind(reading) ? unchanged.get(target) : null;
+      Row row = mayBeBehind(reading) && !overtaken.contains(target) ? stored.get(target) : null;
       if (target == null) {
         passed.add(reading);
       } else if (row == null) {
         pass(reading, target, passed);
       } else if (take(reading, target, row.cell(target.group()), passed)) {
-        unchanged.remove(target);
+        overtaken.add(target);
       }
     }
     return passed;
@@ -192,13 +206,15 @@ final class BehindSnapshot {
       passed.add(reading);
       return false;
     }
-    if (event.inStream().sourceMillis() >= until
-        || (!rows.containsKey(target)
-            && WaitingChanges.isContentOf(cell, reader.oldRowOf(event.event())))) {
+    boolean isLater = event.inStream().sourceMillis() >= until;
+    Change oldRow = isLater || rows.containsKey(target) ? null : reader.oldRowOf(event.event());
+    if (isLater || WaitingChanges.isContentOf(cell, oldRow)) {
       pass(reading, target, passed);
       return true;
     }
-    WaitingChanges waiting = rows.computeIfAbsent(target, _ -> new WaitingChanges());
+    WaitingChanges waiting =
+        rows.computeIfAbsent(
+            target, _ -> new WaitingChanges(needsProof(event, oldRow != null, target, cell)));
     bytes += waiting.add(reading, until);
     seemedPassedAt.remove(target);
     if (!waiting.endIn(cell)) {
@@ -209,9 +225,23 @@ final class BehindSnapshot {
     return true;
   }
 
+  /**
+   * Whether silence must not end the wait that this change begins. If the change found another row
+   * than the snapshot's, the stream still owes that. And a guess never lifts a takedown.
+   */
+  private boolean needsProof(ReadEvent first, boolean showsOldRow, Target target, Cell cell) {
+    Fields copied = cell.valueOrEmpty(_ -> Fields.EMPTY);
+    return ((showsOldRow || first.isCreation()) && !first.event().followsAHole())
+        || !cell.hasRow()
+        || hides.test(
+            Reading.of(first, new Change.Put(target.id(), target.group(), Version.of(1), copied)));
+  }
+
   /** What waits goes first, unless this is another row that is ahead of it. */
   private void pass(Reading reading, Target target, List<Reading> passed) {
-    if (rows.containsKey(target) && aheadUntil(reading) == 0) {
+    if (aheadUntil(reading) != 0) {
+      overtaken.remove(target);
+    } else if (rows.containsKey(target)) {
       passed.addAll(release(target));
     }
     passed.add(reading);
@@ -222,13 +252,15 @@ final class BehindSnapshot {
    * Only the row's own partition shows that: Connect may have crashed between two partitions.
    *
    * @param readUpToNanos all that the topics held at this time has been given to {@link #passed}
+   * @param isSilent whether Debezium seems to have sent every change of its database
    */
-  List<Reading> overdue(long nowNanos, long readUpToNanos) {
+  List<Reading> overdue(long nowNanos, long readUpToNanos, boolean isSilent) {
     List<Reading> passed = new ArrayList<>();
     for (Target target : List.copyOf(rows.keySet())) {
       WaitingChanges waiting = requireNonNull(rows.get(target));
       long millis = reached.getOrDefault(TableInStream.of(waiting.place()), 0L);
       if (millis >= waiting.until() + LogOrder.CLOCKS_MILLIS
+          || (isSilent && !waiting.needsProof)
           || (millis >= waiting.until()
               && readUpToNanos - seemedPassedAt.computeIfAbsent(target, _ -> nowNanos)
                   >= GRACE.toNanos())) {

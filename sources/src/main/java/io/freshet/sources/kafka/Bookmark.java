@@ -30,6 +30,7 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
    * @param deletedKey the hash of the last event's key if it was Debezium's delete, and else 0
    * @param snapshot as in {@link KafkaEvent.Past}
    * @param origin likewise
+   * @param clockLead likewise
    * @param holeAt the first offset that compaction took unread, when it last did
    * @param holeUntil where the partition ended then
    * @param hasMarkers whether a hole in a compacted topic was taken for a transaction's marker
@@ -40,6 +41,7 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
       long deletedKey,
       long snapshot,
       long origin,
+      long clockLead,
       long holeAt,
       long holeUntil,
       boolean hasMarkers,
@@ -47,7 +49,7 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
     static final Trail NONE = beginningAt(0);
 
     static Trail beginningAt(long millis) {
-      return new Trail(millis, 0, 0, 0, 0, 0, 0, false, Gtids.NONE);
+      return new Trail(millis, 0, 0, 0, 0, 0, 0, 0, false, Gtids.NONE);
     }
   }
 
@@ -87,6 +89,7 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
             number.applyAsLong("deleted"),
             number.applyAsLong("blocked"),
             number.applyAsLong("origin"),
+            number.applyAsLong("lead"),
             number.applyAsLong("hole"),
             number.applyAsLong("hole_until"),
             Boolean.parseBoolean(values.get("markers")),
@@ -106,6 +109,7 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
         + (",lost_at=" + filling.lostAt() + ",began=" + trail.beganAt)
         + (",event=" + trail.eventAt + ",deleted=" + trail.deletedKey)
         + (",blocked=" + trail.snapshot + ",origin=" + trail.origin + ",hole=" + trail.holeAt)
+        + (trail.clockLead == 0 ? "" : ",lead=" + trail.clockLead)
         + (trail.gtids.equals(Gtids.NONE) ? "" : ",gtids=" + trail.gtids.text())
         + (",hole_until="
             + trail.holeUntil

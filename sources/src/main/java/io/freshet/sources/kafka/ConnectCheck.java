@@ -302,6 +302,29 @@ final class ConnectCheck {
     return List.copyOf(losses);
   }
 
+  /**
+   * All topics of changes that the writers of these have written.
+   *
+   * @throws IOException also if one is not running, or Connect does not track its topics
+   */
+  List<String> topicsBeside(Secrets secrets, List<String> topics) throws IOException {
+    HttpService connect = new HttpService(address, secrets);
+    Set<String> written = new LinkedHashSet<>();
+    for (String topic : topics) {
+      for (Connector writer : requireWriters(connect, topic)) {
+        if (!writer.isRunning() || writer.writtenTopics().isEmpty()) {
+          throw new IOException("nothing shows that " + writer.name() + " writes its topics");
+        }
+        String heartbeats =
+            writer.settings().getOrDefault("topic.heartbeat.prefix", "__debezium-heartbeat");
+        writer.writtenTopics().stream()
+            .filter(each -> writer.tables().captures(each) || !each.startsWith(heartbeats))
+            .forEach(written::add);
+      }
+    }
+    return List.copyOf(written);
+  }
+
   boolean hasSeenWritersRun() {
     return !lastWriters.isEmpty();
   }

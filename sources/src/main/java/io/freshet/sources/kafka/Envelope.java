@@ -146,7 +146,7 @@ final class Envelope {
   /**
    * See {@link io.freshet.model.LogEvent#aheadUntil}. Only a connector's very first snapshot is
    * read at the place where its stream begins. The database dates a snapshot by its start, and so
-   * only Connect's clock bounds the reading of a row.
+   * only Connect's clock bounds the reading of a row, once the database's lead is added.
    */
   long aheadUntil(KafkaEvent event) {
     long origin = event.past().origin();
@@ -158,7 +158,15 @@ final class Envelope {
     Change.Place began = placeOf(event);
     return Math.max(
         began.sourceMillis() + (began.hasRoundedTime() ? 1000 : 0),
-        LogPosition.count(payload, "ts_ms") + 1);
+        LogPosition.count(payload, "ts_ms") + 1 + Math.max(clockLead(), event.past().clockLead()));
+  }
+
+  /** The {@link ClockLead} that its two times show. */
+  long clockLead() {
+    long sentAt = LogPosition.count(payload, "ts_ms");
+    return sentAt == 0
+        ? 0
+        : ClockLead.shownBy(LogPosition.count(payload.path("source"), "ts_ms") - sentAt);
   }
 
   /** Whether it is a row of any snapshot but its connector's first. */

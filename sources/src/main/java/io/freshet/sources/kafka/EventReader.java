@@ -168,6 +168,7 @@ final class EventReader {
     private @Nullable ItemId foundId;
     private boolean changesId;
     private String transaction = "";
+    private long clockLead;
 
     Decoding(KafkaEvent event) {
       this.event = event;
@@ -175,7 +176,7 @@ final class EventReader {
     }
 
     ReadEvent event() {
-      return new ReadEvent(event, place, traits, unsure, log, life, transaction);
+      return new ReadEvent(event, place, traits, unsure, log, life, transaction, clockLead);
     }
 
     Rejection rejection(String reason) {
@@ -236,6 +237,7 @@ final class EventReader {
       place = envelope.placeOf(event);
       inLog = envelope.inLog;
       transaction = envelope.transaction();
+      clockLead = envelope.clockLead();
       note(envelope);
       if (envelope.is("t")) {
         throw new InvalidInputException(

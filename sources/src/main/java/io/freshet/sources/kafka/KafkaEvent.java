@@ -64,6 +64,7 @@ record KafkaEvent(
    * @param snapshot the latest time until which a snapshot's row before it may be ahead; 0 if none
    * @param origin the log position of the event at offset 0, or of an older partition's if that is
    *     lower; 0 if that is not known
+   * @param clockLead the {@link ClockLead} that the events before it have shown
    * @param holeAt where compaction took unread events that may have been of its item
    * @param mayOvertake whether other partitions may have older events that are still unread
    * @param doubtsMarkers whether a hole that was taken for a transaction's marker may be
@@ -73,11 +74,12 @@ record KafkaEvent(
       long stream,
       long snapshot,
       long origin,
+      long clockLead,
       long holeAt,
       boolean mayOvertake,
       boolean doubtsMarkers) {
     static final long NO_HOLE = -1;
-    static final Past UNKNOWN = new Past(0, 0, 0, NO_HOLE, false, false);
+    static final Past UNKNOWN = new Past(0, 0, 0, 0, NO_HOLE, false, false);
   }
 
   KafkaEvent {
@@ -132,7 +134,8 @@ record KafkaEvent(
         Long.parseLong(position.group(3)),
         Objects.requireNonNullElse(letter.epoch(), 0),
         0,
-        new Past(stream, 0, 0, content.path("compacted_from").asLong(Past.NO_HOLE), false, false),
+        new Past(
+            stream, 0, 0, 0, content.path("compacted_from").asLong(Past.NO_HOLE), false, false),
         bytes(content, "key"),
         bytes(content, "version"),
         bytes(content, "value"),
@@ -202,7 +205,14 @@ record KafkaEvent(
 
   KafkaEvent afterHoleAt(long hole) {
     Past found =
-        new Past(past.stream(), past.snapshot(), past.origin(), hole, past.mayOvertake(), false);
+        new Past(
+            past.stream(),
+            past.snapshot(),
+            past.origin(),
+            past.clockLead(),
+            hole,
+            past.mayOvertake(),
+            false);
     return new KafkaEvent(
         topic,
         partition,

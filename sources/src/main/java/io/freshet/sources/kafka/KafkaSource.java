@@ -636,6 +636,9 @@ public final class KafkaSource implements Source {
     List<Gap> unproven = reads.gapsOf(name, filled);
     boolean isUnproven = !unproven.isEmpty();
     boolean isAsking = Questions.approval(context, name).get() != null;
+    if (!isUnproven && !isAsking && SentByConnect.vouch(context, name)) {
+      return;
+    }
     UnendedSnapshot unended =
         new UnendedSnapshot(this, context, new SnapshotLog(this, context, () -> {}));
     if (!isUnproven && !isAsking && unended.isOpen()) {

@@ -151,7 +151,8 @@ record OutdatedLetters(KafkaSource source, Context context, DeadLetters letters)
             UnsureNulls.NONE,
             null,
             null,
-            ""),
+            "",
+            0),
         new Change.Withdraw(target.id(), target.group(), null, null));
   }
 

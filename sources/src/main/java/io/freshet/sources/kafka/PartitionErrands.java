@@ -162,7 +162,7 @@ final class PartitionErrands {
       consumer.assign(spots.keySet());
       consumer.resume(spots.keySet());
       spots.forEach((partition, spot) -> {
-        progress.put(partition, new Progress(partition, spot.offset()));
+        progress.put(partition, new Progress(partition, spot.offset(), new ClockLead()));
         if (!underWay.contains(partition)
             || consumer.position(partition, KafkaSource.BROKER_PATIENCE) != spot.next()) {
           consumer.seek(partition, spot.offset());

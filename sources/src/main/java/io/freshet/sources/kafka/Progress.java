@@ -25,6 +25,10 @@ final class Progress {
   private final long stream;
   private final TopicPartition partition;
   private final Bookmark start;
+
+  /** The reader's partitions share it. */
+  private final ClockLead clockLead;
+
   private long next;
   private Optional<Integer> leaderEpoch;
   private long beganAt;
@@ -41,8 +45,9 @@ final class Progress {
   private long lastEnd;
   private boolean wasRead;
 
-  Progress(TopicPartition partition, OffsetAndMetadata offset) {
+  Progress(TopicPartition partition, OffsetAndMetadata offset, ClockLead clockLead) {
     this.partition = partition;
+    this.clockLead = clockLead;
     start = Bookmark.parse(offset.metadata());
     stream = Bookmark.streamOf(start.life(), partition.partition());
     next = offset.offset();
@@ -52,6 +57,7 @@ final class Progress {
     deletedKey = start.trail().deletedKey();
     snapshot = start.trail().snapshot();
     origin = start.trail().origin();
+    clockLead.adopt(start.trail().clockLead());
     holeAt = start.trail().holeAt();
     holeUntil = start.trail().holeUntil();
     hasMarkers = start.trail().hasMarkers();
@@ -114,6 +120,7 @@ final class Progress {
     deletedKey = trail.deletedKey();
     snapshot = trail.snapshot();
     origin = trail.origin();
+    clockLead.adopt(trail.clockLead());
     gtids = trail.gtids();
   }
 
@@ -208,6 +215,7 @@ final class Progress {
             stream,
             snapshot,
             origin,
+            clockLead.millis(),
             followsAHole ? holeAt : KafkaEvent.Past.NO_HOLE,
             mayOvertake,
             hasMarkers && !isCurrent),
@@ -223,6 +231,7 @@ final class Progress {
       Gtids.Gtid gtid = read.gtid();
       gtids = gtid != null ? gtids.after(gtid, read.inStream()) : gtids;
       if (read.log() != null) {
+        clockLead.note(read.clockLead(), read.inStream().sourceMillis());
         gtids =
             read.log().kind() == LogEvent.Kind.INITIAL_ROW
                 ? gtids.afterSnapshot(read.inStream().sourceMillis())
@@ -260,7 +269,16 @@ final class Progress {
   OffsetAndMetadata offset(boolean isSweepOwed) {
     Bookmark.Trail trail =
         new Bookmark.Trail(
-            beganAt, eventAt, deletedKey, snapshot, origin, holeAt, holeUntil, hasMarkers, gtids);
+            beganAt,
+            eventAt,
+            deletedKey,
+            snapshot,
+            origin,
+            clockLead.millis(),
+            holeAt,
+            holeUntil,
+            hasMarkers,
+            gtids);
     Bookmark bookmark =
         new Bookmark(
             start.life(), start.reader(), start.filling(), trail, isSweepOwed || mayHaveLostAnId);

@@ -17,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
  * A record, with what reading it has shown.
  *
  * @param transaction as {@link Envelope#transaction} names it; empty in any other format
+ * @param clockLead the {@link ClockLead} that it shows
  */
 record ReadEvent(
     KafkaEvent event,
@@ -25,7 +26,8 @@ record ReadEvent(
     UnsureNulls unsure,
     @Nullable LogEvent log,
     @Nullable Life life,
-    String transaction)
+    String transaction,
+    long clockLead)
     implements Event {
   enum Trait {
     /** A creation, or any event of Debezium's. Neither comes late, so it may be a new row's. */
@@ -76,12 +78,19 @@ record ReadEvent(
 
   ReadEvent with(Trait trait) {
     return new ReadEvent(
-        event, inStream, Sets.union(traits, Set.of(trait)), unsure, log, life, transaction);
+        event,
+        inStream,
+        Sets.union(traits, Set.of(trait)),
+        unsure,
+        log,
+        life,
+        transaction,
+        clockLead);
   }
 
   ReadEvent afterHoleAt(long offset) {
     return new ReadEvent(
-        event.afterHoleAt(offset), inStream, traits, unsure, log, life, transaction);
+        event.afterHoleAt(offset), inStream, traits, unsure, log, life, transaction, clockLead);
   }
 
   /** This insert as the update that began with a delete. */
@@ -92,7 +101,8 @@ record ReadEvent(
     LogEvent.Images both =
         new LogEvent.Images(
             delete.log.images().before(), log.images().after(), log.images().followsAHole());
-    return new ReadEvent(event, inStream, traits, unsure, log.with(both), life, transaction);
+    return new ReadEvent(
+        event, inStream, traits, unsure, log.with(both), life, transaction, clockLead);
   }
 
   /** This change, so placed that a later one loses to it, and so does each copy of that. */
@@ -105,7 +115,8 @@ record ReadEvent(
         unsure,
         requireNonNull(log).at(position),
         life,
-        transaction);
+        transaction,
+        clockLead);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */

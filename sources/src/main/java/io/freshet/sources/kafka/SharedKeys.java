@@ -110,6 +110,10 @@ final class SharedKeys {
     return overdue.stream().map(Waiting::insert).toList();
   }
 
+  boolean hasWaiting(Target row) {
+    return inserts.containsKey(row);
+  }
+
   List<Reading> waiting() {
     return inserts.values().stream().map(Waiting::insert).toList();
   }

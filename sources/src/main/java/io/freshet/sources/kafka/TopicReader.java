@@ -66,17 +66,21 @@ final class TopicReader {
 
   private final Damage damage = new Damage();
   private final BehindSnapshot behindSnapshot;
-  private final SentByConnect sent;
   private final ConnectOutages outages;
   private final MovedRows movedRows;
   private final SharedKeys sharedKeys = new SharedKeys();
   private final @Nullable ChildKeys childKeys;
   private final WithheldRows withheld;
+  private final ClockLead clockLead = new ClockLead();
   private final SafeOffsets safeOffsets = new SafeOffsets();
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, Progress> progress = new HashMap<>();
   private final PollLimit limit;
   private final Lender lender;
+
+  /** Null unless changes wait behind a snapshot. */
+  private @Nullable SentByConnect sent;
+
   private boolean hasReportedCompaction;
   private boolean mustPollFewer;
 
@@ -96,13 +100,12 @@ final class TopicReader {
     this.checkpoint = checkpoint;
     this.sweeper = sweeper;
     this.gaps = gaps;
-    behindSnapshot = new BehindSnapshot(source.reader, MAX_WAITING_BYTES);
     sink = new Sink(context, Origin.live(activity.name()), activity);
     childKeys = ChildKeys.of(source, context, activity.secrets());
     outages = new ConnectOutages(source, activity.secrets());
-    sent = new SentByConnect(source, activity.secrets());
     movedRows = new MovedRows(source, MAX_WAITING_BYTES);
     withheld = new WithheldRows(context, activity, sink);
+    behindSnapshot = new BehindSnapshot(source.reader, MAX_WAITING_BYTES, withheld::mayHide);
     lateRows = new LateRows(source, context, activity, sweeper, sink);
     bases = new Bases(source, activity.secrets());
 
@@ -170,6 +173,7 @@ final class TopicReader {
 
   private Map<TopicPartition, OffsetAndMetadata> start(Topics topics) throws InterruptedException {
     ReuseOfIds.endGapIfRemedied(context, source);
+    SentByConnect.forgetQuestion(context, source.name);
     // Before any fetch, so that a topic that is replaced later is noticed.
     consumer.assign(topics.partitions());
     String group = consumer.groupMetadata().groupId();
@@ -177,7 +181,7 @@ final class TopicReader {
         new StartingPoints(source, context, topics, checkpoint, gaps, group).find(consumer);
     starts.forEach((partition, start) -> {
       consumer.seek(partition, start);
-      progress.put(partition, new Progress(partition, start));
+      progress.put(partition, new Progress(partition, start, clockLead));
     });
     if (source.tables.size() <= 1) {
       progress.forEach((partition, at) -> partitionsOf(partition.topic()).forEach(at::beginBeside));
@@ -360,13 +364,15 @@ final class TopicReader {
   private void stageInTheirTurn(List<Reading> readings, Topics topics, TopicEnds ends)
       throws InterruptedException {
     for (List<Reading> part : BehindSnapshot.parts(withTheirIds(readings, topics))) {
+      behindSnapshot.noteStagedBut(row -> movedRows.hasWaiting(row) || sharedKeys.hasWaiting(row));
       stageUnlessKeyIsTaken(
           behindSnapshot.passed(part, withheld.read(behindSnapshot.toRead(part))), topics);
     }
     if (!behindSnapshot.isEmpty()) {
-      behindSnapshot.noteReached(sent.reached(behindSnapshot.nextEnd(), ends.readUpTo(consumer)));
       stageUnlessKeyIsTaken(
-          behindSnapshot.overdue(System.nanoTime(), ends.readUpTo(consumer)), topics);
+          overdueBehindSnapshot(!readings.isEmpty(), ends.readUpTo(consumer)), topics);
+    } else if (sent != null && sent.end()) {
+      sent = null;
     }
     if (!sharedKeys.waiting().isEmpty()) {
       stageUnlessHalf(sharedKeys.overdue(outages.silenceUpTo(ends.readUpTo(consumer))), topics);
@@ -377,6 +383,17 @@ final class TopicReader {
               withheld.read(movedRows.overdue(outages.silenceUpTo(ends.readUpTo(consumer))))),
           topics);
     }
+  }
+
+  private List<Reading> overdueBehindSnapshot(boolean hasNewEvents, long readUpToNanos)
+      throws InterruptedException {
+    sent = sent != null ? sent : new SentByConnect(source, context, activity.secrets());
+    if (hasNewEvents) {
+      sent.noteEvents();
+    }
+    SentByConnect.Answer answer = sent.next(behindSnapshot.nextEnd(), readUpToNanos);
+    behindSnapshot.noteReached(answer.millis());
+    return behindSnapshot.overdue(System.nanoTime(), readUpToNanos, answer.isSilent());
   }
 
   private List<Reading> withTheirIds(List<Reading> readings, Topics topics)

@@ -20,6 +20,13 @@ final class WaitingChanges {
   private final List<Reading> readings = new ArrayList<>();
   private long until;
 
+  /** Whether they wait on, however long Debezium is silent. */
+  final boolean needsProof;
+
+  WaitingChanges(boolean needsProof) {
+    this.needsProof = needsProof;
+  }
+
   /** Whether a row is the one that the cell holds, or is missing like it. */
   static boolean isContentOf(Cell cell, @Nullable Change row) {
     if (row == null || isRemoval(row)) {

@@ -51,8 +51,8 @@ final class ModelDatabase {
 
   int moves;
 
-  /** Whether a snapshot may bring an edit that no change will. */
-  boolean hasLostEdits;
+  /** By table, where its topic ended at its last compaction. */
+  final Map<String, Integer> compactedUpTo = new TreeMap<>();
 
   final Brand brand;
   private final boolean cascades;
@@ -224,18 +224,11 @@ final class ModelDatabase {
     if (cascades) {
       return;
     }
-    hasLostEdits = true;
     rows.replaceAll((_, row) -> random.nextBoolean() ? row : new Tuple(++n, row.born()));
   }
 
-  /** Changes a row of each table, some time later. */
-  void goOn() {
-    clock += 5000;
-    for (String table : TABLES) {
-      add(table, "later", "c", new Tuple(++n, n));
-    }
-    commit("later");
-    finish();
+  boolean hasSentAll() {
+    return streamed == log.size();
   }
 
   void incrementalSnapshot() {
@@ -318,8 +311,8 @@ final class ModelDatabase {
   void compact(String table) {
     stream(Integer.MAX_VALUE);
     storeOffsets();
-    hasLostEdits = true;
     List<Message> topic = topics.get(table);
+    compactedUpTo.put(table, topic.size());
     List<String> seen = new ArrayList<>();
     for (int offset = topic.size() - 1; offset >= 0; offset--) {
       Message message = topic.get(offset);

@@ -160,11 +160,6 @@ class ModelDatabaseTest {
         }
       }
       database.finish();
-      if (database.hasLostEdits) {
-        // Only a later change can show that a snapshot's content will never come.
-        readers.forEach(reader -> reader.read(Integer.MAX_VALUE));
-        database.goOn();
-      }
       readers.forEach(Reader::finish);
       IDS.forEach(this::compare);
     }
@@ -293,7 +288,7 @@ class ModelDatabaseTest {
         this.table = table;
         Setting block = Setting.root(configuration.yaml()).get("sources").get(table);
         events = new KafkaSource(table, block, configuration).reader;
-        behind = new BehindSnapshot(events, room);
+        behind = new BehindSnapshot(events, room, _ -> false);
       }
 
       void crashUntilCompacted() {
@@ -309,7 +304,7 @@ class ModelDatabaseTest {
         next = spot.next();
         snapshot = spot.snapshot();
         origin = spot.origin();
-        behind = new BehindSnapshot(events, room);
+        behind = new BehindSnapshot(events, room, _ -> false);
       }
 
       void read(int most) {
@@ -331,13 +326,16 @@ class ModelDatabaseTest {
           }
         }
         for (List<Reading> part : BehindSnapshot.parts(readings)) {
+          behind.noteStagedBut(_ -> false);
           Map<Target, Row> stored = new HashMap<>();
           behind.toRead(part).forEach(it -> stored.put(it, row(it.id().toString())));
           behind.passed(part, stored).forEach(this::stage);
         }
         // The stream may stall for any time between two reads.
         now += Duration.ofHours(1).toNanos();
-        behind.overdue(now, now).forEach(this::stage);
+        behind
+            .overdue(now, now, database.hasSentAll() && next == topic.size())
+            .forEach(this::stage);
         if (behind.beginsToSkip()) {
           skippedFrom = new Spot(next, snapshot, origin);
         } else if (behind.mustReadAgain()) {
@@ -368,8 +366,14 @@ class ModelDatabaseTest {
                 "{\"id\":\"%s\"}".formatted(message.id()).getBytes(UTF_8),
                 message.value() == null ? null : message.value().getBytes(UTF_8)),
             new KafkaEvent.Past(
-                1 + TABLES.indexOf(table), snapshot, origin, KafkaEvent.Past.NO_HOLE, false, false),
+                1 + TABLES.indexOf(table), snapshot, origin, 0, holeBeforeNext(), false, false),
             false);
+      }
+
+      private long holeBeforeNext() {
+        return next < database.compactedUpTo.getOrDefault(table, 0)
+            ? database.topics.get(table).subList(0, next).indexOf(null)
+            : KafkaEvent.Past.NO_HOLE;
       }
 
       private void stage(Reading read) {

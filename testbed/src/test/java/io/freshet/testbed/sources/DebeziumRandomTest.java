@@ -1,7 +1,5 @@
 package io.freshet.testbed.sources;
 
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-
 import com.google.common.io.Closer;
 import io.freshet.testbed.sources.DebeziumTrial.Fault;
 import java.nio.file.Path;
@@ -10,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,15 +29,7 @@ class DebeziumRandomTest {
 
   @Test
   void indexFollowsMySql() throws Exception {
-    try {
-      follow(CapturedMySql::new, true);
-    } catch (ConditionTimeoutException stuck) {
-      // It shows only in some runs, so @ExpectedToFail cannot mark it.
-      assumeFalse(
-          stuck.getMessage().contains("wait until Debezium sends a later one"),
-          "expected to fail: change-waits-behind-snapshot-after-move");
-      throw stuck;
-    }
+    follow(CapturedMySql::new, true);
   }
 
   @Test

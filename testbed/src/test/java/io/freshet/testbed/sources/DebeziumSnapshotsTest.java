@@ -23,16 +23,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which snapshots are swept, and what is served of the changes beside them. */
 class DebeziumSnapshotsTest extends KafkaFixture {
+  /** A snapshot that names the stream's last commit has paused the stream. */
+  private static final String BLOCKING = "\\'7\\'";
+
   private final StandInConnect connect = new StandInConnect(topic);
   private final String owner =
       "group: catalog, format: debezium, reuses_ids: false" + connect.setting();
 
   /** Stands for the log's position, the transaction and the time. */
   private long at = 100;
+
+  /** Connect's time in a snapshot's row, counted from the database's. */
+  private long readAt = 20;
+
+  /** Of a snapshot's rows. */
+  private String state = "ok";
 
   @BeforeEach
   void haveEverySnapshotCommitted() {
@@ -71,7 +79,7 @@ class DebeziumSnapshotsTest extends KafkaFixture {
   void blockingSnapshotCancelsNoSweepOfTheSameBacklog() throws Exception {
     snapshot("a", "b", "c");
     snapshot("b", "c");
-    rows("\\'7\\'", millis() + 50, "b:first", "c:last");
+    rows(BLOCKING, millis() + 50, "b:first", "c:last");
     start(owner);
 
     expectOnlyAWithdrawn();
@@ -276,16 +284,82 @@ class DebeziumSnapshotsTest extends KafkaFixture {
     rig.expect("a", "catalog", "{'title':'later'}");
   }
 
+  /** The delete waits for its insert, so staging still has the snapshot's row when that comes. */
   @Test
-  @ExpectedToFail(value = "reads-go-back-by-outside-clocks", withExceptions = AssertionError.class)
-  void olderChangeWaitsThoughTheDatabasesClockIsAhead() throws Exception {
+  void insertFollowsTheDeleteThatHasReachedTheSnapshotsRow() throws Exception {
+    String event =
+        "{'op':'%s','ts_ms':9000,'%s':{'id':'a','title':'%s'},'source':{'file':'log.1','pos':%d,'ts_ms':%4$d}}";
+    connect.commit("{'ts_sec':1}");
     start(owner);
-    snapshot("b", "c");
-    snapshot("a", "b", "c");
-    changeAt(0, "u", "a", "", millis() + 60_000, "'older than the snapshot'");
-    awaitCommit(6);
+    send(0, "a", event.formatted("c", "after", "first", 1001));
+    send(0, "a", event.formatted("r", "after", "copied", 5001));
+    send(0, "a", event.formatted("d", "before", "copied", 5002));
+    Rig.eventually(() -> assertThat(rig.shown("a", "catalog")).isIn("pending", "deleted"));
 
-    assertThat(rig.shown("a", "catalog")).doesNotContain("older");
+    send(0, "a", event.formatted("c", "after", "again", 5003));
+
+    rig.expect("a", "catalog", "{'title':'again'}");
+  }
+
+  @Test
+  void silenceOfARunningDebeziumEndsTheWaitOfAllButAPardon() throws Exception {
+    connect.run();
+    start(owner.replace("catalog", "verdict"));
+    snapshot("y", "z");
+    settle();
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+    connect.commit("{'ts_usec':1}");
+    rows(BLOCKING, millis() + 50, "a:first");
+    state = "taken_down";
+    rows(BLOCKING, millis() + 50, "b:last");
+
+    changeAt(0, "u", "b", "pardoned", millis() + 60);
+    changeAt(0, "u", "a", "praised", millis() + 60);
+
+    rig.expect("a", "verdict", "{'state':'praised'}");
+    assertThat(rig.shown("b", "verdict")).isEqualTo("pending");
+    rig.sources.resume("events").join();
+    rig.expect("b", "verdict", "{'state':'pardoned'}");
+  }
+
+  @Test
+  void withoutConnectAYesEndsOnlyTheWaitThatItIsGivenIn() throws Exception {
+    start("group: catalog, format: debezium, reuses_ids: false");
+    snapshot("y", "z");
+
+    for (String id : List.of("a", "b")) {
+      at += 10;
+      rows(BLOCKING, millis(), id + ":first", "z:last");
+      changeAt(0, "u", id, "", millis() + 1, "'later'");
+      rig.expect(id, "catalog", "pending");
+      rig.expectState("events", "snapshot", "resume the source");
+
+      rig.sources.resume("events").join();
+      rig.expect(id, "catalog", "{'title':'later'}");
+    }
+  }
+
+  /** The database is a minute ahead, and the table is read some time after the snapshot's start. */
+  @ParameterizedTest
+  @ValueSource(longs = {5_000, 120_000})
+  void olderChangeWaitsThoughTheDatabasesClockIsAhead(long readAfter) throws Exception {
+    connect.commit("{'ts_usec':1}");
+    start(owner);
+    readAt = -60_000;
+    snapshot("b", "c");
+    awaitCommit(2);
+    restart(yaml(owner));
+    readAt += readAfter;
+    rows(BLOCKING, millis() + 50, "a:first", "b:last");
+    rig.expect("a", "catalog", "{}");
+
+    changeAt(0, "u", "a", "", millis() + readAfter - 2000, "'older than the snapshot'");
+    Rig.eventually(() -> assertThat(rig.shown("a", "catalog")).isNotEqualTo("{}"));
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+
+    at++;
+    changeAt(0, "u", "a", "", millis() + readAfter - 2000);
+    rig.expect("a", "catalog", "{}");
   }
 
   @ParameterizedTest
@@ -333,10 +407,16 @@ class DebeziumSnapshotsTest extends KafkaFixture {
       send(
               0,
               "{'id':'" + parts.getFirst() + "'}",
-              ("{'op':'r','ts_ms':%d,'after':{'id':'%s','title':null,'state':'ok'},'source':{'snapshot':'%s',"
+              ("{'op':'r','ts_ms':%d,'after':{'id':'%s','title':null,'state':'%7$s'},'source':{'snapshot':'%s',"
                       + "'ts_ms':%d,'lsn':%d,'txId':%5$d,'sequence':'[%6$s,\\'%5$d\\']'}}")
                   .formatted(
-                      millis + 20, parts.getFirst(), parts.getLast(), millis, at, lastCommit))
+                      millis + readAt,
+                      parts.getFirst(),
+                      parts.getLast(),
+                      millis,
+                      at,
+                      lastCommit,
+                      state))
           .get();
     }
   }

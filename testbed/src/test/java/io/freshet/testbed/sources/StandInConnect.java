@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.json.Json;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /** A Kafka Connect with one Debezium connector, "db", whose committed offset a test sets. */
 final class StandInConnect implements AutoCloseable {
   private final AtomicLong asked = new AtomicLong();
   private final JsonServer server;
   private volatile String offsets = "";
+  private volatile String tasks = "";
 
   /** More settings of the connector, each after a comma. */
   volatile String settings = "";
@@ -21,8 +23,8 @@ final class StandInConnect implements AutoCloseable {
     server =
         new JsonServer(request -> {
           String reply =
-              "{'db':{'info':{'config':{'topic.prefix':'db'%s}},'topics':['%s']}}"
-                  .formatted(settings, topic);
+              "{'db':{'info':{'config':{'topic.prefix':'db'%s}},'status':{'tasks':[%s]},'topics':['%s']}}"
+                  .formatted(settings, tasks, topic);
           reply = connectors.isEmpty() ? reply : connectors;
           if (request.uri().endsWith("/offsets")) {
             reply = "{'offsets':[" + offsets + "]}";
@@ -35,6 +37,15 @@ final class StandInConnect implements AutoCloseable {
   /** To be added to a source's other settings. */
   String setting() {
     return ", connect: {url: '" + server.url() + "'}";
+  }
+
+  /** From now on the connector is running, with settings that lose nothing. */
+  void run() {
+    settings =
+        KafkaConnect.LOSSLESS.entrySet().stream()
+            .map(each -> ",'%s':'%s'".formatted(each.getKey(), each.getValue()))
+            .collect(Collectors.joining());
+    tasks = "{'state':'RUNNING'}";
   }
 
   void commit(String offset) {

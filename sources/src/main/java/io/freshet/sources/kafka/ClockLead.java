@@ -1,0 +1,47 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.staging.rules.LogOrder;
+import java.time.Duration;
+
+/**
+ * How far a database's clock may be ahead of Kafka Connect's. Each event has a time of both, and
+ * the database's is the earlier moment, so every event bounds the lead from below. One that came
+ * without delay shows nearly all of it. One thread uses it.
+ */
+final class ClockLead {
+  /** A lead that no event has shown for so long has been corrected. No backlog lasts as long. */
+  private static final long KEPT_MILLIS = Duration.ofDays(1).toMillis();
+
+  private long millis;
+
+  /** The database's time at the first event since the lead was last shown; 0 if there is none. */
+  private long doubtedAt;
+
+  /** The lead, with room for the delay of an event whose two times differ by this much. */
+  static long shownBy(long differenceMillis) {
+    return differenceMillis <= 0
+        ? 0
+        : differenceMillis + Math.min(differenceMillis, LogOrder.CLOCKS_MILLIS);
+  }
+
+  long millis() {
+    return millis;
+  }
+
+  /** Takes over what another reader has measured. */
+  void adopt(long leadMillis) {
+    millis = Math.max(millis, leadMillis);
+  }
+
+  void note(long leadMillis, long madeAtMillis) {
+    if (leadMillis >= millis - LogOrder.CLOCKS_MILLIS) {
+      adopt(leadMillis);
+      doubtedAt = 0;
+    } else if (doubtedAt == 0) {
+      doubtedAt = madeAtMillis;
+    } else if (madeAtMillis - doubtedAt > KEPT_MILLIS) {
+      millis = leadMillis;
+      doubtedAt = 0;
+    }
+  }
+}
