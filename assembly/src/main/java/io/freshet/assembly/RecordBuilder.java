@@ -266,6 +266,10 @@ public final class RecordBuilder {
         // Any other owed group keeps its last value, and with it the link to a ban.
         return "children in " + group.name() + ", which could lead to a takedown, are owed";
       }
+      if (group != null && cell.hasLeftDebt() && configuration.valueCanHide(group)) {
+        return "an earlier item with its id owes a value of %s, which could hide it"
+            .formatted(group.name());
+      }
       if (group != null && group.inputs().isEmpty() && cell.hidesInDoubt()) {
         return "the source of "
             + group.name()

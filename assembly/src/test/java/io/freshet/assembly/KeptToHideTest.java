@@ -5,6 +5,7 @@ import static io.freshet.assembly.JudgedItem.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
+import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Child;
 import io.freshet.model.Fields;
 import io.freshet.model.Life;
@@ -13,7 +14,6 @@ import io.freshet.model.Version;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is kept of a missing row hides its item, and does no other harm. */
 class KeptToHideTest {
@@ -27,6 +27,14 @@ class KeptToHideTest {
         catalog: {fields: {title: text}}
         rights: {fields: {publish_at: timestamp, deal: keyword, holder: text}}
         deal: {link: rights.deal, fields: {ends_at: timestamp, price: long}}
+      """;
+  private static final String CREDITED =
+      """
+      owner: catalog
+      groups:
+        catalog: {fields: {title: text}}
+        credits: {many: true, fields: {creator: keyword, role: keyword}}
+        creator: {link: credits.creator, fields: {banned: boolean}, hide_when: {banned: true}}
       """;
   private static final String DERIVED =
       """
@@ -199,7 +207,6 @@ class KeptToHideTest {
   }
 
   @Test
-  @ExpectedToFail(value = "delete-drops-announced-embargo", withExceptions = AssertionError.class)
   void announcedTimeOutlastsItsItem() {
     JudgedItem item = timed(PAST, FUTURE);
     item.write(new Change.Announce(ID, item.id("rights"), item.nextVersion()));
@@ -207,6 +214,93 @@ class KeptToHideTest {
     create(item);
 
     assertThat(item.isVisible()).isFalse();
+  }
+
+  @Test
+  void paymentOfADeletedItemsDebtLeavesOnlyItsTime() {
+    for (Instant time : List.of(PAST, FUTURE)) {
+      for (boolean meetsTombstone : new boolean[] {true, false}) {
+        JudgedItem item = timed(PAST, FUTURE);
+        Change.Put owed =
+            new Change.Put(
+                ID, item.id("rights"), item.nextVersion(), Fields.of(time, null, "a studio"));
+        item.write(new Change.Announce(ID, owed.group(), owed.version()));
+        delete(item);
+        if (meetsTombstone) {
+          assertThat(item.write(owed)).isEqualTo(Outcome.DELETED);
+        }
+        create(item);
+        assertThat(item.write(owed)).isEqualTo(Outcome.SUPERSEDED);
+        item.settle();
+
+        assertThat(item.isVisible()).isEqualTo(time.equals(PAST));
+        assertThat(item.served("rights")).isEqualTo(Fields.of(time));
+      }
+    }
+  }
+
+  @Test
+  void deadLetterOfADeletedItemHoldsTheNextUntilItIsReplayedOrDiscarded() {
+    for (boolean isLate : new boolean[] {true, false}) {
+      for (boolean replays : new boolean[] {true, false}) {
+        JudgedItem item = timed(PAST, FUTURE);
+        int rights = item.id("rights");
+        Version stored = item.stated("rights").version();
+        if (isLate) {
+          delete(item);
+        }
+        item.write(new Change.Withhold(ID, rights, stored, 5000));
+        delete(item);
+        create(item);
+        item.withdraw("rights");
+        item.write(new Change.Release(ID, rights, 5001));
+        assertThat(item.isVisible()).isFalse();
+
+        item.write(
+            replays
+                ? new Change.Replay(new Change.Put(ID, rights, stored, Fields.of(FUTURE)), 5000)
+                : new Change.Release(ID, rights, 5000));
+        item.settle();
+        assertThat(item.served("rights")).isEqualTo(Fields.of(replays ? FUTURE : PAST));
+        assertThat(item.isVisible()).isEqualTo(!replays);
+      }
+    }
+  }
+
+  @Test
+  void lookupPaysAnAnnouncementThatTheDeleteOvertook() {
+    JudgedItem item =
+        new JudgedItem(TIMED.replace("rights: {f", "rights: {lookup: {url: x}, f") + SERVE);
+    item.put("catalog", "rye");
+    Version owed = item.nextVersion();
+    delete(item);
+    item.write(new Change.Announce(ID, item.id("rights"), owed));
+    create(item);
+    assertThat(item.isVisible()).isFalse();
+
+    item.write(new Change.Fetched(ID, item.id("rights"), owed, Fields.of(PAST, null, "old"), owed));
+    assertThat(item.isVisible()).isTrue();
+    assertThat(item.served("rights")).isEqualTo(Fields.of(PAST));
+  }
+
+  @Test
+  void linkThatADeletedItemOwedIsFollowed() {
+    for (boolean isBanned : new boolean[] {true, false}) {
+      JudgedItem item = new JudgedItem(CREDITED);
+      item.put("catalog", "rye");
+      item.put("creator", isBanned);
+      Change.Children owed = credit(item, "1", "it", Extent.ALL);
+      item.write(new Change.Announce(ID, owed.group(), owed.version()));
+      delete(item);
+      create(item);
+      assertThat(item.isVisible()).isFalse();
+
+      item.write(owed);
+      assertThat(item.isVisible()).as("before the parent is read").isFalse();
+      item.settle();
+      assertThat(item.isVisible()).isEqualTo(!isBanned);
+      assertThat(item.served("credits")).isEqualTo(Fields.EMPTY);
+    }
   }
 
   @Test
@@ -229,34 +323,35 @@ class KeptToHideTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "childs-link-to-ban-ends-with-its-item",
-      withExceptions = AssertionError.class)
   void childsLinkToABanOutlastsItsItem() {
-    JudgedItem item =
-        new JudgedItem(
-            """
-            owner: catalog
-            groups:
-              catalog: {fields: {title: text}}
-              credits: {many: true, fields: {creator: keyword}}
-              creator: {link: credits.creator, fields: {banned: boolean}, hide_when: {banned: true}}
-            """);
-    item.put("catalog", "rye");
-    item.put("creator", true);
-    Child credit = Child.live("1", item.nextVersion(), Fields.of(null, "it"));
-    item.write(
-        new Change.Children(
-            ID,
-            item.id("credits"),
-            credit.version(),
-            List.of(credit),
-            Change.Children.Extent.SOME,
-            null));
-    delete(item);
+    JudgedItem item = deletedUnderABan();
+    item.erase();
     create(item);
-
     assertThat(item.isVisible()).isFalse();
+    assertThat(item.served("credits")).isEqualTo(Fields.EMPTY);
+
+    item.write(credit(item, "0", null, Extent.SOME));
+    item.settle();
+    assertThat(item.isVisible()).as("after a child that names no creator").isFalse();
+
+    item.write(credit(item, "1", null, Extent.SOME));
+    item.settle();
+    assertThat(item.isVisible()).isTrue();
+  }
+
+  @Test
+  void statedChildrenOfEitherItemLiftTheInheritedBan() {
+    JudgedItem old = deletedUnderABan();
+    old.write(credit(old, "1", null, Extent.SOME));
+    create(old);
+    assertThat(old.isVisible()).isTrue();
+
+    JudgedItem next = deletedUnderABan();
+    create(next);
+    next.write(credit(next, "7", "own", Extent.SOME));
+    next.settle();
+    assertThat(next.isVisible()).isTrue();
+    assertThat(next.served("credits").get(1)).isEqualTo(List.of("own"));
   }
 
   @Test
@@ -305,6 +400,24 @@ class KeptToHideTest {
     assertThat(item.isVisible()).isFalse();
     assertThat(item.served("captions")).isEqualTo(Fields.EMPTY);
     assertThat(item.served("terms")).isEqualTo(Fields.of(List.of("rye")));
+  }
+
+  private static Change.Children credit(
+      JudgedItem item, String key, String creator, Extent extent) {
+    Child child = Child.live(key, item.nextVersion(), Fields.of(null, creator, "director"));
+    return new Change.Children(
+        ID, item.id("credits"), child.version(), List.of(child), extent, null);
+  }
+
+  private static JudgedItem deletedUnderABan() {
+    JudgedItem item = new JudgedItem(CREDITED);
+    item.put("catalog", "rye");
+    item.put("creator", true);
+    item.write(credit(item, "1", "it", Extent.SOME));
+    item.write(credit(item, "2", "another", Extent.SOME));
+    item.settle();
+    delete(item);
+    return item;
   }
 
   private static Change inLife(int life, Change change) {

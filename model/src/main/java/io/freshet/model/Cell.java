@@ -101,6 +101,11 @@ public record Cell(
     return version != null && marks.remnantOf() != null;
   }
 
+  /** Whether its debt is one that hid a deleted item, and now hides the id's next one. */
+  public boolean hasLeftDebt() {
+    return owed != null && marks.floorOfLeftDebt() != null;
+  }
+
   /** For an owed or withdrawn cell, {@link #changedAt} apart from any move by a split. */
   public long lastChangedAt() {
     return marks.unsettledAt() != 0 ? marks.unsettledAt() : changedAt;

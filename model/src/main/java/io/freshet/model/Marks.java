@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *     reaches its version
  * @param seenAt the sequence at which a reload last found the row and left the value; else 0
  * @param remnantOf if the value is only what could hide of a deleted item's, its source's version
+ * @param floorOfLeftDebt if the debt is a deleted item's, the floor that the next item must pass
  */
 public record Marks(
     @Nullable Version given,
@@ -53,7 +54,8 @@ public record Marks(
     List<Inherited> inherited,
     @Nullable Replaced replaced,
     long seenAt,
-    @Nullable Version remnantOf) {
+    @Nullable Version remnantOf,
+    @Nullable Version floorOfLeftDebt) {
   /**
    * A group's value or debt, which a delete above {@code aliveAt} shows to be an earlier item's.
    *
@@ -99,7 +101,8 @@ public record Marks(
   private static final int HAS_SEEN_AT = 262144;
   private static final int HAS_LINEAGE = 524288;
   private static final int HAS_REMNANT_OF = 1048576;
-  private static final int KNOWN_FLAGS = 21;
+  private static final int HAS_LEFT_DEBT = 2097152;
+  private static final int KNOWN_FLAGS = 22;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     if (Objects.equals(newGiven, given) && Objects.equals(newShown, shown)) {
@@ -180,6 +183,10 @@ public record Marks(
     return with(draft -> draft.remnantOf = stated);
   }
 
+  public Marks withFloorOfLeftDebt(@Nullable Version floor) {
+    return with(draft -> draft.floorOfLeftDebt = floor);
+  }
+
   /** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
     return lastDelete == null && lastCreation == null && replaced == null && lineage.isEmpty()
@@ -216,13 +223,15 @@ public record Marks(
         | (replaced != null && replaced.place() != null ? HAS_REPLACED_AT : 0)
         | (seenAt != 0 ? HAS_SEEN_AT : 0)
         | (remnantOf != null ? HAS_REMNANT_OF : 0)
+        | (floorOfLeftDebt != null ? HAS_LEFT_DEBT : 0)
         | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
   /** A mark that is not set takes no room, so that earlier releases' marks keep their bytes. */
   public void writeTo(ByteWriter out) {
     out.varint(flags());
-    for (Version version : new @Nullable Version[] {given, shown, streamed, absentAt, remnantOf}) {
+    for (Version version :
+        new @Nullable Version[] {given, shown, streamed, absentAt, remnantOf, floorOfLeftDebt}) {
       if (version != null) {
         version.writeTo(out);
       }
@@ -287,6 +296,7 @@ public record Marks(
     read.streamed = (flags & HAS_STREAMED) != 0 ? Version.readFrom(in) : null;
     read.absentAt = (flags & HAS_ABSENT_AT) != 0 ? Version.readFrom(in) : null;
     read.remnantOf = (flags & HAS_REMNANT_OF) != 0 ? Version.readFrom(in) : null;
+    read.floorOfLeftDebt = (flags & HAS_LEFT_DEBT) != 0 ? Version.readFrom(in) : null;
     int width = (flags & HAS_WIDTH) != 0 ? in.varint32() : 0;
     read.withdrawnAt = (flags & WITHDRAWN) != 0 ? in.varint() : 0;
     read.lastDelete = (flags & HAS_LAST_DELETE) != 0 ? Place.readFrom(in) : null;
@@ -342,6 +352,7 @@ public record Marks(
     draft.replaced = replaced;
     draft.seenAt = seenAt;
     draft.remnantOf = remnantOf;
+    draft.floorOfLeftDebt = floorOfLeftDebt;
     change.accept(draft);
     return draft.build();
   }
@@ -366,6 +377,7 @@ public record Marks(
     @Nullable Replaced replaced;
     long seenAt;
     @Nullable Version remnantOf;
+    @Nullable Version floorOfLeftDebt;
 
     Marks build() {
       return new Marks(
@@ -387,7 +399,8 @@ public record Marks(
           inherited,
           replaced,
           seenAt,
-          remnantOf);
+          remnantOf,
+          floorOfLeftDebt);
     }
   }
 }

@@ -110,6 +110,7 @@ final class EarlierCellLines {
             inherited,
             replaced(versions.get("replaced"), numbers),
             0,
+            null,
             null);
     Cell cell =
         new Cell(

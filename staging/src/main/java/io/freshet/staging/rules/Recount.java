@@ -46,6 +46,7 @@ record Recount(Step step, GroupSpec group, UnaryOperator<Version> counting) {
             Objects.equals(stated, cell.version()) ? marks.given() : stated,
             debtFalls ? cell.highestShown() : marks.shown())
         .withRemnantOf(counted(marks.remnantOf()))
+        .withFloorOfLeftDebt(counted(marks.floorOfLeftDebt()))
         .withStreamed(counted(marks.streamed()), marks.streamedDelete())
         .withdrawn(marks.withdrawnAt(), counted(marks.absentAt()))
         .withReplaced(

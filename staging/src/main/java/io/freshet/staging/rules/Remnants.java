@@ -3,6 +3,7 @@ package io.freshet.staging.rules;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -28,15 +29,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A verdict's inputs do not stay. They are the deleted item's content, and the next item's own
  * is judged before it is served.
+ *
+ * @param paysLeftDebt whether the change brings what a deleted item {@linkplain LeftDebts owed}
  */
-record Remnants(Step step) {
+record Remnants(Step step, boolean paysLeftDebt) {
   Decision decide(Change change, Function<Step, Decision> rules) {
-    if (!step.edition().isSince06()
-        || change.id().isApart()
-        || step.configuration().group(change.group()) == null
-        || change instanceof Change.RestoreCell) {
-      return rules.apply(step);
-    }
     List<Cell> unseen = unseenBy(change);
     Row seen = step.row();
     for (Cell remnant : unseen) {
@@ -88,7 +85,7 @@ record Remnants(Step step) {
    */
   private Row keeping(Row row, int id, @Nullable Change change) {
     GroupSpec group = Erasures.specOf(step.configuration(), id);
-    if (group == null || !(leavesRemnants(group) || step.row().cell(id).isRemnant())) {
+    if (group == null || !(areLeftBy(group) || step.row().cell(id).isRemnant())) {
       return row;
     }
     Cell before = step.row().cell(id);
@@ -106,26 +103,28 @@ record Remnants(Step step) {
     Version version = before.isRemnant() ? before.marks().remnantOf() : before.sourceVersion();
     Fields kept;
     if (change != null && (row.isDeleted() || before.isRemnant()) && isLastWord(change, before)) {
-      Change.Valued word = (Change.Valued) change.stated();
+      Change.Versioned word = (Change.Versioned) change.stated();
       version = word.version();
-      Fields value = step.asSent(id, FieldEdits.amend(step.valueOf(before), word.fields()));
+      Fields value = step.asSent(id, valueAfter(word, before));
       // Nothing says that a parent hides which only this value names.
       Set<Integer> bounds = step.configuration().boundsAcrossRollback(id);
       kept =
-          FieldEdits.only(
+          only(
+              group,
               value,
               Sets.filter(
                   Hiding.boundsAndLinks(step, group),
                   field ->
-                      bounds.contains(field)
-                          || Objects.equals(value.get(field), step.valueOf(before).get(field))));
+                      paysLeftDebt
+                          || bounds.contains(field)
+                          || Objects.equals(
+                              parentIn(value, field), parentIn(step.valueOf(before), field))));
     } else if (version == null || after.isRemnant()) {
       return row;
     } else {
       // As it is stored, since a rollback may bring back a field that is no longer configured.
       kept =
-          FieldEdits.only(
-              before.valueOrEmpty(step.largeValues()), Hiding.boundsAndLinks(step, group));
+          only(group, before.valueOrEmpty(step.largeValues()), Hiding.boundsAndLinks(step, group));
     }
 
     Cell remnant =
@@ -141,50 +140,85 @@ record Remnants(Step step) {
     return following(row.with(remnant), before, remnant);
   }
 
+  private Fields valueAfter(Change.Versioned word, Cell before) {
+    GroupSpec group = step.groupOf(before);
+    Change.Children line = childrenIn(word, group);
+    return line != null
+        ? new LinkingChildren(group).after(step.valueOf(before), line)
+        : FieldEdits.amend(step.valueOf(before), ((Change.Valued) word).fields());
+  }
+
+  private static Change.@Nullable Children childrenIn(Change change, GroupSpec group) {
+    return switch (change) {
+      case Change.Children line -> line;
+      case Change.Correct correct when group.many() -> Change.Children.of(correct);
+      default -> null;
+    };
+  }
+
+  private static Fields only(GroupSpec group, Fields value, Set<Integer> fields) {
+    return group.many()
+        ? new LinkingChildren(group).only(value, fields)
+        : FieldEdits.only(value, fields);
+  }
+
+  private static @Nullable Object parentIn(Fields value, int link) {
+    return value.get(link) instanceof List<?> names
+        ? Iterables.getFirst(names, null)
+        : value.get(link);
+  }
+
   /** An edit lifts only what it states. The rest of what still hides becomes the item's own. */
   private Cell withUnstated(Change change, Cell remnant, Cell written) {
-    if (!(change instanceof Change.Add || change instanceof Change.Patch)) {
+    GroupSpec group = step.groupOf(remnant);
+    Change.Children line = childrenIn(change, group);
+    boolean editsChildren =
+        group.many() && (line == null || line.extent() != Change.Children.Extent.ALL);
+    if (!(editsChildren || change instanceof Change.Add || change instanceof Change.Patch)) {
       return written;
     }
-    Fields left =
-        FieldEdits.only(step.valueOf(remnant), Hiding.boundsAndLinks(step, step.groupOf(remnant)));
+    Fields left = only(group, step.valueOf(remnant), Hiding.boundsAndLinks(step, group));
+    if (editsChildren) {
+      return written.withFields(new LinkingChildren(group).takingOver(step.valueOf(written), left));
+    }
     Fields unstated =
         change instanceof Change.Patch patch ? FieldEdits.patch(left, patch.fields()) : left;
     return written.withFields(FieldEdits.patch(unstated, step.valueOf(written)));
   }
 
   /** Where an absence hides, a floor does too. */
-  private boolean leavesRemnants(GroupSpec group) {
+  boolean areLeftBy(GroupSpec group) {
     Configuration present = step.configuration();
     Configuration previous = present.transition().previous();
     return new Tombstones(step).isStated(group)
-        && !group.many()
+        && !(group.many() && present.connectorOf(group) != null)
         && (present.valueCanHide(group) || (previous != null && previous.valueCanHide(group)))
         && !present.absenceHides(group);
   }
 
-  private static boolean isLastWord(Change change, Cell cell) {
+  private boolean isLastWord(Change change, Cell cell) {
     Life life = cell.life();
-    if (!(change.stated() instanceof Change.Valued word)
+    GroupSpec group = step.groupOf(cell);
+    if (!(change.stated() instanceof Change.Versioned word)
+        || (group.many() ? childrenIn(word, group) == null : !(word instanceof Change.Valued))
         || (change.life() != null && life != null && life.isAfter(change.life()))) {
       return false;
     }
-    boolean countsAnew = change.life() != null && QuotedLives.hasGoneBack(cell);
+    boolean countsAnew = paysLeftDebt || (change.life() != null && QuotedLives.hasGoneBack(cell));
     Version last =
         Version.max(
             cell.isRemnant() ? cell.marks().remnantOf() : cell.statedVersion(),
             countsAnew ? null : cell.marks().lineage().refused());
-    // A row's delete may name the version of its last value.
+    // A row's delete may name the version of its last value, and so may a dead letter.
     return word.version().isAfter(last)
-        || (word instanceof Change.Remove && word.version().equals(last));
+        || ((paysLeftDebt || word instanceof Change.Remove) && word.version().equals(last));
   }
 
   private Row following(Row row, Cell before, Cell after) {
     return row.isDeleted() ? row : step.on(row.with(before)).withDependentsOwed(row, after);
   }
 
-  private Cell remnant(
-      GroupSpec group, Cell floor, @Nullable Version shown, Version stated, Fields kept) {
+  Cell remnant(GroupSpec group, Cell floor, @Nullable Version shown, Version stated, Fields kept) {
     Version last = requireNonNullElse(shown, Version.of(0));
     int part = group.numberedByStaging() ? 0 : Math.max(1, last.size() - 1);
     return new Cell(
@@ -198,7 +232,7 @@ record Remnants(Step step) {
         floor.marks().withdrawn(step.sequence(), null).withRemnantOf(stated));
   }
 
-  private static Cell floorOf(Cell remnant) {
+  static Cell floorOf(Cell remnant) {
     Marks marks = remnant.marks();
     Marks floor =
         marks

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Life;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
@@ -193,7 +194,9 @@ record Tombstones(Step step) {
         Version counted =
             keptNone && group.numberedByStaging() ? Version.of(step.row().sequence()) : null;
         Cell none = Cell.absent(group.id()).withMarks(Marks.NONE.withVersions(counted, counted));
-        row = row.with(none.at(step.sequence()));
+        // The change may have given its life to a cell that was never written.
+        Life quoted = step.edition().isSince06() ? row.cell(group.id()).life() : null;
+        row = row.with(none.withLife(quoted).at(step.sequence()));
       }
     }
     return row;

@@ -122,7 +122,7 @@ public final class WriteRules {
     }
     return step.edition().isSince05()
         ? decide(
-            change, _ -> new Remnants(step).decide(change, seen -> new Lives(seen).decide(change)))
+            change, _ -> new LeftDebts(step).decide(change, seen -> new Lives(seen).decide(change)))
         : decideInOneLife(change);
   }
 

@@ -545,4 +545,13 @@ class LivesTest {
     item.live(put(OWNER, 5, "newer").asCreation(null));
     assertThat(served(NOTE)).isEqualTo("early");
   }
+
+  @Test
+  void replayForTheNextLifeWaitsOnATombstone() {
+    item.live(delete(1).in(life(1)));
+    assertThat(item.live(new Change.Replay(put(NOTE, 1, "new"), 5000).in(life(2))))
+        .isEqualTo(APPLIED);
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    assertThat(served(NOTE)).isEqualTo("new");
+  }
 }

@@ -21,6 +21,7 @@ import net.jqwik.api.Property;
 class RemnantsTest {
   private static final ItemId ID = ItemId.of("a");
   private static final int RIGHTS = 1;
+  private static final long STAMP = 5000;
   private static final String YAML =
       """
       owner: catalog
@@ -42,7 +43,7 @@ class RemnantsTest {
     boolean namesLives = random.nextBoolean();
     List<Change> sent = new ArrayList<>();
     for (int step = 0; step < 24; step++) {
-      Change change = next(random, step);
+      Change change = next(random, step, plain.row.isDeleted());
       if (namesLives && random.nextInt(4) != 0) {
         change = new Change.OfLife(change, new Life(Version.of(1 + step / 8 + random.nextInt(2))));
       }
@@ -54,7 +55,10 @@ class RemnantsTest {
       assertThat(is.isRemnant() ? null : is.fields())
           .as("%s", sent)
           .isEqualTo(plain.cell(RIGHTS).fields());
-      assertThat(is.owed()).as("%s", sent).isEqualTo(plain.cell(RIGHTS).owed());
+      Version owed = plain.cell(RIGHTS).owed();
+      assertThat(owed == null && is.hasLeftDebt() ? null : is.owed())
+          .as("%s", sent)
+          .isEqualTo(owed);
       // No query sees the hold of a value that waits for its item.
       AnyChangesTest.checkVersions(
           was.waitsForNextLife() ? was.withOwed(null) : was, is, sent.toString());
@@ -64,21 +68,31 @@ class RemnantsTest {
       timed.live(change);
       plain.live(change);
       assertThat(timed.row.equals(once))
-          .as("a resend after %s", sent)
+          .as("a resend after %s takes %s to %s", sent, once, timed.row)
           .isEqualTo(plain.row.equals(plainOnce));
     }
   }
 
-  private static Change next(Random random, int step) {
+  /**
+   * Only the timed group takes a deleted item's hold, and then shows a version that the other never
+   * has.
+   */
+  private static Change next(Random random, int step, boolean isDeleted) {
     Version version = Version.of(1 + step / 3 + random.nextInt(3));
     Fields rights =
         Fields.of(random.nextInt(3) == 0 ? null : Instant.ofEpochSecond(step), "a studio");
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(13)) {
       case 0, 1 -> new Change.Delete(ID, 0, version);
       case 2, 3 -> new Change.Create(ID, 0, version, Fields.of("rye"));
       case 4 -> new Change.Announce(ID, RIGHTS, version);
       case 5 -> new Change.Remove(ID, RIGHTS, version);
       case 6 -> new Change.Fetched(ID, RIGHTS, Version.of(version.part(0) + 1), rights, version);
+      case 7 ->
+          isDeleted
+              ? new Change.Announce(ID, RIGHTS, version)
+              : new Change.Withhold(ID, RIGHTS, version, STAMP);
+      case 8 -> new Change.Release(ID, RIGHTS, STAMP);
+      case 9 -> new Change.Replay(new Change.Put(ID, RIGHTS, version, rights), STAMP);
       default -> new Change.Put(ID, RIGHTS, version, rights);
     };
   }

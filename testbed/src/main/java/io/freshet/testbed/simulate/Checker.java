@@ -455,7 +455,8 @@ final class Checker {
   }
 
   /**
-   * Only a delete leaves one. It is just the link of a value that was sent, and is never served.
+   * Only a delete leaves one. It is just the link of a value that was sent, or the debt of one that
+   * was announced, and is never served.
    */
   private static boolean isTrulyLeft(ItemHistory item, Row row, Cell cell, boolean served) {
     if (!row.isDeleted()
@@ -468,6 +469,9 @@ final class Checker {
     }
     if (cell.group() == Schema.CHANNEL) {
       return isTrue(item, row, cell, requireNonNull(cell.version()));
+    }
+    if (cell.hasLeftDebt() && Fields.EMPTY.equals(cell.fields())) {
+      return requireNonNull(cell.owed()).part(0) <= item.issued[Schema.QUALITY];
     }
     Version sent = requireNonNull(cell.marks().remnantOf());
     return sent.part(0) <= item.issued[Schema.QUALITY]

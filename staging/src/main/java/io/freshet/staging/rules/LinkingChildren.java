@@ -1,0 +1,77 @@
+package io.freshet.staging.rules;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import io.freshet.model.Change;
+import io.freshet.model.Change.Children.Extent;
+import io.freshet.model.Child;
+import io.freshet.model.ChildList;
+import io.freshet.model.Fields;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The {@link Remnants} of a list of children: for each link, the first child that has it. */
+record LinkingChildren(GroupSpec group) {
+  /** Those children with only their links, or no list at all if there are none. */
+  Fields only(Fields list, Set<Integer> links) {
+    Set<Integer> open = new HashSet<>(links);
+    Fields kept = Fields.EMPTY;
+    for (Child child : ChildList.read(list)) {
+      Fields named = FieldEdits.only(child.fields(), open);
+      if (open.removeIf(link -> named.get(link) != null)) {
+        kept = with(kept, Child.live(child.key(), child.version(), named));
+      }
+    }
+    return kept;
+  }
+
+  /** The kept children, after a later line of their own item. */
+  Fields after(Fields kept, Change.Children line) {
+    Fields list = line.extent() == Extent.ALL ? Fields.EMPTY : kept;
+    for (Child child : line.children()) {
+      list = child.isPartial() ? list : with(list, child);
+    }
+    return list;
+  }
+
+  /** The next item's list, with each kept child whose key and whose links it says nothing of. */
+  Fields takingOver(Fields written, Fields kept) {
+    List<Child> unstated = new ArrayList<>(ChildList.read(kept));
+    ChildList.read(written).forEach(own -> unstated.removeIf(old -> old.key().equals(own.key())));
+    Set<Integer> open = new HashSet<>();
+    group.fields().stream()
+        .filter(field -> written.get(field.id()) == null)
+        .forEach(field -> open.add(field.id()));
+    // Any write that the new item takes may replace it.
+    Version floor =
+        requireNonNullElse(new ChildList.Cursor(written).header().floor(), Version.of(0));
+    Fields list = written;
+    for (Child old : unstated) {
+      Fields links = FieldEdits.only(old.fields(), open);
+      list = links.equals(Fields.EMPTY) ? list : with(list, Child.live(old.key(), floor, links));
+    }
+    return list;
+  }
+
+  private Fields with(Fields list, Child child) {
+    byte[] key = child.key().getBytes(UTF_8);
+    ChildList.Cursor old = new ChildList.Cursor(ChildList.inOrder(group, list));
+    ChildList.Builder out = new ChildList.Builder(group, old);
+    boolean hasMore = old.next();
+    for (; hasMore && old.compareKey(key) < 0; hasMore = old.next()) {
+      out.copy();
+    }
+    out.add(child);
+    for (; hasMore; hasMore = old.next()) {
+      if (old.compareKey(key) != 0) {
+        out.copy();
+      }
+    }
+    return out.build(old.header());
+  }
+}
