@@ -31,8 +31,34 @@ public record LogEvent(
    * Digests of the row before and after a change. Each is 0 if there is no row.
    *
    * @param followsAHole whether compaction may have taken the row's change before it
+   * @param row its number in its statement, from 1; 0 if that is not known
+   * @param isCopy whether its partition is known to have had it before
    */
-  public record Images(long before, long after, boolean followsAHole) {}
+  public record Images(long before, long after, boolean followsAHole, long row, boolean isCopy) {
+    public Images asCopy() {
+      return new Images(before, after, followsAHole, row, true);
+    }
+
+    public Images withBefore(long other) {
+      return new Images(other, after, followsAHole, row, isCopy);
+    }
+
+    /** What release 0.5.0 can read of them. */
+    public Images before06() {
+      return new Images(before, after, followsAHole, 0, false);
+    }
+
+    private void writeTo(ByteWriter out) {
+      out.varint(before).varint(after).varint(row << 2 | (isCopy ? 2 : 0) | (followsAHole ? 1 : 0));
+    }
+
+    private static Images readFrom(ByteReader in) {
+      long before = in.varint();
+      long after = in.varint();
+      long rest = in.varint();
+      return new Images(before, after, (rest & 1) != 0, rest >>> 2, (rest & 2) != 0);
+    }
+  }
 
   /** The order of the constants is stored. */
   public enum Kind {
@@ -139,7 +165,7 @@ public record LogEvent(
     out.varint(flags | (images == null ? 0 : HAS_IMAGES) | (sending == null ? 0 : HAS_SENT));
     out.varint(position).varint(commit).varint(epochMillis).varint(aheadUntil);
     if (images != null) {
-      out.varint(images.before).varint(images.after).varint(images.followsAHole ? 1 : 0);
+      images.writeTo(out);
     }
     if (sending != null) {
       sending.writeTo(out);
@@ -156,7 +182,7 @@ public record LogEvent(
         (flags & 1) != 0,
         in.varint(),
         in.varint(),
-        (flags & HAS_IMAGES) != 0 ? new Images(in.varint(), in.varint(), in.varint() != 0) : null,
+        (flags & HAS_IMAGES) != 0 ? Images.readFrom(in) : null,
         Sent.of((flags & HAS_SENT) != 0 ? Version.readFrom(in) : null),
         (flags & NEEDS_ORDER) != 0);
   }

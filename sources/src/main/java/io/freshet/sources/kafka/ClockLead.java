@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.model.Change;
 import io.freshet.staging.rules.LogOrder;
 import java.time.Duration;
 
@@ -17,11 +18,10 @@ final class ClockLead {
   /** The database's time at the first event since the lead was last shown; 0 if there is none. */
   private long doubtedAt;
 
-  /** The lead, with room for the delay of an event whose two times differ by this much. */
-  static long shownBy(long differenceMillis) {
-    return differenceMillis <= 0
-        ? 0
-        : differenceMillis + Math.min(differenceMillis, LogOrder.CLOCKS_MILLIS);
+  /** The lead that an event's two times show, with room for its delay. */
+  static long shownBy(Change.Place place, long sentAt) {
+    long difference = sentAt == 0 ? 0 : Math.max(0, place.sourceMillis() - sentAt);
+    return difference + Math.min(difference, LogOrder.CLOCKS_MILLIS);
   }
 
   long millis() {
@@ -33,7 +33,9 @@ final class ClockLead {
     millis = Math.max(millis, leadMillis);
   }
 
-  void note(long leadMillis, long madeAtMillis) {
+  void note(Change.Place place, long sentAt) {
+    long leadMillis = shownBy(place, sentAt);
+    long madeAtMillis = place.sourceMillis();
     if (leadMillis >= millis - LogOrder.CLOCKS_MILLIS) {
       adopt(leadMillis);
       doubtedAt = 0;

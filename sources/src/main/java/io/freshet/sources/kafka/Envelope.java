@@ -51,6 +51,9 @@ final class Envelope {
   /** Five bytes as it is stored. */
   private static final long DIGEST_MASK = (1L << 35) - 1;
 
+  /** No entry has as many. It keeps a stored number small, whatever an event says. */
+  private static final long MOST_ROWS = 1 << 24;
+
   /** The event without its schema. Decimals are numbers, and a delete's old row is its "after". */
   final JsonNode payload;
 
@@ -121,7 +124,11 @@ final class Envelope {
     return is("r") || !inLog.isInBinaryLog()
         ? null
         : new LogEvent.Images(
-            changesId ? 0 : digest("before"), is("d") ? 0 : digest("after"), event.followsAHole());
+            changesId ? 0 : digest("before"),
+            is("d") ? 0 : digest("after"),
+            event.followsAHole(),
+            LogPosition.count(payload.path("source"), "row") % MOST_ROWS + 1,
+            false);
   }
 
   /** It is stored, so it must not change. */
@@ -158,15 +165,17 @@ final class Envelope {
     Change.Place began = placeOf(event);
     return Math.max(
         began.sourceMillis() + (began.hasRoundedTime() ? 1000 : 0),
-        LogPosition.count(payload, "ts_ms") + 1 + Math.max(clockLead(), event.past().clockLead()));
+        sentAt() + 1 + Math.max(ClockLead.shownBy(began, sentAt()), event.past().clockLead()));
   }
 
-  /** The {@link ClockLead} that its two times show. */
-  long clockLead() {
-    long sentAt = LogPosition.count(payload, "ts_ms");
-    return sentAt == 0
-        ? 0
-        : ClockLead.shownBy(LogPosition.count(payload.path("source"), "ts_ms") - sentAt);
+  /** Kafka Connect's time when it made the event; 0 if it names none. */
+  long sentAt() {
+    return LogPosition.count(payload, "ts_ms");
+  }
+
+  /** MariaDB never puts two statements into one entry of its log. */
+  boolean isNumberedInEntry() {
+    return text(payload.path("source").path("connector")).equals("mariadb");
   }
 
   /** Whether it is a row of any snapshot but its connector's first. */
@@ -192,7 +201,7 @@ final class Envelope {
     String connector = text(payload.path("source").path("name"));
     return new Sent(
         Hashing.farmHashFingerprint64().hashUnencodedChars(connector).asInt() >>> 1,
-        LogPosition.count(payload, "ts_ms"),
+        sentAt(),
         inLog.reached(payload.path("source")));
   }
 

@@ -168,7 +168,7 @@ final class EventReader {
     private @Nullable ItemId foundId;
     private boolean changesId;
     private String transaction = "";
-    private long clockLead;
+    private long sentAt;
 
     Decoding(KafkaEvent event) {
       this.event = event;
@@ -176,7 +176,7 @@ final class EventReader {
     }
 
     ReadEvent event() {
-      return new ReadEvent(event, place, traits, unsure, log, life, transaction, clockLead);
+      return new ReadEvent(event, place, traits, unsure, log, life, transaction, sentAt);
     }
 
     Rejection rejection(String reason) {
@@ -237,7 +237,7 @@ final class EventReader {
       place = envelope.placeOf(event);
       inLog = envelope.inLog;
       transaction = envelope.transaction();
-      clockLead = envelope.clockLead();
+      sentAt = envelope.sentAt();
       note(envelope);
       if (envelope.is("t")) {
         throw new InvalidInputException(
@@ -327,6 +327,7 @@ final class EventReader {
           envelope.lacksOldRow() && keys.idInKey() == null && hasIdOutsideKey(event));
       noteIf(Trait.CREATION, changesId);
 
+      noteIf(Trait.NUMBERED_IN_ENTRY, envelope.isNumberedInEntry());
       noteIf(Trait.TRUNCATION, envelope.is("t"));
       traits.addAll(SnapshotLog.traitsOf(envelope));
       noteIf(Trait.PRECEDES_TOMBSTONE, envelope.is("d"));

@@ -16,8 +16,16 @@ import org.jspecify.annotations.Nullable;
 public record Floors(List<Floor> tables) {
   static final Floors NONE = new Floors(List.of());
 
-  /** Where a truncation stands in its database's log. */
-  public record Floor(String source, String topic, Change.Place place) {
+  /**
+   * Where a truncation stands in its database's log.
+   *
+   * @param sentAt Kafka Connect's time in its event; null from release 0.5.0
+   */
+  public record Floor(String source, String topic, Change.Place place, @Nullable Long sentAt) {
+    long endedBy(long epoch) {
+      return Truncation.endOf(place, Objects.requireNonNullElse(sentAt, 0L), epoch);
+    }
+
     private boolean isOfTable(KafkaSource reader, ReadEvent event) {
       return source.equals(reader.name)
           && topic.equals(event.event().topic())
@@ -41,7 +49,9 @@ public record Floors(List<Floor> tables) {
   }
 
   private Floors with(KafkaSource source, ReadEvent truncation) {
-    Floor raised = new Floor(source.name, truncation.event().topic(), truncation.inStream());
+    Floor raised =
+        new Floor(
+            source.name, truncation.event().topic(), truncation.inStream(), truncation.sentAt());
     boolean isEarlier =
         tables.stream()
             .filter(floor -> floor.isOfTable(source, truncation))
@@ -51,14 +61,16 @@ public record Floors(List<Floor> tables) {
   }
 
   /** The floor that the event lies under; null if its row may still be there. */
-  @Nullable Floor above(KafkaSource source, ReadEvent event) {
+  @Nullable Floor above(KafkaSource source, ReadEvent event, long epoch) {
     LogEvent log = event.log();
     // Positions start again in a new database, and only a time tells its events from late ones.
     if (log == null || event.inStream().sourceMillis() == 0) {
       return null;
     }
     for (Floor floor : tables) {
-      if (floor.isOfTable(source, event) && floor.place.wasMadeAfter(latest(event, log))) {
+      if (floor.isOfTable(source, event)
+          && Truncation.against(floor.place, floor.endedBy(epoch), event.inStream())
+              .wasMadeAfter(latest(event, log))) {
         return floor;
       }
     }

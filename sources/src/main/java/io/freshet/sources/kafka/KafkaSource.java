@@ -387,7 +387,8 @@ public final class KafkaSource implements Source {
   }
 
   @Override
-  public Context viewOf(Context cluster, Activity activity) {
+  public Context viewOf(Context whole, Activity activity) {
+    Context cluster = isDebezium ? ImagesBefore06.over(whole) : whole;
     ChildEvents children = reader.children;
     if (children != null) {
       return new ChildCopier(cluster, filled, activity, children::itemOfUnfit).ofChildRows();
@@ -404,7 +405,7 @@ public final class KafkaSource implements Source {
     Context context = epochs.before(view);
     Failovers failovers = new Failovers(this, context, epochs);
     Gaps gaps = new Gaps(context, activity, group.id());
-    Sweeper sweeper = new Sweeper(this, context, activity, gaps);
+    Sweeper sweeper = new Sweeper(this, context, activity, gaps, epochs);
     LaterItems laterItems = new LaterItems(cluster, filled, activity);
     activity.isBusyWhile(() -> sweeper.work() != null || laterItems.areUnasked());
     Task asking = Task.light("kafka-later-" + name, activity, laterItems::follow);

@@ -44,7 +44,7 @@ final class LateRows implements AutoCloseable {
       for (Reading reading : whole.parts()) {
         Floors.Floor floor =
             reading.event() instanceof ReadEvent event && event.log() != null
-                ? sweeper.floors().above(source, event)
+                ? sweeper.floorAbove(event)
                 : null;
         if (floor != null) {
           takeLate(reading, floor);

@@ -242,7 +242,7 @@ final class PartitionErrands {
       }
       ReadEvent read = (ReadEvent) decoded.reading().event();
       Gtids.Gtid gtid = read.gtid();
-      if (floors.above(source, read) != null
+      if (floors.above(source, read, /* epoch= */ 0) != null
           || (gtid != null && !at.gtids().goOnWith(gtid, read.inStream()))
           || (read.is(ReadEvent.Trait.OF_SNAPSHOT) && !snapshots.knowsAllOf(read, sentAt))) {
         return false;

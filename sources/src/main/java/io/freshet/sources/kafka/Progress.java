@@ -231,7 +231,7 @@ final class Progress {
       Gtids.Gtid gtid = read.gtid();
       gtids = gtid != null ? gtids.after(gtid, read.inStream()) : gtids;
       if (read.log() != null) {
-        clockLead.note(read.clockLead(), read.inStream().sourceMillis());
+        clockLead.note(read.inStream(), read.sentAt());
         gtids =
             read.log().kind() == LogEvent.Kind.INITIAL_ROW
                 ? gtids.afterSnapshot(read.inStream().sourceMillis())

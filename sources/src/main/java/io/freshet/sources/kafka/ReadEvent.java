@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
  * A record, with what reading it has shown.
  *
  * @param transaction as {@link Envelope#transaction} names it; empty in any other format
- * @param clockLead the {@link ClockLead} that it shows
+ * @param sentAt as {@link Envelope#sentAt} gives it; 0 in any other format
  */
 record ReadEvent(
     KafkaEvent event,
@@ -27,7 +27,7 @@ record ReadEvent(
     @Nullable LogEvent log,
     @Nullable Life life,
     String transaction,
-    long clockLead)
+    long sentAt)
     implements Event {
   enum Trait {
     /** A creation, or any event of Debezium's. Neither comes late, so it may be a new row's. */
@@ -53,6 +53,8 @@ record ReadEvent(
     MAY_CHANGE_ID,
     /** It is a letter's, whose row has ended since. */
     ROW_IS_GONE,
+    /** Its row's number orders it among all changes of its position. */
+    NUMBERED_IN_ENTRY,
     TRUNCATION,
 
     /** A row of a snapshot that reads its table in one go. */
@@ -78,19 +80,12 @@ record ReadEvent(
 
   ReadEvent with(Trait trait) {
     return new ReadEvent(
-        event,
-        inStream,
-        Sets.union(traits, Set.of(trait)),
-        unsure,
-        log,
-        life,
-        transaction,
-        clockLead);
+        event, inStream, Sets.union(traits, Set.of(trait)), unsure, log, life, transaction, sentAt);
   }
 
   ReadEvent afterHoleAt(long offset) {
     return new ReadEvent(
-        event.afterHoleAt(offset), inStream, traits, unsure, log, life, transaction, clockLead);
+        event.afterHoleAt(offset), inStream, traits, unsure, log, life, transaction, sentAt);
   }
 
   /** This insert as the update that began with a delete. */
@@ -98,11 +93,19 @@ record ReadEvent(
     if (log == null || log.images() == null || delete.log == null || delete.log.images() == null) {
       return this;
     }
-    LogEvent.Images both =
-        new LogEvent.Images(
-            delete.log.images().before(), log.images().after(), log.images().followsAHole());
+    return with(log.images().withBefore(delete.log.images().before()));
+  }
+
+  ReadEvent with(LogEvent.Images images) {
     return new ReadEvent(
-        event, inStream, traits, unsure, log.with(both), life, transaction, clockLead);
+        event,
+        inStream,
+        traits,
+        unsure,
+        requireNonNull(log).with(images),
+        life,
+        transaction,
+        sentAt);
   }
 
   /** This change, so placed that a later one loses to it, and so does each copy of that. */
@@ -116,7 +119,7 @@ record ReadEvent(
         requireNonNull(log).at(position),
         life,
         transaction,
-        clockLead);
+        sentAt);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */

@@ -40,6 +40,7 @@ final class Sweeper {
   private final Context context;
   private final Activity activity;
   private final Gaps gaps;
+  private final Epochs epochs;
   private final Questions questions;
   private final Reloads reloads;
   private final UnendedSnapshot unended;
@@ -63,7 +64,8 @@ final class Sweeper {
   private volatile long lastNameless = choresRead.get();
   private volatile long readUpToNanos = System.nanoTime();
 
-  Sweeper(KafkaSource source, Context context, Activity activity, Gaps gaps) {
+  Sweeper(KafkaSource source, Context context, Activity activity, Gaps gaps, Epochs epochs) {
+    this.epochs = epochs;
     this.source = source;
     this.context = context;
     this.activity = activity;
@@ -126,16 +128,16 @@ final class Sweeper {
     }
   }
 
-  Floors floors() throws InterruptedException {
+  Floors.@Nullable Floor floorAbove(ReadEvent event) throws InterruptedException {
     if (floors.get() == null) {
       floors.compareAndSet(null, Floors.load(context, source));
     }
-    return requireNonNull(floors.get());
+    return requireNonNull(floors.get()).above(source, event, epochs.beganAt());
   }
 
   /** Does for rows that came after a truncation's sweep what that would have done. */
   void sweepUnder(Floors.Floor floor, Set<ItemId> ids, Topics topics) throws InterruptedException {
-    Truncation truncation = Truncation.of(floor, source, topics);
+    Truncation truncation = Truncation.of(floor, epochs.beganAt(), source, topics);
     endLetters(truncation);
     reloads.sweep(truncation).runOver(ids);
   }
@@ -311,7 +313,7 @@ final class Sweeper {
 
   private void settle(ReadEvent event, Topics topics, boolean approved)
       throws InterruptedException {
-    Truncation truncation = Truncation.of(event, source, topics);
+    Truncation truncation = Truncation.of(event, epochs.beganAt(), source, topics);
     if (truncation.ofTopic().size() > 1) {
       floors.set(Floors.raise(context, source, event));
       // An event that any reader has taken without the floor is in its partition by now.

@@ -72,6 +72,7 @@ final class TopicReader {
   private final @Nullable ChildKeys childKeys;
   private final WithheldRows withheld;
   private final ClockLead clockLead = new ClockLead();
+  private final SentBefore sentBefore = new SentBefore();
   private final SafeOffsets safeOffsets = new SafeOffsets();
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, Progress> progress = new HashMap<>();
@@ -333,7 +334,7 @@ final class TopicReader {
     if (followsADelete && (at.hasJustDeleted(event.key()) || source.reader.keepsItsId(event))) {
       return;
     }
-    Reading reading = decoded.reading();
+    Reading reading = sentBefore.marked(decoded.reading());
     ReadEvent change = (ReadEvent) reading.event();
     Gtids.Gtid gtid = change.gtid();
     if (gtid != null) {

@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,16 +24,19 @@ import tools.jackson.databind.JsonNode;
  * another table, or the same one before a rename. So such a row is in doubt, unless the source
  * lists its table.
  *
+ * @param endedBy see {@link #against}
  * @param ofTopic the streams of the event's topic
  * @param listed the tables that the source lists, as places name them
  */
-record Truncation(Change.Place place, Set<Long> ofTopic, Set<Integer> listed) implements Evidence {
+record Truncation(Change.Place place, long endedBy, Set<Long> ofTopic, Set<Integer> listed)
+    implements Evidence {
   /** What a table's name is made of, from its last part to its first. */
   private static final List<String> NAME_PARTS = List.of("table", "schema", "db", "name");
 
-  static Truncation of(ReadEvent event, KafkaSource source, Topics topics) {
+  static Truncation of(ReadEvent event, long epoch, KafkaSource source, Topics topics) {
     return new Truncation(
         event.inStream(),
+        endOf(event.inStream(), event.sentAt(), epoch),
         topics.streams(event.event().topic()::equals).keySet(),
         source.tables.stream()
             .map(name -> source.reader.read(renamed(event.event(), name)).event())
@@ -41,11 +45,39 @@ record Truncation(Change.Place place, Set<Long> ofTopic, Set<Integer> listed) im
   }
 
   /** For the ids of late rows, which are all of the floor's own table. */
-  static Truncation of(Floors.Floor floor, KafkaSource source, Topics topics) {
+  static Truncation of(Floors.Floor floor, long epoch, KafkaSource source, Topics topics) {
     return new Truncation(
         floor.place(),
+        floor.endedBy(epoch),
         topics.streams(floor.topic()::equals).keySet(),
         source.tables.isEmpty() ? Set.of() : Set.of(floor.place().table()));
+  }
+
+  /**
+   * The latest time of a change that a truncation may have waited for. A server that counts whole
+   * seconds dates a statement by its start, so only its sending bounds its end. If a log has
+   * started since, a lower position may be of that one.
+   *
+   * @param epoch as {@link Epochs#beganAt} gives it
+   */
+  static long endOf(Change.Place place, long sentAt, long epoch) {
+    if (!place.hasRoundedTime() || sentAt == 0 || epoch > place.sourceMillis()) {
+      return 0;
+    }
+    // A clock that is behind the database's bounds nothing.
+    return sentAt < place.sourceMillis()
+        ? place.sourceMillis() + LogOrder.LONGEST_STATEMENT_MILLIS
+        : sentAt + LogOrder.CLOCKS_MILLIS;
+  }
+
+  /** A truncation's place, dated no earlier than this change if it has waited for that. */
+  static Change.Place against(Change.Place place, long endedBy, Change.@Nullable Place row) {
+    return row != null
+            && row.sourcePosition() != 0
+            && row.sourcePosition() < place.sourcePosition()
+            && row.sourceMillis() <= endedBy
+        ? place.madeAt(Math.max(place.sourceMillis(), row.sourceMillis()), place.sourcePosition())
+        : place;
   }
 
   /** A listed name takes the parts that it leaves out from the event. */
@@ -94,6 +126,7 @@ record Truncation(Change.Place place, Set<Long> ofTopic, Set<Integer> listed) im
   }
 
   Verdict judge(Change.Place row) {
+    Change.Place place = against(this.place, endedBy, row);
     // A truncation that is read again may meet the rows of a database with a lower log.
     boolean isOfALaterLog =
         place.sourceMillis() != 0
@@ -116,6 +149,6 @@ record Truncation(Change.Place place, Set<Long> ofTopic, Set<Integer> listed) im
 
   @Override
   public Change stating(Change.Withdraw withdrawal, Cell cell) {
-    return new Change.Placed(withdrawal, place);
+    return new Change.Placed(withdrawal, against(place, endedBy, cell.marks().valueAt()));
   }
 }

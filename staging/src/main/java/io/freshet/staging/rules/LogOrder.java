@@ -39,7 +39,7 @@ public final class LogOrder {
    * A server that counts whole seconds dates a change by its statement's start, and by default lets
    * a statement wait 50 seconds for a lock.
    */
-  static final long LONGEST_STATEMENT_MILLIS = 55_000;
+  public static final long LONGEST_STATEMENT_MILLIS = 55_000;
 
   /** By this much the clocks of Connect and the database may differ. */
   public static final long CLOCKS_MILLIS = 1500;

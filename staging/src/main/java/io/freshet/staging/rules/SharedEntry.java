@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a change stands that has the position of its row's last change. One entry of MySQL's log
  * may hold several, and a compressed one holds a whole transaction. They count in their partition's
- * order, but for a change that the row has had there before. That is a copy, unless the row has
- * come back to where the change starts: then nothing tells.
+ * order, but for a change that the row has had there before, under the same number. That is a copy,
+ * unless the row has come back to where the change starts: then nothing tells.
  */
 enum SharedEntry {
   /** It has a position of its own. */
@@ -28,6 +28,9 @@ enum SharedEntry {
   private static final int OFFSET = 0;
 
   private static final int IMAGE = 1;
+
+  /** A listed change has its two images in so many bits, and its row's number above them. */
+  private static final int IMAGE_BITS = 36;
 
   /**
    * @param held the place of what the cell holds; null if another writer made that
@@ -47,11 +50,12 @@ enum SharedEntry {
     }
     boolean continues = change.before() == trail.part(IMAGE);
     boolean repeats = lists(trail, change);
-    if (repeats || (!continues && trail.size() == Logged.MAX_TRAIL)) {
+    if (repeats || ((!continues || change.isCopy()) && trail.size() == Logged.MAX_TRAIL)) {
       if (change.after() == trail.part(IMAGE)) {
         return LAST;
       }
-      return continues || (!repeats && change.followsAHole()) ? IN_DOUBT : PASSED;
+      boolean mayBeNew = continues || (!repeats && change.followsAHole());
+      return mayBeNew && !change.isCopy() ? IN_DOUBT : PASSED;
     }
     if (continues || isInOnePartition) {
       return NEXT;
@@ -80,10 +84,17 @@ enum SharedEntry {
   }
 
   private static boolean lists(Version trail, Images change) {
-    return IntStream.range(IMAGE + 1, trail.size()).anyMatch(i -> trail.part(i) == digest(change));
+    return IntStream.range(IMAGE + 1, trail.size()).anyMatch(i -> mayBe(trail.part(i), change));
+  }
+
+  /** Release 0.5.0 noted no row's number, so such a change may be one of any number. */
+  private static boolean mayBe(long listed, Images change) {
+    long row = listed >>> IMAGE_BITS;
+    return (listed ^ digest(change)) % (1L << IMAGE_BITS) == 0
+        && (row == 0 || change.row() == 0 || listed == digest(change));
   }
 
   private static long digest(Images change) {
-    return (change.before() << 1) ^ change.after();
+    return (change.row() << IMAGE_BITS) ^ (change.before() << 1) ^ change.after();
   }
 }

@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CompressedTransactionTest extends KafkaFixture {
   private static final String CATALOG = "group: catalog, format: debezium";
 
+  private String connector = "mysql";
+
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void laterChangeWinsAcrossARestart(int firstRow) throws Exception {
@@ -44,6 +46,23 @@ class CompressedTransactionTest extends KafkaFixture {
     logged(0, 100, 0, "old", "first");
     start(CATALOG);
     expectGapAfter(3);
+  }
+
+  /** Only a later change shows which of MySQL's are copies. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void statementThatRepeatsAChangeIsNoGapAndNorAreItsCopies(String kind) throws Exception {
+    connector = kind;
+    start(CATALOG);
+    for (int sending = 0; sending < 2; sending++) {
+      for (int row = 0; row < 15; row++) {
+        logged(0, 100, row, "" + row % 2, "" + (row + 1) % 2);
+      }
+      if (kind.equals("mysql")) {
+        send(0, "b", "{'op':'d','before':{'id':'b'},'source':{'file':'b.1','pos':200,'ts_ms':5}}");
+      }
+      expect("1");
+    }
   }
 
   @Test
@@ -160,14 +179,15 @@ class CompressedTransactionTest extends KafkaFixture {
         "{'id':'a'}",
         """
         {'op':'%s','before':%s,'after':%s,
-         'source':{'file':'binlog.000001','pos':%d,'row':%d,'server_id':1,'ts_ms':5}}
+         'source':{'file':'binlog.000001','pos':%d,'row':%d,'server_id':1,'connector':'%s','ts_ms':5}}
         """
             .formatted(
                 before == null ? "c" : after == null ? "d" : "u",
                 image(before),
                 image(after),
                 pos,
-                row));
+                row,
+                connector));
   }
 
   private static String image(String title) {

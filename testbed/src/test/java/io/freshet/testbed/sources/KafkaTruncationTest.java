@@ -64,6 +64,27 @@ class KafkaTruncationTest extends KafkaFixture {
     assertThat(rig.letters("events")).isEmpty();
   }
 
+  /** MariaDB dates the truncation by its start, and it was sent once it had got its lock. */
+  @Test
+  void truncationEndsTheRowsThatItHasWaitedFor() {
+    String event =
+        "{'op':'%s','ts_ms':%d,'after':{'id':'%s','title':null},'source':{'file':'b.1','pos':%d,'ts_ms':%d}}";
+    start(CATALOG);
+    send(1, "early", event.formatted("c", 19_100, "early", 100, 11_000));
+    send(1, "late", event.formatted("c", 19_100, "late", 200, 18_000));
+    send(0, null, event.formatted("t", 19_200, "", 400, 10_000));
+    settle();
+    send(1, "slow", event.formatted("c", 19_100, "slow", 300, 19_000));
+    send(1, "new", event.formatted("c", 19_300, "new", 500, 19_000));
+    send(1, "moved", event.formatted("c", 30_100, "moved", 50, 30_000));
+    settle();
+
+    assertThat(List.of("early", "late", "slow", "new", "moved"))
+        .filteredOn(rig::isServed)
+        .containsExactly("new", "moved");
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
   @Test
   void lateTakedownStandsAndIsALetter() {
     start(CATALOG.replace("catalog", "verdict"));
