@@ -68,11 +68,9 @@ These were read in the code, unless a run is named.
 
 | Part | Lead |
 |---|---|
-| Derived groups | One with several inputs was served at a lower version after its removal and rollback, where the id had a new life meanwhile (seen; `Step.lastOfRemoved`) |
 | Derived groups | A verdict is not matched loosely against `hide_when` |
-| Atomic writes | On a deleted id, a wrong `expect` is `deleted` and guards nothing (seen). The resend of a put with a creation is `invalid`, though it applied (seen). The refusal of an item's only line is not remembered |
-| Lives | After an item without lives is deleted at version 9, a put with a life at version 1 is `deleted` (seen). An `add` under a used seq with another life is `duplicate` (seen). The types still allow a change to drop its life |
-| Versions | After a group moves from PostgreSQL to a topic, events may lose in silence if it holds children, or if their versions have three or four parts and the configuration has changed again. So may those of a new `paths.version` with lower values |
+| Lives | The types still allow a change to drop its life |
+| Versions | After a group moves from PostgreSQL to a topic, events may lose in silence if their versions have three or four parts, and it holds children or the configuration has changed again. So may those of a new `paths.version` with lower values |
 | Commands | A revision that is asked of a 0.5.0 node is missing, so the command goes without one. A question that comes again in the same words has the same revision. A pause just before `resume` reads its question is not noticed |
 | Lookups | A 404 with a version may end a debt that may be a takedown |
 | Kafka | A power cut of a lone broker and of Freshet may open no gap. A mirror that stamps records anew may let an old snapshot end a gap. A topic that leaves a source's list loses its checkpoint. A takedown source whose `brokers` change has no first read |
@@ -82,7 +80,6 @@ These were read in the code, unless a run is named.
 | Erasure | A 0.5.0 node that rewrites the order drops its wait for a pass, so a mixed cluster may confirm early. Before the finish, one row that needs the new rules stops a pass. That path was never run |
 | Backups | A failed backup's parts are removed only after a run succeeds. `restore --keys` silently skips a key whose name the new cluster has |
 | Children | Debezium's withheld children, times of `serve` and verdicts behind a link from an owed list may lift a ban. `Lookahead` may scan a growing table without an index on the stream's thread |
-| Hiding | `FormerTables` does not lower `remnantOf`. A dead letter's hold on a group with a `serve` time may end with a delete. Seconds against milliseconds are not refused as mixed units |
 | Searches | Sixteen clients with huge reranks made an ordinary one answer 503, since `LongReranks` is one queue (seen once) |
 | TLS | A renewed certificate can outlast its authority, whose expiry nothing reports |
 | Encodings | A forwarded key GUID that the registry lacks keeps its header. Proof of a key's schema is kept only in memory, and a refusal is not cached |
@@ -91,7 +88,7 @@ These fixes are known to be partial, and what remains has no test:
 
 - An item that arrives after a lookup's reload is served until the lookup answers. A table that is added to a connector before it has streamed any change looks empty. An unfenced import still withdraws a later import's rows.
 - Questions on truncation and compaction are still dead letters, outside the one store of doubts. Reads that 0.5.0 noted are believed.
-- A block that is deleted during a change of keys stands. A resent line of children without a life counts for the id's next item.
+- A block that is deleted during a change of keys stands.
 - The heap's shares still add up to more than the heap.
 - The stricter check of renamed keys begins with the first upgraded node, and not at `upgrade finish`.
 

@@ -21,6 +21,7 @@ A change still carries its life as a wrapper. Putting it into each of some twent
 | An ended life's blocks among children | A hash of each key, beside the list | Leaving them in the list, where the old life could lift the new one's block |
 | A Kafka event between a delete and a creation | It counts for the next item | A dead letter, which every late event of every deleted item would become |
 | Another group's put without a life, where versions have started again | `invalid` up to the version that the earlier life reached, but for a takedown | To note each such put, as the owner does, which misses an export without lives of a stream with them |
+| A put with a life, for an id whose deleted item never named one | It is `deleted`, unless it is a creation above the tombstone | To start a new item. It may be the deleted item's own row, from an export that has lives |
 | How is a mix of units seen? | By size: one version fits 1990 to 2100 in microseconds, and the other in another unit | A unit in each version, which no bare integer or stored version has |
 | How is a group converted? | A setting, applied to each cell at its next change | A command that rewrites every row. Writers of bare integers would have to change at that same moment |
 
@@ -43,7 +44,7 @@ After `version_unit`, the old export and the resent event lost, and a later even
 ## Not done
 
 - A group whose `paths.version` is changed to a column with lower values still drops its events as `superseded`, unless the units differ.
-- A copy of an earlier item's line of children, or of a takedown that it has lifted, counts for the new item if it names no life. See [resent-approval-lifts-next-lifes-takedown](bugs/resent-approval-lifts-next-lifes-takedown.md).
+- A copy of a takedown that an earlier item has lifted counts for the new item if it names no life. See [resent-approval-lifts-next-lifes-takedown](bugs/resent-approval-lifts-next-lifes-takedown.md).
 - [late-copy-undoes-correction](bugs/late-copy-undoes-correction.md) still remembers only the last replaced write.
 
 `PlainPuts` is gone too: see [plain puts](plain-puts.md#removed).

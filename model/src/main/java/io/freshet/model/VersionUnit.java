@@ -79,10 +79,36 @@ public enum VersionUnit {
   public static @Nullable String whyMixed(Version sent, @Nullable Version held) {
     VersionUnit unit = mixedIn(sent, held);
     return unit == null
-        ? null
+        ? whyMisordered(sent, held)
         : MIXED
             + ("of the versions %s and %s, one seems to count %s and one microseconds. If that is"
                     + " so, convert the group by giving it `version_unit: %3$s`")
                 .formatted(sent, held, unit.label());
+  }
+
+  /** No setting converts two units, so those are refused only where their sizes would mislead. */
+  private static @Nullable String whyMisordered(Version sent, @Nullable Version held) {
+    if (held == null) {
+      return null;
+    }
+    VersionUnit ours = ofSize(sent);
+    VersionUnit theirs = ofSize(held);
+    if (ours == null
+        || theirs == null
+        || ours == theirs
+        || sent.isAfter(held) == ours.toMicroseconds(sent).isAfter(theirs.toMicroseconds(held))) {
+      return null;
+    }
+    return MIXED
+        + "the version %s seems to count %s, and the stored %s to count %s. Give it in that unit"
+            .formatted(sent, ours.label(), held, theirs.label());
+  }
+
+  private static @Nullable VersionUnit ofSize(Version version) {
+    return SECONDS.fits(version)
+        ? SECONDS
+        : MILLISECONDS.fits(version)
+            ? MILLISECONDS
+            : NANOSECONDS.fits(version) ? NANOSECONDS : null;
   }
 }

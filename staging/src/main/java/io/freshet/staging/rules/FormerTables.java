@@ -2,6 +2,7 @@ package io.freshet.staging.rules;
 
 import io.freshet.model.Change;
 import io.freshet.model.Marks;
+import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -31,18 +32,28 @@ record FormerTables(Step step, GroupSpec group) {
         || !hasLeftPostgres(change)) {
       return rules.apply(step);
     }
-    return step.bulk() && !(change.lifeless() instanceof Change.Placed)
+    return step.bulk() && !isOfAnEvent(change)
         ? Decision.invalid(
             "the stored version %s is from a PostgreSQL source, so nothing shows that this row is newer; write it live, or at a higher version"
                 .formatted(held))
-        : rules.apply(step.on(new Recount(step, group, FormerTables::lowered).row()));
+        : rules.apply(step.on(recounted(change)));
+  }
+
+  private Row recounted(Change change) {
+    Recount recount = new Recount(step, group, FormerTables::lowered);
+    return (group.many() && !change.id().isApart()) ? recount.rowWithChildren() : recount.row();
+  }
+
+  /** A topic's child reaches its item as a copy of its own row, which has kept the place. */
+  private boolean isOfAnEvent(Change change) {
+    return change.lifeless() instanceof Change.Placed
+        || (group.many() && "kafka".equals(step.configuration().connectorOf(group)));
   }
 
   /** Debezium's log orders its own events, and a topic's value has a place. */
   private boolean hasLeftPostgres(Change change) {
     Marks marks = step.row().cell(group.id()).marks();
-    if (group.many()
-        || marks.valueAt() != null
+    if (marks.valueAt() != null
         || (step.row().isDeleted() && marks.lineage().isLogged())
         || VersionUnits.isByPosition(change)) {
       return false;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.ChildList;
 import io.freshet.model.Life;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
@@ -195,7 +196,9 @@ record QuotedLives(Step step) {
   private Marks notingBar(Cell cell, Change change, Marks marks) {
     Version reached = cell.statedVersion();
     boolean goesOn =
-        change.stated() instanceof Change.Versioned first && first.version().isAfter(reached);
+        change.stated() instanceof Change.Versioned first
+            && first.version().isAfter(reached)
+            && !lives().holdsChildren(cell);
     return !isSince06() || reached == null || goesOn || step.groupOf(cell).numberedByStaging()
         ? marks
         : marks.withLineage(
@@ -219,6 +222,9 @@ record QuotedLives(Step step) {
         new Tombstones(step).takesWrites(step.groupOf(cell)) && lives().mayHide(change);
     return switch (change.stated()) {
       case Change.Put _, Change.Amend _, Change.Remove _ -> !isTakedown || line.equals(refused);
+      case Change.Children children ->
+          children.extent() != Change.Children.Extent.ALL_FOUND
+              && (!isTakedown || line.equals(refused));
       default -> false;
     };
   }
@@ -259,7 +265,7 @@ record QuotedLives(Step step) {
     Version refused = cell.marks().lineage().refused();
     if (line != null
         && refused != null
-        && isAboveFloor(line, cell)
+        && couldApply(line, cell)
         && mayBeACopy(change, line, cell)) {
       return step.row().isDeleted()
           ? lost(cell)
@@ -350,6 +356,13 @@ record QuotedLives(Step step) {
     return change instanceof Change.Add
         || change instanceof Change.Patch
         || change instanceof Change.AsOf;
+  }
+
+  /** A child needs no version above those of its item's other children. */
+  private boolean couldApply(Version line, Cell cell) {
+    return (isSince06() && lives().holdsChildren(cell) && cell.version() != null)
+        ? line.isAfter(new ChildList.Cursor(step.valueOf(cell)).header().floor())
+        : isAboveFloor(line, cell);
   }
 
   private boolean isAboveFloor(Version version, Cell cell) {

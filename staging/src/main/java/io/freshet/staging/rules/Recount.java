@@ -1,6 +1,9 @@
 package io.freshet.staging.rules;
 
 import io.freshet.model.Cell;
+import io.freshet.model.Child;
+import io.freshet.model.ChildList;
+import io.freshet.model.Fields;
 import io.freshet.model.Lineage;
 import io.freshet.model.Lineage.LastWrite;
 import io.freshet.model.Marks;
@@ -26,6 +29,25 @@ record Recount(Step step, GroupSpec group, UnaryOperator<Version> counting) {
     return cell.changedAt() == 0
         ? dated
         : dated.with(cell.withOwed(counted(cell.owed())).withMarks(convertedMarks(cell)));
+  }
+
+  /** The same, with the versions in the ledger of the group's list of children. */
+  Row rowWithChildren() {
+    Row row = row();
+    Cell cell = row.cell(group.id());
+    if (cell.version() == null) {
+      return row;
+    }
+    Fields list = step.valueOf(cell);
+    ChildList.Header was = new ChildList.Cursor(list).header();
+    ChildList.Header header =
+        new ChildList.Header(counted(was.floor()), counted(was.debt()), was.order(), was.ties());
+    List<Child> children =
+        ChildList.read(list).stream()
+            .map(old ->
+                new Child(old.key(), counting.apply(old.version()), old.state(), old.fields()))
+            .toList();
+    return row.with(cell.withFields(ChildList.write(group, header, children)));
   }
 
   private Marks convertedMarks(Cell cell) {

@@ -218,12 +218,19 @@ record Step(
           && configuration.group(cell.group()) == null
           && shown.isAfter(plain)
           && shown.lastPart() == derivation.model()
-          && IntStream.range(0, requireNonNull(input).size())
-              .allMatch(i -> shown.part(i) == plain.part(i))) {
+          && (IntStream.range(0, requireNonNull(input).size())
+                  .allMatch(i -> shown.part(i) == plain.part(i))
+              || mayBeOfAnEarlierItem(shown, derivation))) {
         highest = Version.max(highest, shown);
       }
     }
     return highest;
+  }
+
+  /** A new item may lack the first of several inputs, whose version then counts as 0. */
+  private boolean mayBeOfAnEarlierItem(Version derived, GroupSpec.Derivation derivation) {
+    Version reached = row.cell(derivation.inputGroups()[0]).highestShown();
+    return edition.isSince06() && reached != null && derived.part(0) <= reached.part(0);
   }
 
   Fields inputFor(GroupSpec derived, Cell input) {

@@ -56,7 +56,9 @@ record VersionUnits(Step step, GroupSpec group) {
   static @Nullable Version highestIn(Step step, GroupSpec group) {
     Cell cell = step.row().cell(group.id());
     boolean isDeleted = group.id() == step.configuration().owner() && step.row().isDeleted();
-    return Version.max(cell.statedVersion(), isDeleted ? step.row().deletedAt() : cell.owed());
+    return Version.max(
+        Version.max(cell.statedVersion(), cell.marks().remnantOf()),
+        isDeleted ? step.row().deletedAt() : cell.owed());
   }
 
   /** A position in a database's log may have any size. */

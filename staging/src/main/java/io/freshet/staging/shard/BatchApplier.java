@@ -19,10 +19,13 @@ import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;
 import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.Batch;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,9 +107,25 @@ final class BatchApplier {
       changes.forEach(_ -> answers.accept(Rewrites.CUT));
     } else if (batch.getAtomicity() == Atomicity.OWING_FAILURES) {
       changes.forEach(change -> answers.accept(applyOrOwe(change)));
-    } else if (changes.size() == 1 || !refuse(changes, answers)) {
-      changes.forEach(change -> answers.accept(applyUncut(change)));
+    } else {
+      applyAllOrNone(changes, answers);
     }
+  }
+
+  private void applyAllOrNone(List<Change> changes, Consumer<Decision> answers) {
+    List<Integer> places =
+        edition.isSince06()
+            ? AtomicLines.order(
+                changes, shard.rows.get(changes.getFirst().id()).row, configuration().owner())
+            : IntStream.range(0, changes.size()).boxed().toList();
+    List<Change> ordered = places.stream().map(changes::get).toList();
+    Decision[] decided = new Decision[changes.size()];
+    Iterator<Integer> place = places.iterator();
+    Consumer<Decision> note = decision -> decided[place.next()] = decision;
+    if ((changes.size() == 1 && !edition.isSince06()) || !refuse(ordered, note)) {
+      ordered.forEach(change -> note.accept(applyUncut(change)));
+    }
+    Arrays.stream(decided).forEach(answers);
   }
 
   private Decision applyOrOwe(Change change) {
@@ -127,6 +146,7 @@ final class BatchApplier {
     long sequence = shard.sequence();
     RefusedWrites refused = new RefusedWrites(shard.writers, configuration().version());
     Set<Change.WriterSeq> seqs = new HashSet<>();
+    AtomicLines lines = new AtomicLines();
     for (int place = 0; place < changes.size(); place++) {
       Change change = changes.get(place);
       Change.WriterSeq once = Shard.writerSeqOf(change.lifeless());
@@ -134,6 +154,7 @@ final class BatchApplier {
           once != null && !seqs.add(once)
               ? Decision.invalid("an earlier line of this atomic write has the same writer and seq")
               : decide(change, held, row, sequence + 1, false).decision();
+      decision = edition.isSince06() ? lines.guarded(change, row, decision) : decision;
       if (decision.outcome().isFailure()) {
         if (edition.isSince06()) {
           refused.add(changes, decision.outcome());
@@ -198,7 +219,7 @@ final class BatchApplier {
       writers.endRoundsBefore(once);
     }
     Fingerprint fingerprint =
-        once == null ? Fingerprint.NONE : Fingerprint.of(change, current, edition);
+        once == null ? Fingerprint.NONE : Fingerprint.of(sent, current, edition);
     WriterWindows.Standing standing =
         once == null
             ? WriterWindows.Standing.NEW

@@ -6,6 +6,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.Life;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * names and not ids, which a restored cluster gives anew. It does not depend on the fields' types,
  * which may change before a resend.
  *
- * @param earlier what release 0.3.0, whose hashes did depend on them, may have stored for the write
+ * @param earlier what an earlier release may have stored for the write. The hashes of 0.3.0 did
+ *     depend on types, and those of 0.5.0 left out the life
  */
 record Fingerprint(int value, Supplier<IntStream> earlier) {
   /** That of a write applied before fingerprints were kept. It matches any. */
@@ -37,6 +39,19 @@ record Fingerprint(int value, Supplier<IntStream> earlier) {
   private static final HashFunction HASH = Hashing.murmur3_32_fixed();
 
   static Fingerprint of(Change change, Configuration configuration, Edition edition) {
+    Fingerprint bare = ofLifeless(change.lifeless(), configuration, edition);
+    Life life = change.life();
+    if (life == null || !edition.isSince06() || bare.value == UNKNOWN) {
+      return bare;
+    }
+    int start = HASH.hashString(life.start().toString(), UTF_8).asInt();
+    return new Fingerprint(
+        shortened(bare.value + start),
+        () -> IntStream.concat(IntStream.of(bare.value), bare.earlier.get()));
+  }
+
+  private static Fingerprint ofLifeless(
+      Change change, Configuration configuration, Edition edition) {
     return switch (change) {
       case Change _ when !edition.keepsMarks() -> NONE;
       case Change.Add add -> new Write(1, add, add.amounts()).print(configuration, edition);

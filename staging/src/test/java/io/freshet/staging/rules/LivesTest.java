@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Collections2;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Child;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
@@ -34,12 +35,14 @@ class LivesTest {
             note: {fields: {text: text}}
             verdict: {fields: {state: keyword}, hide_when: {state: [down]}}
             likes: {versions: staging, fields: {count: long}}
+            tags: {many: true, fields: {tag: keyword}}
           """);
   private static final ItemId A = ItemId.of("a");
   private static final int OWNER = 0;
   private static final int NOTE = 1;
   private static final int VERDICT = 2;
   private static final int LIKES = 3;
+  private static final int TAGS = 4;
 
   private Item item = newItem();
 
@@ -553,5 +556,57 @@ class LivesTest {
         .isEqualTo(APPLIED);
     item.live(put(OWNER, 1, "new").in(life(2)));
     assertThat(served(NOTE)).isEqualTo("new");
+  }
+
+  private static Change tag(String tag, long version) {
+    return Change.Children.some(
+        A, TAGS, List.of(Child.live(tag, Version.of(version), Fields.of(null, tag))));
+  }
+
+  @Test
+  void copyOfChildrenThatNamedNoLifeLeavesTheNextItemAlone() {
+    for (int first : new int[] {1, 9}) {
+      item = newItem();
+      item.live(put(OWNER, 1, "old").in(life(1)));
+      item.live(tag("old", 5));
+      item.live(put(OWNER, 1, "new").in(life(2)));
+      item.live(tag("new", first).in(life(2)));
+
+      assertThat(item.live(tag("old", 5))).isEqualTo(INVALID);
+      assertThat(item.live(tag("next", 6))).isEqualTo(APPLIED);
+      assertThat(item.cell(TAGS).fields().get(1)).isEqualTo(List.of("new", "next"));
+    }
+  }
+
+  @Test
+  void soDoesOneThatWasAnsweredDeletedThoughTheNextItemHasPassedIt() {
+    item.live(delete(1));
+    item.live(tag("old", 5));
+    item.live(put(OWNER, 2, "new").asCreation(null));
+    item.live(tag("new", 9));
+    assertThat(item.live(tag("old", 5))).isEqualTo(INVALID);
+  }
+
+  @Test
+  void derivedGroupThatARollbackBringsBackGoesOnAboveAnEarlierLifesVersion() {
+    item.configuration =
+        Configuration.parse(
+            CONFIGURATION.yaml()
+                + "  terms: {derive: {from: [note.text, verdict.state]}, fields: {all: keyword}}");
+    item.live(put(OWNER, 1, "old").in(life(1)));
+    item.live(put(NOTE, 7, "old").in(life(1)));
+    Version shown = item.cell(item.configuration.group("terms").id()).owed();
+
+    install(item.configuration.next(CONFIGURATION.yaml()).next());
+    item.live(put(OWNER, 1, "new").in(life(2)));
+    install(item.configuration.rollback().next());
+    item.live(put(VERDICT, 1, "ok").in(life(2)));
+
+    assertThat(item.cell(item.configuration.group("terms").id()).owed()).isGreaterThan(shown);
+  }
+
+  private void install(Configuration next) {
+    item.configuration =
+        next.building() == null ? next : Transition.retire(Transition.switchOver(next));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Child;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
@@ -11,6 +12,7 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.VersionUnit;
 import io.freshet.model.config.Configuration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -133,5 +135,49 @@ class VersionUnitsTest {
             .isFalse();
       }
     }
+  }
+
+  @Test
+  void topicTakesOverChildrenFromPostgres() {
+    String yaml =
+        "{owner: catalog, groups: {catalog: {fields: {title: text}}, blocks: {many: true, fields: {kind: keyword}}}, sources: {s: %s}}";
+    ItemId id = ItemId.of("a");
+    Item item = new Item();
+    item.configuration =
+        Configuration.parse(yaml.formatted("{type: postgres, tables: [{group: blocks}]}"));
+    Version ofTable = Version.of(60_000_001, 22_228_064, 0);
+    item.live(
+        new Change.Children(
+            id,
+            1,
+            ofTable,
+            List.of(block("1", ofTable, "none")),
+            Change.Children.Extent.ALL,
+            null));
+
+    item.configuration = Configuration.parse(yaml.formatted("{type: kafka, group: blocks}"));
+    item.bulk(Change.Children.some(id, 1, List.of(block("2", Version.of(8), "regional"))));
+    item.live(Change.Children.some(id, 1, List.of(block("1", Version.of(7), "legal"))));
+
+    assertThat(item.cell(1).fields().get(1)).isEqualTo(List.of("legal", "regional"));
+    assertThat(item.cell(1).version()).isGreaterThan(ofTable);
+  }
+
+  private static Child block(String key, Version version, String kind) {
+    return Child.live(key, version, Fields.of(null, kind));
+  }
+
+  @Test
+  void secondsAndMillisecondsAreRefusedWhereTheirSizesWouldMislead() {
+    Version seconds = Version.of(1_790_000_000L);
+    Version earlierMillis = Version.of(1_780_000_000_000L);
+    Item item = new Item();
+    item.live(put(seconds));
+    assertThat(item.bulk(put(earlierMillis))).isEqualTo(Outcome.INVALID);
+
+    assertThat(item.live(put(earlierMillis))).isEqualTo(Outcome.INVALID);
+    assertThat(item.live(put(Version.of(1_790_000_001_000L)))).isEqualTo(Outcome.APPLIED);
+    assertThat(item.live(put(seconds))).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(item.live(put(Version.of(1_790_000_002L)))).isEqualTo(Outcome.INVALID);
   }
 }

@@ -12,6 +12,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.staging.Fixtures;
 import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.LogEntry;
 import java.util.List;
@@ -20,6 +21,10 @@ import org.junit.jupiter.api.Test;
 
 class RefusedWritesTest {
   private static final Change ADD = new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1));
+
+  private static final Change DELETE = new Change.Delete(A, CATALOG, Version.of(9));
+  private static final Change CREATE =
+      new Change.Create(A, CATALOG, Version.of(10), Fields.of("new"));
 
   private final LoneShard lone = new LoneShard(1 << 20);
   private int format = ShardFormat.VERSION;
@@ -75,5 +80,39 @@ class RefusedWritesTest {
     write(title(8, "mended"), ADD);
     write(title(9, "later"));
     assertThat(write(title(8, "mended"), ADD)).containsExactly(Outcome.SUPERSEDED, Outcome.APPLIED);
+  }
+
+  @Test
+  void theRefusalOfAnItemsOnlyLineIsRememberedToo() {
+    Change expect = new Change.Expect(A, ENGAGEMENT, Version.of(1), Fields.of(7L), null);
+    assertThat(write(expect)).containsOnly(Outcome.CONFLICT);
+    write(ADD);
+    assertThat(write(expect)).containsOnly(Outcome.CONFLICT);
+  }
+
+  @Test
+  void anExpectGuardsTheCreationBehindIt() {
+    write(DELETE);
+    Change wrong = new Change.Expect(A, ENGAGEMENT, Version.of(4), Fields.of(7L), null);
+    assertThat(write(wrong, CREATE)).containsOnly(Outcome.CONFLICT);
+
+    Change right = new Change.Expect(A, ENGAGEMENT, null, Fields.of(7L), null);
+    assertThat(write(right, CREATE)).containsOnly(Outcome.APPLIED);
+  }
+
+  @Test
+  void anExpectGuardsTheReleaseOfATombstonesTakedown() {
+    write(Fixtures.put(Fixtures.MODERATION, 1, "taken_down"), DELETE);
+    Change wrong = new Change.Expect(A, ENGAGEMENT, Version.of(4), Fields.of(7L), null);
+    assertThat(write(wrong, title(12, "late"))).containsOnly(Outcome.DELETED);
+    assertThat(write(Fixtures.put(Fixtures.MODERATION, 2, "ok"), wrong))
+        .containsOnly(Outcome.CONFLICT);
+  }
+
+  @Test
+  void aLineBeforeItsCreationIsTheNewItemsAndMayBeSentAgain() {
+    write(DELETE);
+    assertThat(write(ADD, CREATE)).containsOnly(Outcome.APPLIED);
+    assertThat(write(ADD, CREATE)).containsOnly(Outcome.DUPLICATE);
   }
 }

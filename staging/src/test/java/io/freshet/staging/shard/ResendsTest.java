@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.Life;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
@@ -59,5 +60,22 @@ class ResendsTest {
 
     assertThat(apply(own).outcome()).isEqualTo(Outcome.DUPLICATE);
     assertThat(apply(own).version()).isNull();
+  }
+
+  @Test
+  void aWriteForAnotherLifeIsNoResend() {
+    lone.configure(ShardFormat.VERSION, CONFIGURATION);
+    Change add = new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1));
+    apply(add.in(new Life(Version.of(1))));
+    assertThat(apply(add.in(new Life(Version.of(1)))).outcome()).isEqualTo(Outcome.DUPLICATE);
+    assertThat(apply(add.in(new Life(Version.of(2)))).outcome()).isEqualTo(Outcome.INVALID);
+  }
+
+  @Test
+  void aWriteThatRelease05AppliedIsStillKnownWithItsLife() {
+    lone.configure(7, CONFIGURATION);
+    Change add = new Change.Add(A, ENGAGEMENT, Fields.of(1L), once(1)).in(new Life(Version.of(1)));
+    lone.apply(7, List.of(add));
+    assertThat(apply(add).outcome()).isEqualTo(Outcome.DUPLICATE);
   }
 }
