@@ -4,6 +4,7 @@ import static io.freshet.assembly.JudgedItem.ID;
 import static io.freshet.assembly.JudgedItem.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Child;
@@ -14,6 +15,8 @@ import io.freshet.model.Version;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What is kept of a missing row hides its item, and does no other harm. */
 class KeptToHideTest {
@@ -367,6 +370,37 @@ class KeptToHideTest {
 
       assertThat(item.isVisible()).isEqualTo(deletedAt == 20);
     }
+  }
+
+  /** Each event is an announcement, a put, a delete or a "not found", with its version. */
+  @ParameterizedTest
+  @CsvSource({
+    "deal, a21 d21, true", "deal, a20 a21 d21, false", "deal, a21 a20 d21, false",
+        "deal, a21 d21 a20, false", "deal, a20 a21 p20 d21 a20, true",
+        "deal, a19 a20 a21 p19 d21, false",
+    "deal, a20 n21, false", "rights, a21 n21, true", "rights, a20 n21 n22, false",
+        "rights, a20 a21 n21, false", "rights, a20 n21 p22, true", "rights, a20 a21 d21, true"
+  })
+  void rowThatIsGoneEndsNoDebtOfAnEarlierVersion(String name, String events, boolean isVisible) {
+    JudgedItem item =
+        new JudgedItem(
+            TIMED.replace("  " + name + ": {", "  " + name + ": {lookup: {url: x}, ") + SERVE);
+    item.put("catalog", "rye");
+    item.put("rights", PAST, "it");
+    int group = item.id(name);
+    for (String event : Splitter.on(' ').split(events)) {
+      Version version = Version.of(Long.parseLong(event.substring(1)));
+      item.write(
+          switch (event.charAt(0)) {
+            case 'a' -> new Change.Announce(ID, group, version);
+            case 'p' -> new Change.Put(ID, group, version, Fields.EMPTY);
+            case 'd' -> new Change.Remove(ID, group, version);
+            default -> new Change.Withdraw(ID, group, item.stated(name).version(), version);
+          });
+    }
+    item.settle();
+
+    assertThat(item.isVisible()).isEqualTo(isVisible);
   }
 
   @Test

@@ -106,6 +106,11 @@ public record Cell(
     return owed != null && marks.floorOfLeftDebt() != null;
   }
 
+  /** Whether some version below this one was announced, and neither it nor a later one was read. */
+  public boolean owesBelow(Version other) {
+    return owed != null && other.isAfter(marks.passedOver() != null ? marks.passedOver() : owed);
+  }
+
   /** For an owed or withdrawn cell, {@link #changedAt} apart from any move by a split. */
   public long lastChangedAt() {
     return marks.unsettledAt() != 0 ? marks.unsettledAt() : changedAt;

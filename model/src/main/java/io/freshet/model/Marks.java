@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param seenAt the sequence at which a reload last found the row and left the value; else 0
  * @param remnantOf if the value is only what could hide of a deleted item's, its source's version
  * @param floorOfLeftDebt if the debt is a deleted item's, the floor that the next item must pass
+ * @param passedOver in a group that can hide, the highest announced version below the owed one
+ *     whose value has not come
  */
 public record Marks(
     @Nullable Version given,
@@ -55,7 +57,8 @@ public record Marks(
     @Nullable Replaced replaced,
     long seenAt,
     @Nullable Version remnantOf,
-    @Nullable Version floorOfLeftDebt) {
+    @Nullable Version floorOfLeftDebt,
+    @Nullable Version passedOver) {
   /**
    * A group's value or debt, which a delete above {@code aliveAt} shows to be an earlier item's.
    *
@@ -102,7 +105,8 @@ public record Marks(
   private static final int HAS_LINEAGE = 524288;
   private static final int HAS_REMNANT_OF = 1048576;
   private static final int HAS_LEFT_DEBT = 2097152;
-  private static final int KNOWN_FLAGS = 22;
+  private static final int HAS_PASSED_OVER = 4194304;
+  private static final int KNOWN_FLAGS = 23;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     if (Objects.equals(newGiven, given) && Objects.equals(newShown, shown)) {
@@ -187,6 +191,10 @@ public record Marks(
     return with(draft -> draft.floorOfLeftDebt = floor);
   }
 
+  public Marks withPassedOver(@Nullable Version unread) {
+    return Objects.equals(unread, passedOver) ? this : with(draft -> draft.passedOver = unread);
+  }
+
   /** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
     return lastDelete == null && lastCreation == null && replaced == null && lineage.isEmpty()
@@ -224,6 +232,7 @@ public record Marks(
         | (seenAt != 0 ? HAS_SEEN_AT : 0)
         | (remnantOf != null ? HAS_REMNANT_OF : 0)
         | (floorOfLeftDebt != null ? HAS_LEFT_DEBT : 0)
+        | (passedOver != null ? HAS_PASSED_OVER : 0)
         | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
@@ -231,7 +240,9 @@ public record Marks(
   public void writeTo(ByteWriter out) {
     out.varint(flags());
     for (Version version :
-        new @Nullable Version[] {given, shown, streamed, absentAt, remnantOf, floorOfLeftDebt}) {
+        new @Nullable Version[] {
+          given, shown, streamed, absentAt, remnantOf, floorOfLeftDebt, passedOver
+        }) {
       if (version != null) {
         version.writeTo(out);
       }
@@ -297,6 +308,7 @@ public record Marks(
     read.absentAt = (flags & HAS_ABSENT_AT) != 0 ? Version.readFrom(in) : null;
     read.remnantOf = (flags & HAS_REMNANT_OF) != 0 ? Version.readFrom(in) : null;
     read.floorOfLeftDebt = (flags & HAS_LEFT_DEBT) != 0 ? Version.readFrom(in) : null;
+    read.passedOver = (flags & HAS_PASSED_OVER) != 0 ? Version.readFrom(in) : null;
     int width = (flags & HAS_WIDTH) != 0 ? in.varint32() : 0;
     read.withdrawnAt = (flags & WITHDRAWN) != 0 ? in.varint() : 0;
     read.lastDelete = (flags & HAS_LAST_DELETE) != 0 ? Place.readFrom(in) : null;
@@ -353,6 +365,7 @@ public record Marks(
     draft.seenAt = seenAt;
     draft.remnantOf = remnantOf;
     draft.floorOfLeftDebt = floorOfLeftDebt;
+    draft.passedOver = passedOver;
     change.accept(draft);
     return draft.build();
   }
@@ -378,6 +391,7 @@ public record Marks(
     long seenAt;
     @Nullable Version remnantOf;
     @Nullable Version floorOfLeftDebt;
+    @Nullable Version passedOver;
 
     Marks build() {
       return new Marks(
@@ -400,7 +414,8 @@ public record Marks(
           replaced,
           seenAt,
           remnantOf,
-          floorOfLeftDebt);
+          floorOfLeftDebt,
+          passedOver);
     }
   }
 }

@@ -111,6 +111,7 @@ final class EarlierCellLines {
             replaced(versions.get("replaced"), numbers),
             0,
             null,
+            null,
             null);
     Cell cell =
         new Cell(

@@ -64,6 +64,9 @@ record Absences(Step step, Cell cell) {
       Marks settled = marks.withVersions(marks.given(), Version.max(marks.shown(), shown));
       return step.set(Outcome.APPLIED, answer, source.touched().withOwed(owed).withMarks(settled));
     }
+    if (owed == null && source.notesUnread() && cell.owesBelow(answer)) {
+      owed = Tombstones.justAbove(answer);
+    }
     return step.store(source.valued(answer, withRemovedInputs(kept()), owed, false, 0, marks));
   }
 
@@ -257,7 +260,7 @@ record Absences(Step step, Cell cell) {
     return cell.owed() != null
         && (group.lookup() == null
             || Holds.stampOf(cell) != 0
-            || (step.edition().isSince06() && removal.isAfter(cell.owed())));
+            || (step.edition().isSince06() && cell.owesBelow(removal)));
   }
 
   private @Nullable Version lastValue() {
@@ -270,6 +273,21 @@ record Absences(Step step, Cell cell) {
         && keepsBans()
         && version.isAfter(lastValue())
         && requireNonNull(cell.sourceVersion()).isAfter(version);
+  }
+
+  /** The same for an announcement, whose value can come no more; null if it changes nothing. */
+  @Nullable Decision oweLastValue(Version announced) {
+    if (!step.edition().isSince06()
+        || cell.owed() != null
+        || !isLastValue(announced)
+        || !keepsOwnBans(step.groupOf(cell))) {
+      return null;
+    }
+    Version removedAt = requireNonNull(cell.sourceVersion());
+    return step.set(
+        Outcome.SUPERSEDED,
+        removedAt,
+        new SourceRules(step, cell).touched().withOwed(Tombstones.justAbove(removedAt)));
   }
 
   /** Leaves what the removal would have left, had this value come before it. */

@@ -67,6 +67,7 @@ record Recount(Step step, GroupSpec group, UnaryOperator<Version> counting) {
         .withVersions(
             Objects.equals(stated, cell.version()) ? marks.given() : stated,
             debtFalls ? cell.highestShown() : marks.shown())
+        .withPassedOver(counted(marks.passedOver()))
         .withRemnantOf(counted(marks.remnantOf()))
         .withFloorOfLeftDebt(counted(marks.floorOfLeftDebt()))
         .withStreamed(counted(marks.streamed()), marks.streamedDelete())

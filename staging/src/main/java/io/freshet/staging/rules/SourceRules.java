@@ -193,6 +193,7 @@ record SourceRules(Step step, Cell cell) {
       long precedence,
       Marks marks) {
     Version served = servedVersion(version, owed);
+    Version unread = cell.marks().passedOver();
     Marks.Replaced replaced = marks.replaced();
     Marks kept =
         (replaced == null || replaced.version().isAfter(version))
@@ -206,7 +207,10 @@ record SourceRules(Step step, Cell cell) {
         bulk,
         precedence,
         fields,
-        kept.withVersions(served.equals(version) ? null : version, null).withUnsettledAt(0));
+        kept.withVersions(served.equals(version) ? null : version, null)
+            .withPassedOver(
+                owed != null && unread != null && unread.isAfter(version) ? unread : null)
+            .withUnsettledAt(0));
   }
 
   private Version servedVersion(Version version, @Nullable Version stillOwed) {
@@ -266,7 +270,33 @@ record SourceRules(Step step, Cell cell) {
   Decision announce(Version version) {
     Version stated = new Fetches(step, cell).hasOpenFloor() ? cell.marks().streamed() : bar();
     Version known = Version.max(stated, cell.owed());
-    return version.isAfter(known) ? step.owe(touched().withOwed(version)) : lose(version, known);
+    if (version.isAfter(known)) {
+      return step.owe(passingOver(cell.owed()).withOwed(version));
+    }
+    Decision late = new Absences(step, cell).oweLastValue(version);
+    if (late != null) {
+      return late;
+    }
+    boolean isUnread =
+        notesUnread()
+            && !version.equals(known)
+            && version.isAfter(Version.max(stated, cell.marks().passedOver()));
+    return isUnread
+        ? step.set(Outcome.SUPERSEDED, requireNonNull(known), passingOver(version))
+        : lose(version, known);
+  }
+
+  private Cell passingOver(@Nullable Version unread) {
+    return notesUnread() ? touched().withMarks(cell.marks().withPassedOver(unread)) : touched();
+  }
+
+  /** Whether a lookup that finds the row gone could cost a takedown that was announced before. */
+  boolean notesUnread() {
+    GroupSpec group = step.groupOf(cell);
+    return step.edition().isSince06()
+        && group.lookup() != null
+        && group.id() != step.configuration().owner()
+        && step.configuration().isJudged(group);
   }
 
   Decision found(Change.Found found) {
