@@ -35,12 +35,12 @@ groups:
           runbook: docs/monitoring.md#freshetshardleaderless
 
       - alert: FreshetQueriesFailing
-        expr: sum by (job) (rate(freshet_http_requests_seconds_count{route="POST /v1/search", status=~"429|5.."}[5m]))
-          > 0.01 * sum by (job) (rate(freshet_http_requests_seconds_count{route="POST /v1/search"}[5m]))
+        expr: sum by (job, route) (rate(freshet_http_requests_seconds_count{route=~"POST /v1/search(es)?|GET /v1/items/.*", status=~"429|5.."}[5m]))
+          > 0.01 * sum by (job, route) (rate(freshet_http_requests_seconds_count{route=~"POST /v1/search(es)?|GET /v1/items/.*"}[5m]))
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Over 1% of searches fail or are refused."
+          summary: "Over 1% of the requests to {{ $labels.route }} fail or are refused."
           runbook: docs/monitoring.md#freshetqueriesfailing
 
       - alert: FreshetClosedByGap

@@ -1,13 +1,13 @@
 # forwarded-key-header-takes-down-other-item
 
-Status: open
+Status: fixed
 Rank: 2
 
 Under a forwarded header, the text key `8` was read as the Avro number 28.
 
 ## Who found it, and how it showed
 
-A tester of the fixes for encodings, a model that wrote none of them. The registry was a stand-in.
+An independent tester, a model that wrote none of the code.
 
 ## The cause
 
@@ -15,12 +15,13 @@ A key that fitted its header's schema was believed, though the value showed the 
 
 ## The fix
 
-A key that reads both ways names no item, so an event that needs it is a dead letter. No other item is taken down any more, but the letter withholds nothing, so the item that it meant stays served.
-A source that states the encoding of its keys would decide it.
+The bytes cannot decide this, since a job may rewrite the value and pass the key on. So such a key names no item, and its dead letter gives the remedy: `keys: text` or `keys: schema`, a new setting that needs `upgrade finish`.
+
+A tombstone has no value that could show its headers to be forwarded. It goes by the events that its reader has seen since it started, and otherwise believes its header, which is all that a sound producer sends. The tester's script is right with `keys: text` added.
 
 ## The test
 
-`SchemaRegistryTest.keyThatReadsAsTextAndByAnothersHeaderNamesNoItem`.
+`SchemaRegistryTest.keyThatReadsAsTextAndByAnothersHeaderNamesNoItem` and `statedEncodingOfKeysHoldsUnderAnothersHeaders`.
 
 ## The cost
 

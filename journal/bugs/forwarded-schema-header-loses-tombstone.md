@@ -1,24 +1,26 @@
 # forwarded-schema-header-loses-tombstone
 
-Status: open
+Status: fixed
 Rank: 2
 
-A tombstone with forwarded schema headers deletes nothing.
+A tombstone with forwarded schema headers deleted nothing.
 
 ## Who found it, and how it showed
 
-An independent tester, a model that wrote none of the code. This is its report. No fix has been tried, and its case is in `testbed/open-bugs`.
+An independent tester, a model that wrote none of the code.
 
-**Rank 2.** Nearest: `forwarded-schema-header-loses-json-takedown`, whose fix is incomplete.
+## The cause
 
-**Promise.** docs/kafka.md: an owner's tombstone deletes its item.
+A key lost its header only beside a JSON value.
 
-**Trigger.** A source without a registry. A job passes on `__key_schema_id` with a JSON event, which now applies, and then with that key's tombstone.
+## The fix
 
-**Expected.** Deleted. **Got.** Served with no mark. A dead letter says `its key is missing or is not text`.
+A source without a registry ignores such headers. With one, a key that is text and does not fit its header's schema is read as text.
 
-**Runs.** 2 of 2; right without the headers.
+## The test
 
-**Cause** (read). `Framing.translated` takes the header off a key only if `isJson`, which needs a value.
+`SchemaRegistryTest.jsonEventIsReadThoughItCarriesAnotherRecordsHeaders`.
 
-**A fix to try.** Ignore these headers without a registry. With one, fall back on a tombstone's bare key if it is text and does not fit the schema.
+## The cost
+
+None.

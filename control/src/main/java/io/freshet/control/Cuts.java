@@ -24,6 +24,12 @@ public interface Cuts {
   long millis();
 
   /**
+   * What a search means by {@code now}: this node's clock, corrected by those of most keepers. Any
+   * thread may ask.
+   */
+  long presentMillis();
+
+  /**
    * Raises a shard's cut to at least {@code sequence}, for good, and gives that shard's cut. It may
    * be higher: another assembler may have released more, and after most keepers restart it jumps to
    * staging's head. The sequence must be committed. Fails as {@link #read} does.

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CutTest {
   private static final Duration PAUSE_BETWEEN_CALLS = Duration.ofMillis(15);
@@ -122,14 +123,48 @@ class CutTest {
     configuration = SCHEDULED;
     start(1, 3, 1);
     List<String> names = List.copyOf(cluster.running());
-    SimulatedNode slow = world.node(names.get(1));
+    SimulatedNode fast = world.node(names.get(1));
 
-    slow.jumpClock(Duration.ofHours(-1));
+    fast.jumpClock(Duration.ofHours(1));
     assertThat(lagOfAShardThatIsProvenAt(names.getFirst())).isLessThan(2000);
     world.node(names.get(2)).pause();
     assertThat(lagOfAShardThatIsProvenAt(names.getFirst())).isGreaterThan(9000);
-    slow.jumpClock(Duration.ofHours(1));
+    fast.jumpClock(Duration.ofHours(-1));
     assertThat(lagOfAShardThatIsProvenAt(names.getFirst())).isLessThan(4000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3600, -10, 3600})
+  void oneWrongClockChangesNoTimeWhileAnotherNodeIsAway(int seconds) {
+    configuration = SCHEDULED;
+    start(1, 3, 1);
+    List<String> names = List.copyOf(cluster.running());
+    world.node(names.get(1)).jumpClock(Duration.ofSeconds(seconds));
+    world.runFor(Duration.ofSeconds(2));
+    world.node(names.get(2)).kill();
+    world.runFor(Duration.ofSeconds(30));
+
+    Cuts cuts = cluster.control(names.getFirst()).cuts();
+    world.await(cuts.read().thenApply(Cut::toFence));
+    assertThat(clockOf(names.getFirst()) - cuts.millis()).isBetween(0L, 3000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void nodeWithAWrongClockKnowsThePresentTime(int hours) {
+    start(1, 3, 1);
+    List<String> names = List.copyOf(cluster.running());
+    world.runFor(Duration.ofSeconds(1));
+    world.node(names.get(1)).jumpClock(Duration.ofHours(hours));
+    for (int seconds = 0; seconds < 12; seconds++) {
+      assertThat(cluster.control(names.get(1)).cuts().presentMillis() - clockOf(names.getFirst()))
+          .isBetween(-50L, 50L);
+      world.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private long clockOf(String name) {
+    return world.node(name).environment().loop().wallMillis();
   }
 
   /** In milliseconds, after ten seconds of proofs. */

@@ -128,8 +128,7 @@ public final class StagingService {
         Question.STATUS, (leader, _) -> LeaderReads.status(leader, room.describe(leader.number())));
     answerAtOnce(
         Question.AGE,
-        (leader, asked) ->
-            LeaderReads.age(leader.shard(), asked.getSequence(), env.loop().nanoTime()));
+        (leader, asked) -> LeaderReads.age(leader, asked.getSequence(), env.loop().nanoTime()));
     answer(Question.ROWS, LeaderReads::rows);
     answer(
         Question.SCAN,

@@ -7,6 +7,7 @@ import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.ValueReader;
+import io.freshet.search.index.text.Scripts;
 import io.freshet.storage.Location;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -23,6 +24,9 @@ public final class Sample {
 
   /** Codes that look like numbers, but are not counted with. */
   private static final Pattern CODE_NAME = Pattern.compile(".*((?i:[ _-]id)|[a-z]Id)");
+
+  /** Digits that a number would change: with a leading zero, a telephone's, or too many. */
+  private static final Pattern CODE = Pattern.compile("0\\d+|\\+\\d{7,}|\\d{20,}");
 
   private Sample() {}
 
@@ -54,7 +58,7 @@ public final class Sample {
     if (cells.isEmpty()
         || CODE_NAME.matcher(header).matches()
         || cells.stream()
-            .anyMatch(cell -> cell.isString() && cell.stringValue().matches("0\\d+"))) {
+            .anyMatch(cell -> cell.isString() && CODE.matcher(cell.stringValue()).matches())) {
       return FieldType.KEYWORD;
     }
     for (FieldType type :
@@ -74,15 +78,25 @@ public final class Sample {
       return FieldType.JSON;
     }
     List<JsonNode> values = cells.stream().map(cell -> asKeywords(cell, reader)).toList();
+    List<String> texts =
+        values.stream().filter(JsonNode::isString).map(JsonNode::stringValue).toList();
+    // Where a script has no spaces, a whole title looks like a single word.
     boolean prose =
-        values.stream().anyMatch(value -> value.isString() && isProse(value.stringValue()));
-    return prose && values.stream().noneMatch(JsonNode::isArray)
+        texts.stream().anyMatch(text -> isProse(text) || Scripts.UNSPACED.containsSome(text));
+    return prose && !areLabels(texts) && values.stream().noneMatch(JsonNode::isArray)
         ? FieldType.TEXT
         : FieldType.KEYWORD;
   }
 
+  /** Single words that recur, such as states and countries, are there to be filtered on. */
+  public static boolean areLabels(List<String> values) {
+    return !values.isEmpty()
+        && values.stream().noneMatch(Sample::isProse)
+        && 2 * values.stream().distinct().count() <= values.size();
+  }
+
   /** Whether a value is more likely searched by its words than matched whole. */
-  public static boolean isProse(String value) {
+  private static boolean isProse(String value) {
     return value.strip().contains(" ") || value.length() > MAX_KEYWORD_CHARS;
   }
 

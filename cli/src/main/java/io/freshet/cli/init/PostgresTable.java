@@ -97,7 +97,6 @@ record PostgresTable(List<String> key, Map<String, FieldType> types, Set<String>
         : best;
   }
 
-  /** Single words that recur, such as states and countries, are there to be filtered on. */
   private static boolean holdsLabels(Connection connection, Attribute column) throws SQLException {
     if (!column.readable()) {
       return false;
@@ -105,8 +104,6 @@ record PostgresTable(List<String> key, Map<String, FieldType> types, Set<String>
     List<String> values =
         Database.column(
             connection, "SELECT v FROM (" + column.sampling() + ") sample(v) WHERE v <> ''");
-    return !values.isEmpty()
-        && values.stream().noneMatch(Sample::isProse)
-        && 2 * values.stream().distinct().count() <= values.size();
+    return Sample.areLabels(values);
   }
 }

@@ -227,6 +227,16 @@ class TypedRowsTest {
             "{Title=TEXT, creator_id=KEYWORD, zip=KEYWORD, n=LONG, score=DOUBLE, ok=BOOLEAN, at=TIMESTAMP}");
   }
 
+  @Test
+  void proposesTextForTitlesWithoutSpacesAndKeywordsForLongCodes() throws IOException {
+    Path file =
+        write(
+            "a.csv",
+            "id,title,kind,code,phone\na,如何烤面包,美食,12345678901234567890,+4930123456\nb,パンの作り方,美食,1,2");
+    assertThat(Sample.types(Location.of(file), options))
+        .hasToString("{title=TEXT, kind=KEYWORD, code=KEYWORD, phone=KEYWORD}");
+  }
+
   /** A mangled file gives rows or a refusal; any other exception would reach the user as a bug. */
   @Test
   void survivesMangledFiles() throws Exception {

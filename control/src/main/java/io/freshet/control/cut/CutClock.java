@@ -8,14 +8,8 @@ import io.freshet.control.Metadata;
 import io.freshet.control.Watermarks;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.layout.Layout;
-import io.freshet.control.wire.Epoch;
-import io.freshet.control.wire.KeeperCall;
-import io.freshet.control.wire.KeeperReply;
 import io.freshet.runtime.Environment;
-import io.freshet.runtime.Futures;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -31,10 +25,6 @@ public final class CutClock {
   private static final String KEY = "cut/time";
   private static final Duration TICK = Duration.ofMillis(250);
   private static final Duration MOST_DOUBT = Duration.ofDays(3650);
-  private static final long NO_ANSWER = 0;
-
-  /** The time that most clocks have reached, which those that did not answer may leave open. */
-  private record Reached(long atLeast, long atMost) {}
 
   private final Environment env;
   private final Metadata metadata;
@@ -102,9 +92,9 @@ public final class CutClock {
       return completedFuture(false);
     }
     long askedAt = env.loop().nanoTime();
-    return reachedByMost()
+    return KeeperClocks.ask(env, layouts.get().epochs().getFirst())
         .thenCompose(reached -> {
-          long millis = Math.max(reached.atLeast(), millisIn(stored));
+          long millis = Math.max(reached.reachedAfter(millisIn(stored)), millisIn(stored));
           return metadata
               .compareAndSet(
                   KEY,
@@ -116,7 +106,7 @@ public final class CutClock {
         });
   }
 
-  private CompletableFuture<Boolean> release(long millis, Reached reached, long askedAt) {
+  private CompletableFuture<Boolean> release(long millis, KeeperClocks reached, long askedAt) {
     return cuts.releaseTime(millis)
         .thenApplyAsync(
             _ -> {
@@ -125,27 +115,5 @@ public final class CutClock {
               return true;
             },
             env.loop());
-  }
-
-  private CompletableFuture<Reached> reachedByMost() {
-    Epoch epoch = layouts.get().epochs().getFirst();
-    return Futures.all(
-            epoch.getKeepersList().stream()
-                .map(keeper ->
-                    KeeperService.call(
-                            env.rpc(), epoch, keeper, KeeperCall.newBuilder().setAskClock(true))
-                        .thenApply(KeeperReply::getClockMillis)
-                        .exceptionally(_ -> NO_ANSWER))
-                .toList())
-        .thenApply(
-            clocks -> new Reached(reachedByMost(clocks, 0), reachedByMost(clocks, Long.MAX_VALUE)));
-  }
-
-  private static long reachedByMost(List<Long> clocks, long ifSilent) {
-    return clocks.stream()
-        .map(clock -> clock == NO_ANSWER ? ifSilent : clock)
-        .sorted(Comparator.reverseOrder())
-        .toList()
-        .get(clocks.size() / 2);
   }
 }

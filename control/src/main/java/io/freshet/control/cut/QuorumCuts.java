@@ -15,10 +15,12 @@ import java.util.concurrent.CompletableFuture;
 /** The cut as one node reads and raises it, through the keepers that its layout names. */
 public final class QuorumCuts implements Cuts {
   private final Environment env;
+  private final PresentTime present;
   private final List<Register> registers = new ArrayList<>();
 
   public QuorumCuts(Environment env) {
     this.env = env;
+    present = new PresentTime(env);
     env.rpc()
         .serve(
             Round.SHARED_READ,
@@ -30,6 +32,7 @@ public final class QuorumCuts implements Cuts {
 
   /** Takes the latest epoch of each range. */
   public void follow(List<Epoch> epochs) {
+    epochs.stream().findFirst().ifPresent(present::follow);
     for (Epoch epoch : epochs) {
       if (epoch.getRange() == registers.size()) {
         registers.add(new Register(env, epoch));
@@ -37,6 +40,11 @@ public final class QuorumCuts implements Cuts {
         registers.get(epoch.getRange()).follow(epoch);
       }
     }
+  }
+
+  @Override
+  public long presentMillis() {
+    return present.millis();
   }
 
   @Override

@@ -61,6 +61,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -84,6 +85,7 @@ public final class QueryCoordinator {
   private final NodeId self;
   private final ClusterView cluster;
   private final CutReader cuts;
+  private final LongSupplier present;
   private final SharedReads reads;
   private final Tokens tokens;
   private final ReplicaChooser replicas;
@@ -131,6 +133,7 @@ public final class QueryCoordinator {
     this.budget = environment.memory();
     this.self = environment.self();
     this.cluster = cluster;
+    this.present = cuts::presentMillis;
     StepTimes times = new StepTimes(environment);
     this.reads = new SharedReads(loop, cuts, environment.workers().cores());
     this.cuts = new CutReader(loop, cuts, reads, times);
@@ -199,7 +202,7 @@ public final class QueryCoordinator {
     return refusing(configuration -> {
       // A refusal should cost next to nothing, so it comes before the parsing.
       Ticket early = body.path("filter").has("id") ? null : admission.admit(body);
-      SearchRequest request = sight.read(body, configuration, loop.wallMillis()).heldIn(memory);
+      SearchRequest request = sight.read(body, configuration, present.getAsLong()).heldIn(memory);
       Ticket ticket =
           early == null && ShardsInPlay.namedItems(request.search()).isEmpty()
               ? admission.admit(body)
@@ -238,7 +241,7 @@ public final class QueryCoordinator {
       JsonNode body, Sight sight, Reservation memory) {
     return refusing(configuration -> {
       Ticket ticket = admission.admit(body);
-      long now = loop.wallMillis();
+      long now = present.getAsLong();
       SearchGroup group =
           SearchGroup.parse(body, one -> sight.read(one, configuration, now).heldIn(memory));
       List<JsonNode> bodies = SearchGroup.bodies(body);
@@ -482,17 +485,18 @@ public final class QueryCoordinator {
         shards instanceof OwnShards
             ? statistics.completeForPractice(request.search(), attempt)
             : statistics.complete(request.search(), attempt);
+    CompletableFuture<Page> source = completedFuture(Page.getDefaultInstance());
     if (request.search().getVector().hasSource()) {
-      prepared =
+      source =
           answer(SourceVector.lookup(request), attempt, ShardsInPlay::of, memory)
-              .thenCombine(
-                  prepared, (source, search) -> SourceVector.fillIn(search, source.page()));
+              .thenApply(Answer::page);
+      prepared = prepared.thenCombine(source, SourceVector::fillIn);
     }
     return prepared
         .thenCompose(search ->
             new SearchRun(due.bind(request.with(search)), means, shared, attempt, asked, memory)
                 .run(began))
-        .thenApply(page -> new Answer(request, page));
+        .thenCombine(source, (page, read) -> new Answer(request, SourceVector.lacking(page, read)));
   }
 
   /** On the loop, once the attempt has its cut. */
@@ -540,7 +544,7 @@ public final class QueryCoordinator {
       Attempt attempt, SearchRequest request, JsonNode body, Sight sight) {
     return attempt.index() == request.configuration().index()
         ? request
-        : sight.read(body, requireNonNull(attempt.map().configuration()), loop.wallMillis());
+        : sight.read(body, requireNonNull(attempt.map().configuration()), present.getAsLong());
   }
 
   /**

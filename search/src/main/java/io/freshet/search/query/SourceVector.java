@@ -12,6 +12,8 @@ import io.freshet.search.query.wire.NearVector;
 import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Search;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Turns a search for an item's neighbours into one for the neighbours of its vector. */
 final class SourceVector {
@@ -32,7 +34,17 @@ final class SourceVector {
         List.of(),
         request.waitFor(),
         request.timeout(),
-        /* partial= */ false);
+        request.partial());
+  }
+
+  /** The page also lacks the shard that could not give the vector, even if that ranked later. */
+  static Page lacking(Page page, Page lookedUp) {
+    if (lookedUp.getMissingShardsCount() == 0) {
+      return page;
+    }
+    Set<Integer> missing = new TreeSet<>(page.getMissingShardsList());
+    missing.addAll(lookedUp.getMissingShardsList());
+    return page.toBuilder().clearMissingShards().addAllMissingShards(missing).build();
   }
 
   static Search fillIn(Search search, Page lookedUp) {

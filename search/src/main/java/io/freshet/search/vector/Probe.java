@@ -23,10 +23,6 @@ final class Probe {
   /** Without this margin, one in 64 targets that are like the stored vectors would skip nothing. */
   private static final float SHARE_OF_USUAL_CLOSENESS = 0.9f;
 
-  /** Estimates are off by more once in three million. */
-  private static final float SURE_DEVIATIONS = 5;
-
-  private final boolean isSure;
   private final Code target;
   private final CentreTable centres;
   private final Leeways leeways;
@@ -59,11 +55,7 @@ final class Probe {
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
   private int touched;
 
-  /**
-   * @param isSure whether it skips only what is all but certain to be too far
-   */
-  Probe(Code target, Clusters clusters, boolean isSure) {
-    this.isSure = isSure;
+  Probe(Code target, Clusters clusters) {
     this.target = target;
     centres = clusters.table();
     count = clusters.count();
@@ -86,15 +78,13 @@ final class Probe {
     agreeing = new float[count];
     Centre middle = clusters.origin();
     originBase = target.cosine(middle.direction()) * middle.length();
-    originAgreeing = agreeing(originBase, middle.length(), isSure ? SURE_DEVIATIONS : DEVIATIONS);
+    originAgreeing = agreeing(originBase, middle.length(), DEVIATIONS);
     float finerVariance =
         SecondBits.VARIANCE * squaredDistance(originBase, middle.length()) + roundingVariance;
-    finerMargin =
-        (isSure ? SURE_DEVIATIONS : SECOND_DEVIATIONS)
-            * (float) Math.sqrt(SecondBits.MEAN_SQUARE * finerVariance);
+    finerMargin = SECOND_DEVIATIONS * (float) Math.sqrt(SecondBits.MEAN_SQUARE * finerVariance);
     cosines = highestOf(middle);
     leeways =
-        !isSure && isWithin(SHARE_OF_USUAL_CLOSENESS * clusters.leeways().usualCloseness())
+        isWithin(SHARE_OF_USUAL_CLOSENESS * clusters.leeways().usualCloseness())
             ? clusters.leeways()
             : Leeways.UNKNOWN;
   }
@@ -121,7 +111,7 @@ final class Probe {
           centres.signs()[word], signs[word], ones[word], twos[word], fours[word], levels);
     }
     float base = originBase;
-    float most = agreeing(base, origin.length(), isSure ? SURE_DEVIATIONS : CENTRE_DEVIATIONS);
+    float most = agreeing(base, origin.length(), CENTRE_DEVIATIONS);
     float twoSteps = 2 * step;
     float[] offsets = centres.offsets();
     float[] factors = centres.factors();
@@ -215,7 +205,7 @@ final class Probe {
       float length = centres.lengths()[cluster];
       cosines[cluster] = centres.cosine(target, cluster, scratch);
       bases[cluster] = cosines[cluster] * length;
-      agreeing[cluster] = agreeing(bases[cluster], length, isSure ? SURE_DEVIATIONS : DEVIATIONS);
+      agreeing[cluster] = agreeing(bases[cluster], length, DEVIATIONS);
     }
   }
 

@@ -136,7 +136,7 @@ public final class VectorScan {
               view.snapshot.items(),
               dimensions,
               sieve,
-              of -> new Probe(target, of, missesNone),
+              of -> new Probe(target, of),
               view.sections.ofRuns(),
               sections,
               parts));
@@ -151,8 +151,8 @@ public final class VectorScan {
   }
 
   /**
-   * Has it skip only what is all but certain to be too far, so that its result depends neither on
-   * the clusters nor on how many are wanted. Call it before any view is added.
+   * Has it compare every code, so that its result depends neither on the clusters nor on how many
+   * are wanted.
    */
   public void missNone() {
     missesNone = true;
@@ -165,7 +165,7 @@ public final class VectorScan {
    */
   public void stayWithin(LongToDoubleFunction reachAmong) {
     double slots = reachAmong.applyAsDouble(inSections);
-    if (slots <= MOST_REACH && !missesNone && !isExhaustive()) {
+    if (slots <= MOST_REACH && !isExhaustive()) {
       shortlist.stayWithin((int) Math.ceil(slots));
       if (inSections < size) {
         reachInAnySection = Math.ceil(MARGIN_OF_A_SECOND_FLOOR * reachAmong.applyAsDouble(size));
@@ -190,7 +190,7 @@ public final class VectorScan {
 
   /** Whether it has so few vectors to choose from that it compares every code, and misses none. */
   private boolean isExhaustive() {
-    return size <= FEW_SLOTS || mostAccepted <= FEW_ACCEPTED;
+    return missesNone || size <= FEW_SLOTS || mostAccepted <= FEW_ACCEPTED;
   }
 
   /** Ends the search. */

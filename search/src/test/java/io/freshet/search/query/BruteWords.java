@@ -49,6 +49,10 @@ final class BruteWords {
       ImmutableMap.of(
           "story.english", new EnglishAnalyzer(CharArraySet.EMPTY_SET),
           "story.french", new FrenchAnalyzer(CharArraySet.EMPTY_SET));
+
+  /** Two words, each typed in two parts. */
+  private static final int LONGEST_SYNONYM = 4;
+
   private static final Map<List<String>, String> STEMS = new HashMap<>();
 
   private final JsonNode request;
@@ -85,8 +89,9 @@ final class BruteWords {
     readQuery(request.path("q").asString(""));
     typed.forEach(word -> wanted.putIfAbsent(word, new Clause(word, new ArrayList<>())));
     List<Reading> unquoted = typed.stream().filter(word -> !word.isQuoted()).toList();
-    addSynonyms(unquoted);
-    if (match.equals("best") || request.path("typos").asBoolean(false)) {
+    boolean respaces = match.equals("best") || request.path("typos").asBoolean(false);
+    addSynonyms(unquoted, respaces);
+    if (respaces) {
       addSpacings(unquoted);
     }
   }
@@ -106,16 +111,14 @@ final class BruteWords {
     }
   }
 
-  private void addSynonyms(List<Reading> unquoted) {
+  private void addSynonyms(List<Reading> unquoted, boolean respaces) {
     List<String> words = unquoted.stream().map(word -> word.words().getFirst()).toList();
     for (List<String> set : TestCluster.CONFIGURATION.synonyms().sets()) {
       for (int from = 0; from < words.size(); from++) {
-        for (int to = from + 1; to <= words.size(); to++) {
-          Reading asked = Reading.of(words.subList(from, to));
+        for (int to = from + 1; to <= Math.min(words.size(), from + LONGEST_SYNONYM); to++) {
+          List<Reading> asked = spellings(words.subList(from, to), respaces);
           for (String one : set) {
-            Reading known = Reading.of(split(one));
-            boolean isAsked =
-                known.equals(asked) || !Collections.disjoint(stemmed(known), stemmed(asked));
+            boolean isAsked = !Collections.disjoint(spellings(split(one), respaces), asked);
             for (String other : set) {
               if (isAsked && !other.equals(one)) {
                 standIn(Reading.of(split(other)), unquoted.subList(from, to));
@@ -127,10 +130,33 @@ final class BruteWords {
     }
   }
 
+  private List<Reading> spellings(List<String> words, boolean respaces) {
+    List<Reading> spellings = new ArrayList<>();
+    for (List<String> spaced : respaces ? withNeighboursJoined(words) : List.of(words)) {
+      spellings.add(Reading.of(spaced));
+      spellings.addAll(stemmed(Reading.of(spaced)));
+    }
+    return spellings;
+  }
+
+  private static List<List<String>> withNeighboursJoined(List<String> words) {
+    if (words.isEmpty()) {
+      return List.of(words);
+    }
+    List<List<String>> all = new ArrayList<>();
+    for (int taken = 1; taken <= Math.min(2, words.size()); taken++) {
+      String first = String.join("", words.subList(0, taken));
+      for (List<String> rest : withNeighboursJoined(words.subList(taken, words.size()))) {
+        all.add(Stream.concat(Stream.of(first), rest.stream()).toList());
+      }
+    }
+    return all;
+  }
+
   private void addSpacings(List<Reading> unquoted) {
     for (int i = 0; i < unquoted.size(); i++) {
       String word = unquoted.get(i).words().getFirst();
-      for (int cut = 2; cut <= word.length() - 2; cut++) {
+      for (int cut = 1; cut < word.length(); cut++) {
         List<String> parts = List.of(word.substring(0, cut), word.substring(cut));
         standIn(new Reading(parts, false, 0, false, 1), unquoted.subList(i, i + 1));
       }

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** A search finds what was meant, and says why. Each text is its item's id. */
@@ -63,6 +65,42 @@ class MeaningTest {
     assertThat(found("wlan")).containsOnly("wifi", "wlan").hasSameElementsAs(found("wifi"));
     assertThat(found("cpp")).containsOnly("cpp", "C++");
     assertThat(found("c")).containsOnly("C", "C++");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "toys, plaything, all",
+    "'1,000 toys', thousand playthings, all",
+    "'#tv', television, all",
+    "w-lan, wifi, all",
+    "big-apples, nyc, all",
+    "play thing, toy, best",
+    "newyork, nyc, best"
+  })
+  void everySpellingOfAWordFindsItsSynonyms(String typed, String title, String match) {
+    put("story.english", title, "other");
+    assertThat(found(typed, "'match':'" + match + "'")).containsOnly(title);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "スマホケース, スマートフォンケース, スマートフォン",
+    "新型スマホ, 新型smartphone, smartphone",
+    "电脑维修, 计算机修理, 计算机",
+    "电脑包, 计算机包, 计算机",
+    "旧电脑, 旧计算机, 新计算机",
+    "小型犬粮食, 小型狗粮食, 小型猫粮食"
+  })
+  void synonymNeedsNoSpaceWhereItsScriptHasNone(String typed, String title, String other) {
+    put("catalog.body", title, other);
+    assertThat(found(typed)).containsOnly(title);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tshirts, t shirt", "vitaminc, vitamin c"})
+  void partOfAWordMayBeOneLetter(String typed, String title) {
+    put("story.english", title, "shirt vitamin");
+    assertThat(found(typed, "'match':'best'")).containsOnly(title);
   }
 
   @Test

@@ -421,6 +421,21 @@ class ReadPathTest {
     assertThat(cluster.search("{'partial':true}").has("partial")).isFalse();
   }
 
+  @Test
+  void aPartialAnswerDoesWithoutTheVectorOfALostShardsItem() {
+    start(1);
+    String lost =
+        ids(cluster.search(EVERYTHING)).stream()
+            .filter(id -> cluster.map().shardOf(ItemId.of(id)) == 1)
+            .findFirst()
+            .orElseThrow();
+    cluster.nodes.get(1).process.pause();
+    JsonNode reply =
+        cluster.search(
+            "{'partial':true,'vector':{'field':'embedding.vector','id':'" + lost + "'}}");
+    assertThat(reply.get("missing_shards")).isEqualTo(json("[1,4]"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {30, 60, 90})
   void aShortTimeoutLeavesRoomForAPartialAnswer(int millis) {

@@ -79,7 +79,8 @@ final class TestCluster implements AutoCloseable, ClusterView {
               fields:
                 english: {type: text, analyzer: english, weight: 2}
                 french: {type: text, analyzer: french}
-          synonyms: [[tv, television], [nyc, new york, big apple], [wi-fi, wlan], [c++, cpp], [ab, cc], [ba, ab cc, bcb]]
+          synonyms: [[tv, television], [nyc, new york, big apple], [wi-fi, wlan], [c++, cpp], [ab, cc], [ba, ab cc, bcb],
+            [toy, plaything], ["1000", thousand], [スマホ, スマートフォン, smartphone], [电脑, 计算机], [维修, 修理], [犬, 狗]]
           """);
 
   /**
@@ -201,6 +202,11 @@ final class TestCluster implements AutoCloseable, ClusterView {
                 }
               });
       return read;
+    }
+
+    @Override
+    public long presentMillis() {
+      return process.environment().loop().wallMillis();
     }
 
     @Override

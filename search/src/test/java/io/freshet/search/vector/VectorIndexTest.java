@@ -255,6 +255,66 @@ class VectorIndexTest {
     }
   }
 
+  /** Sketches misjudge a vector that lies near one axis of the codes' rotation. */
+  @Test
+  void scanThatMissesNoneFindsTheSameHoweverManyAreWanted() throws IOException {
+    int dimensions = 512;
+    float[] topic = new float[dimensions];
+    IntStream.range(0, dimensions).forEach(i -> topic[i] = random.nextBoolean() ? 5 : -5);
+    List<float[]> axes = IntStream.range(0, 20).mapToObj(n -> axis(n, dimensions)).toList();
+    for (int item = 0; item < 12_000; item++) {
+      float[] noise = new float[dimensions];
+      IntStream.range(0, dimensions).forEach(i -> noise[i] = random.nextInt(-9, 10));
+      index.put(
+          FIELD,
+          item,
+          item % 600 == 1
+              ? moved(noise, axes.get(item / 600), 160)
+              : moved(noise, topic, item % 15 == 0 ? 1.3f * item / 12_000 : 0));
+      if (item % WRITES_PER_UPKEEP == 0) {
+        index.upkeep(0);
+      }
+    }
+    VectorIndex.View view = index.view(columns.snapshot());
+    for (float[] axis : axes) {
+      List<List<Integer>> found = new ArrayList<>();
+      for (int wanted : new int[] {100, ITEMS}) {
+        VectorScan scan = new VectorScan(FIELD, moved(topic, axis, 113), wanted, Boosting.NONE);
+        scan.missNone();
+        scan.add(0, view, SlotSections.ALL, new Only(ITEMS, _ -> true));
+        found.add(scan.bestFirst().stream().limit(100).map(VectorScan.Candidate::ordinal).toList());
+      }
+      assertThat(found.getFirst()).hasSameElementsAs(found.getLast());
+    }
+  }
+
+  private static float[] moved(float[] vector, float[] direction, float distance) {
+    float[] moved = vector.clone();
+    IntStream.range(0, moved.length).forEach(i -> moved[i] += distance * direction[i]);
+    return moved;
+  }
+
+  /** The vector of length 1 that the rotation turns into this axis. */
+  private static float[] axis(int number, int dimensions) {
+    Random ofCodes = new Random(0x5EED);
+    int[] signs =
+        IntStream.range(0, 2 * dimensions).map(_ -> ofCodes.nextBoolean() ? 1 : -1).toArray();
+    float[] values = new float[dimensions];
+    values[number] = 1f / dimensions;
+    for (int round = 1; round >= 0; round--) {
+      float[] turned = new float[dimensions];
+      for (int i = 0; i < dimensions; i++) {
+        for (int j = 0; j < dimensions; j++) {
+          turned[i] +=
+              signs[round * dimensions + i]
+                  * (Integer.bitCount(i & j) % 2 == 0 ? values[j] : -values[j]);
+        }
+      }
+      values = turned;
+    }
+    return values;
+  }
+
   @Test
   void copiesOfSectionsGiveWhatTheRunsGiveWhileItemsChangeSections() throws IOException {
     Column masks = columns.column("category");

@@ -148,6 +148,11 @@ public final class Call {
     return requireNonNull(routing.pathParam(name));
   }
 
+  /** A browser cannot send "." or ".." in a path. */
+  public String parameterOrPath(String name) {
+    return requireNonNullElse(parameter(name), path(name));
+  }
+
   public @Nullable String parameter(String name) {
     return routing.queryParams().get(name);
   }

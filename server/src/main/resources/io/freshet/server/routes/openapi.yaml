@@ -118,6 +118,7 @@ paths:
       x-roles: [write]
       parameters:
         - {$ref: "#/components/parameters/id"}
+        - {$ref: "#/components/parameters/idOfDots"}
         - {name: group, in: query, schema: {type: string}, description: A linked group; the id then names a parent.}
       responses:
         "200":
@@ -133,6 +134,7 @@ paths:
       x-roles: [admin]
       parameters:
         - {$ref: "#/components/parameters/id"}
+        - {$ref: "#/components/parameters/idOfDots"}
       responses:
         "200":
           description: Staging beside search, also for an item that neither has.
@@ -1085,6 +1087,7 @@ components:
       schema: {type: boolean}
     reveal: {name: reveal, in: query, schema: {type: boolean}, description: Confirms a change that loosens a rule that hides items.}
     id: {name: id, in: path, required: true, schema: {type: string}, description: Percent-encoded.}
+    idOfDots: {name: id, in: query, schema: {type: string}, description: "Replaces the id in the path, where a browser cannot send `.` or `..`."}
     name: {name: name, in: path, required: true, schema: {type: string}}
     node: {name: node, in: path, required: true, schema: {type: string}, description: "Its address, as host:port."}
     source: {name: source, in: path, required: true, schema: {type: string}}

@@ -4,6 +4,7 @@ import static io.freshet.sources.kafka.Columns.text;
 
 import com.google.common.base.Splitter;
 import io.freshet.model.InvalidInputException;
+import io.freshet.sources.registry.ConnectJson;
 import io.freshet.sources.values.ColumnType;
 import io.freshet.sources.values.ColumnValue;
 import io.freshet.sources.values.ColumnValue.Document;
@@ -20,6 +21,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -69,6 +71,13 @@ final class ConnectValues {
    */
   static ColumnValue read(
       JsonNode value, JsonNode schema, BiFunction<JsonNode, JsonNode, ColumnValue> untyped) {
+    if (value.isArray() && schema.has(ConnectJson.MEMBERS)) {
+      JsonNode members = schema.get(ConnectJson.MEMBERS);
+      return new Many(
+          IntStream.range(0, value.size())
+              .mapToObj(i -> read(value.get(i), members.path(Integer.toString(i)), untyped))
+              .toList());
+    }
     if (value.isArray() && (schema.has("items") || !value.path(0).isNumber())) {
       return new Many(
           value.valueStream().map(item -> read(item, schema.path("items"), untyped)).toList());

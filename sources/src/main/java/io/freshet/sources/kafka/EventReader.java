@@ -220,7 +220,7 @@ final class EventReader {
       }
       ItemId id = id();
       Version version = version();
-      life = values.life(document, schema);
+      life = values.life(document, schema, times);
       if (mapping.isDeleted(document)) {
         return removal(id, version);
       }
@@ -256,14 +256,14 @@ final class EventReader {
         Life old =
             mapping.life() == null || envelope.mayBeMadeUp(mapping.life())
                 ? null
-                : orNull(() -> values.life(document, schema));
+                : orNull(() -> values.life(document, schema, times));
         life = old != null && old.start().part(0) > 1 ? old : null;
         // An item's delete needs no version, so a made-up one that cannot be read must not stop it.
         return delete(id(), owns ? orNull(this::version) : version());
       }
       ItemId id = id();
       Version version = version();
-      life = values.life(document, schema);
+      life = values.life(document, schema, times);
       if (mapping.isDeleted(document)) {
         log =
             log.isOfSnapshot()

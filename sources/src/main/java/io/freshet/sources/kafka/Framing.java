@@ -1,7 +1,6 @@
 package io.freshet.sources.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
@@ -15,6 +14,8 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Secrets;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
@@ -33,6 +34,7 @@ final class Framing {
 
   private final @Nullable SchemaRegistry registry;
   private final KnownSchemas schemas = new KnownSchemas();
+  private final Set<String> topicsWithForwardedHeaders = ConcurrentHashMap.newKeySet();
 
   /**
    * @param block a source's {@code schema_registry}, which need not be given
@@ -88,18 +90,23 @@ final class Framing {
         flaw = Activity.describe(e);
       }
     }
-    if (key != null && hasFramedKey) {
+    if (key != null
+        && SchemaRegistry.isFramedByHeader(key)
+        && (registry == null || registry.hasTextKeys())) {
+      key = SchemaRegistry.bare(key);
+    } else if (key != null && hasFramedKey) {
       try {
         byte[] bySchema = registry().key(key, event.topic(), secrets);
         // A key that reads both ways stays as it is, and whatever needs it refuses it.
-        key = (isJson && mayBeTextUnderAnothersHeader(event, key, secrets)) ? key : bySchema;
+        key = (hasForwardedHeaders(event, isJson, secrets) && mayBeText(key)) ? key : bySchema;
       } catch (SchemaRegistry.UnknownSchemaException e) {
         if (needsItsKey.test(event.with(key, value, flaw))) {
           waitIfLate(e, sentAt);
         }
       } catch (InvalidInputException e) {
         // A number's own bytes begin as a frame does. Whatever needs such a key refuses it.
-        key = (isJson && SchemaRegistry.isFramedByHeader(key)) ? SchemaRegistry.bare(key) : key;
+        boolean isBare = hasForwardedHeaders(event, isJson, secrets) || isJson || mayBeText(key);
+        key = (isBare && SchemaRegistry.isFramedByHeader(key)) ? SchemaRegistry.bare(key) : key;
       } catch (UnavailableException e) {
         boolean mayBePlain = key.length == Long.BYTES || key.length == UUID_BYTES;
         if (!mayBePlain || needsItsKey.test(event.with(key, value, flaw))) {
@@ -110,17 +117,32 @@ final class Framing {
     return event.with(key, value, flaw).sharing(schemas);
   }
 
-  private boolean mayBeTextUnderAnothersHeader(KafkaEvent json, byte[] key, Secrets secrets) {
+  private boolean mayBeText(byte[] key) {
     byte[] bare = SchemaRegistry.bare(key);
-    if (!Utf8.isWellFormed(bare)
-        || new String(bare, UTF_8).chars().anyMatch(Character::isISOControl)) {
+    return SchemaRegistry.isFramedByHeader(key)
+        && !registry().statesKeys()
+        && Utf8.isWellFormed(bare)
+        && new String(bare, UTF_8).chars().noneMatch(Character::isISOControl);
+  }
+
+  /** A tombstone has no value to show that, so it goes by its topic's earlier events. */
+  private boolean hasForwardedHeaders(KafkaEvent event, boolean isJson, Secrets secrets) {
+    byte[] value = event.value();
+    if (value == null) {
+      return topicsWithForwardedHeaders.contains(event.topic());
+    }
+    if (!isJson || isOfItsJsonSchema(value, secrets)) {
       return false;
     }
-    byte[] value = requireNonNull(json.value());
+    topicsWithForwardedHeaders.add(event.topic());
+    return true;
+  }
+
+  private boolean isOfItsJsonSchema(byte[] value, Secrets secrets) {
     try {
-      return !Arrays.equals(registry().value(value, secrets), SchemaRegistry.bare(value));
+      return Arrays.equals(registry().value(value, secrets), SchemaRegistry.bare(value));
     } catch (InvalidInputException notItsSchema) {
-      return true;
+      return false;
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.common.base.Utf8;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.json.Json;
+import io.freshet.sources.registry.SchemaRegistry;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ import tools.jackson.databind.JsonNode;
  */
 record RecordKeys(@Nullable JsonPath idInKey) {
   ItemId idOf(byte @Nullable [] key) {
+    if (key != null && SchemaRegistry.isFramedByHeader(key)) {
+      throw new InvalidInputException(
+          "its key's header names a schema that is unknown, or may be another record's; say which"
+              + " the keys are with `keys: text` or `keys: schema` under schema_registry");
+    }
     if (key == null || !Utf8.isWellFormed(key)) {
       throw new InvalidInputException("its key is missing or is not text, so it names no item");
     }

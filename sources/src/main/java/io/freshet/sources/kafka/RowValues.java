@@ -26,6 +26,7 @@ import io.freshet.sources.values.Literals;
 import io.freshet.sources.values.Takedowns;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +60,16 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
       return event;
     }
     JsonNode payload = Columns.payload(event);
-    return Stream.of(mapping.id(), mapping.version(), mapping.container())
-            .anyMatch(path -> !path.pointer().matches() && path.find(event) != null)
-        ? event
-        : payload;
+    JsonNode schema = event.get("schema");
+    boolean isWrapped = schema.has(ConnectJson.WRAPPED);
+    Predicate<JsonPointer> namesOwnField =
+        path -> !payload.at(path).isMissingNode() || !member(schema, path).isMissingNode();
+    boolean namesWrapping =
+        Stream.of(mapping.id(), mapping.version(), mapping.container())
+            .filter(path -> !path.pointer().matches() && path.find(event) != null)
+            .anyMatch(path -> !isWrapped || !namesOwnField.test(path.pointer()));
+    // A delete may be a kind of event that has no place for fields.
+    return namesWrapping && !(isWrapped && mapping.isDeleted(payload)) ? event : payload;
   }
 
   /**
@@ -106,12 +113,16 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
     return time != null ? time : mapping.versionOf(document);
   }
 
-  /** The item's life. A time counts in microseconds, whatever its column's unit. */
-  @Nullable Life life(JsonNode document, JsonNode schema) {
+  /**
+   * The item's life. A time counts in microseconds, whatever its column's unit. A group that
+   * release 0.5.0 has read keeps the bare count of one that is in a union, a map or a list.
+   */
+  @Nullable Life life(JsonNode document, JsonNode schema, TimeVersions times) {
     JsonPath path = mapping.life();
     JsonNode value = path == null ? null : path.find(document);
     if (path != null
         && value != null
+        && (times.countMicroseconds() || schemaAt(schema, path.pointer()).has("field"))
         && ConnectValues.read(
                 value, schemaAt(schema, path.pointer()), (one, _) -> new Document(one))
             instanceof Scalar(ColumnType type, String time)
@@ -238,15 +249,26 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
     if (!ofEvent.has("fields")) {
       return MissingNode.getInstance();
     }
-    JsonNode found = member(ofEvent, path);
+    JsonNode found = typeAt(ofEvent, path);
     return found.isMissingNode() && path.matchesProperty("payload")
-        ? member(ofEvent, path.tail())
+        ? typeAt(ofEvent, path.tail())
         : found;
+  }
+
+  private static JsonNode typeAt(JsonNode ofEvent, JsonPointer path) {
+    JsonNode time = ofEvent.path(ConnectJson.TIMES);
+    for (JsonPointer rest = path; !rest.matches() && time.isObject(); rest = rest.tail()) {
+      time = time.path(ConnectJson.MEMBERS).path(rest.getMatchingProperty());
+    }
+    return time.isObject() ? time : member(ofEvent, path);
   }
 
   static JsonNode member(JsonNode struct, JsonPointer path) {
     if (path.matches()) {
       return struct;
+    }
+    if (path.mayMatchElement() && struct.has("items")) {
+      return member(struct.get("items"), path.tail());
     }
     for (JsonNode member : struct.path("fields")) {
       if (path.matchesProperty(text(member.path("field")))) {

@@ -46,6 +46,10 @@ public final class TimeVersions {
     return false;
   }
 
+  boolean countMicroseconds() {
+    return countMicroseconds;
+  }
+
   /** The version that a count of time stands for; null if the value is to be read as it is. */
   @Nullable Version read(JsonNode value, JsonNode schema) {
     ChronoUnit unit = countMicroseconds ? ConnectValues.unitOfTime(value, schema) : null;

@@ -3,6 +3,7 @@ package io.freshet.sources.registry;
 import static io.freshet.sources.registry.ConnectJson.type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
@@ -73,16 +75,26 @@ final class AvroTranslator implements Translator {
     Reading reading = new Reading(in);
     int kind = root.isUnion() ? reading.in.readIndex() : 0;
     Schema schema = root.isUnion() ? root.getTypes().get(kind) : root;
-    byte[] document = kinds.get(kind).document(out -> reading.copy(schema, out));
+    byte[] document =
+        kinds
+            .get(kind)
+            .document(out -> reading.copy(schema, /* isDescribed= */ true, out), reading.times);
     if (!reading.in.isEnd()) {
       throw new InvalidInputException("bytes are left over");
     }
     return document;
   }
 
+  private static @Nullable String nameOf(Schema schema) {
+    LogicalType logical = schema.getLogicalType();
+    return logical == null ? schema.getProp(CONNECT_NAME) : NAMES.get(logical.getName());
+  }
+
   private static final class Reading {
     private final BinaryDecoder in;
     private final int size;
+    private final Set<Schema> openRecords = Sets.newIdentityHashSet();
+    private final ObjectNode times = Json.MAPPER.createObjectNode();
     private long valuesLeft;
 
     Reading(ByteBuffer bytes) {
@@ -93,7 +105,10 @@ final class AvroTranslator implements Translator {
       valuesLeft = MOST_EMPTY_VALUES + (long) MOST_VALUES_A_BYTE * size;
     }
 
-    void copy(Schema schema, JsonGenerator out) throws IOException {
+    /**
+     * @param isDescribed whether the schema's {@link Description} reaches this value
+     */
+    void copy(Schema schema, boolean isDescribed, JsonGenerator out) throws IOException {
       if (--valuesLeft < 0) {
         throw new InvalidInputException("it claims more values than its bytes can hold");
       }
@@ -105,7 +120,9 @@ final class AvroTranslator implements Translator {
         case FLOAT -> out.writeNumber(in.readFloat());
         case DOUBLE -> out.writeNumber(in.readDouble());
         case ENUM -> out.writeString(schema.getEnumSymbols().get(in.readEnum()));
-        case UNION -> copy(schema.getTypes().get(in.readIndex()), out);
+        case UNION ->
+            copy(
+                schema.getTypes().get(in.readIndex()), isDescribed && branchesOf(schema) == 1, out);
         case BYTES -> write(take(in.readLong()), schema.getLogicalType(), out);
         case FIXED -> write(take(schema.getFixedSize()), schema.getLogicalType(), out);
         case STRING -> {
@@ -114,8 +131,12 @@ final class AvroTranslator implements Translator {
         }
         case RECORD -> {
           out.writeStartObject();
+          boolean opens = isDescribed && openRecords.add(schema);
           for (Schema.Field field : schema.getFields()) {
-            copy(field.schema(), out.writeName(field.name()));
+            copy(field.schema(), opens, out.writeName(field.name()));
+          }
+          if (opens) {
+            openRecords.remove(schema);
           }
           out.writeEndObject();
         }
@@ -124,17 +145,35 @@ final class AvroTranslator implements Translator {
           for (long left = in.readArrayStart();
               left > 0;
               left = left > 1 ? left - 1 : in.arrayNext()) {
-            copy(schema.getElementType(), out);
+            copy(schema.getElementType(), isDescribed, out);
           }
           out.writeEndArray();
         }
         case MAP -> {
           out.writeStartObject();
           for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
-            copy(schema.getValueType(), out.writeName(new String(take(in.readLong()), UTF_8)));
+            copy(
+                schema.getValueType(),
+                /* isDescribed= */ false,
+                out.writeName(new String(take(in.readLong()), UTF_8)));
           }
           out.writeEndObject();
         }
+      }
+      if (!isDescribed) {
+        noteIfTime(schema, out);
+      }
+    }
+
+    private static int branchesOf(Schema union) {
+      return union.getTypes().size() - (union.isNullable() ? 1 : 0);
+    }
+
+    private void noteIfTime(Schema schema, JsonGenerator out) {
+      boolean isCount = schema.getType() == Schema.Type.INT || schema.getType() == Schema.Type.LONG;
+      String name = isCount ? nameOf(schema) : null;
+      if (name != null) {
+        ConnectJson.memberAt(times, out.streamWriteContext().pathAsPointer()).put("name", name);
       }
     }
 
@@ -170,7 +209,7 @@ final class AvroTranslator implements Translator {
     ObjectNode of(Schema schema) {
       ObjectNode described = bare(schema);
       LogicalType logical = schema.getLogicalType();
-      String name = logical == null ? schema.getProp(CONNECT_NAME) : NAMES.get(logical.getName());
+      String name = nameOf(schema);
       if (name != null) {
         described.put("name", name);
       }

@@ -2,15 +2,18 @@ package io.freshet.sources.registry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -19,6 +22,17 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ConnectJson {
   /** Marks a string whose schema would not say so if it were JSON, a set or an enum. */
   public static final String UNNAMED = "unnamed";
+
+  /** Marks the schema of an event that its producer sent without {@code payload} around it. */
+  public static final String WRAPPED = "wrapped";
+
+  /**
+   * In a schema, the types of this one event's times where the rest does not reach, as in a union
+   * or a map. It is a tree whose every node has its children under {@link #MEMBERS}.
+   */
+  public static final String TIMES = "times";
+
+  public static final String MEMBERS = "members";
 
   static final String DECIMAL = "org.apache.kafka.connect.data.Decimal";
   static final String SCALED_DECIMAL = "io.debezium.data.VariableScaleDecimal";
@@ -54,11 +68,33 @@ public final class ConnectJson {
     }
   }
 
+  private final ObjectNode schema;
   private final byte[] head;
 
   ConnectJson(ObjectNode schema) {
+    this.schema = schema.put(WRAPPED, true);
     head =
         ("{\"schema\":" + Json.MAPPER.writeValueAsString(schema) + ",\"payload\":").getBytes(UTF_8);
+  }
+
+  /**
+   * @param times is filled as the payload is written
+   */
+  byte[] document(Payload payload, ObjectNode times) throws IOException {
+    byte[] plain = document(payload);
+    return times.isEmpty()
+        ? plain
+        : Bytes.concat(
+            new ConnectJson(schema.objectNode().setAll(schema).set(TIMES, times)).head,
+            Arrays.copyOfRange(plain, head.length, plain.length));
+  }
+
+  static ObjectNode memberAt(ObjectNode times, JsonPointer place) {
+    ObjectNode node = times;
+    for (JsonPointer rest = place; !rest.matches(); rest = rest.tail()) {
+      node = node.withObjectProperty(MEMBERS).withObjectProperty(rest.getMatchingProperty());
+    }
+    return node;
   }
 
   byte[] document(Payload payload) throws IOException {

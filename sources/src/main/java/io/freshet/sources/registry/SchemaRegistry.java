@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +34,9 @@ import tools.jackson.databind.JsonNode;
  * says nothing about the record, which must be tried again.
  */
 public final class SchemaRegistry {
+  /** The setting that states how a topic's keys are encoded. Release 0.5.0 cannot read it. */
+  public static final String KEYS = "keys";
+
   private static final int BY_NUMBER = 0;
   private static final int BY_GUID = 1;
   private static final int MOST_SCHEMAS = 1000;
@@ -50,6 +55,7 @@ public final class SchemaRegistry {
   }
 
   private final HttpService.Address address;
+  private final @Nullable String keys;
   private final Cache<Object, Translator> schemas =
       CacheBuilder.newBuilder().maximumSize(MOST_SCHEMAS).build();
 
@@ -66,8 +72,20 @@ public final class SchemaRegistry {
    * @param block a source's {@code schema_registry}
    */
   public SchemaRegistry(Setting block) {
-    block.allowOnly("url", "headers", "ca_file");
+    block.allowOnly("url", "headers", "ca_file", KEYS);
+    keys = block.get(KEYS).isGiven() ? block.get(KEYS).text() : null;
+    if (keys != null && !List.of("text", "schema").contains(keys)) {
+      throw block.get(KEYS).error(Names.unknown("choice", keys, List.of("text", "schema")));
+    }
     address = HttpService.Address.read(block.get("url"), block, Duration.ofSeconds(5));
+  }
+
+  public boolean statesKeys() {
+    return keys != null;
+  }
+
+  public boolean hasTextKeys() {
+    return Objects.equals(keys, "text");
   }
 
   /** Whether the bytes begin as a schema's id does. No text begins so. */
@@ -101,6 +119,9 @@ public final class SchemaRegistry {
 
   /** The same for a key. One that is a single string or number becomes its text. */
   public byte[] key(byte[] framed, String topic, Secrets secrets) {
+    if (hasTextKeys()) {
+      throw new InvalidInputException("the key is not text");
+    }
     byte[] json = value(framed, secrets);
     // Its payload is an object.
     if (json.length > 1 && json[json.length - 1] == '}' && json[json.length - 2] == '}') {
@@ -111,7 +132,7 @@ public final class SchemaRegistry {
     if (!single.isString() && !single.isIntegralNumber()) {
       return json;
     }
-    if (framed[0] == BY_NUMBER) {
+    if (framed[0] == BY_NUMBER && !statesKeys()) {
       requireOfTopic(framed, single.isString(), topic, secrets);
     }
     return single.asString().getBytes(UTF_8);

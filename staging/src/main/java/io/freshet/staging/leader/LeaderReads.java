@@ -273,9 +273,12 @@ public final class LeaderReads {
     return NoticeList.newBuilder().setNotices(out.toByteString()).build();
   }
 
-  public static ChangeAge age(Shard shard, long sequence, long nowNanos) {
+  /** A change from before the election has none, since this node may have replayed it. */
+  public static ChangeAge age(ShardLeader leader, long sequence, long nowNanos) {
+    Shard shard = leader.shard();
     ChangeAge.Builder age = ChangeAge.newBuilder();
-    if (sequence > shard.changes().tail() && sequence <= shard.sequence()) {
+    if (sequence > Math.max(shard.changes().tail(), leader.headWhenElected)
+        && sequence <= shard.sequence()) {
       age.setNanos(nowNanos - shard.changes().appliedAtNanos(sequence));
     }
     return age.build();

@@ -68,7 +68,7 @@ public final class ShardLeader {
   private final LinkWork links;
   private final Crowding crowding;
   private final CutProofs cutProofs;
-  private final long headWhenElected;
+  final long headWhenElected;
   private final long electedAtNanos;
   private long released;
   private long indexed;

@@ -95,7 +95,7 @@ class ConsoleTest {
         .endsWith(
             """
             -d
-            {"q":"it's $(echo a) `echo b` \\\\ \\"c\\"","filter":{"engagement.views":9007199254740993},"limit":10,"count":true,"explain":true}
+            {"q":"it's $(echo a) `echo b` \\\\ \\"c\\"","filter":{"engagement.views": 9007199254740993},"limit":10,"count":true,"explain":true}
             """);
   }
 
@@ -105,6 +105,50 @@ class ConsoleTest {
     browser.await("Put a filter in the box named Filter");
     browser.type("[name=filter]", "moderation.state:even\n");
     browser.await("Filter is not valid JSON");
+  }
+
+  @Test
+  void filterThatNamesAFieldTwiceIsRefusedAsTheApiRefusesIt() {
+    open("search", DESK);
+    browser.type(
+        "[name=filter]", "{\"quality.score\": {\"gte\": 4}, \"quality.score\": {\"lte\": 6}}\n");
+    browser.await("uplicate");
+    assertThat(browser.texts("h2 a")).isEmpty();
+  }
+
+  @Test
+  void percentSignInTheAddressIsText() {
+    open("search/bagel%", DESK);
+    browser.await("25 hits");
+  }
+
+  @Test
+  void keyInCurlyQuotesIsNamed() {
+    open("item", DESK);
+    browser.run("sessionStorage.setItem('freshet-key', '“key”'); location.hash = 'search'");
+    browser.await("curly quote");
+  }
+
+  @Test
+  void idOfDotsIsExplained() {
+    node.write(put("..", "moderation", 1, "{'state':'taken_down'}"), put("..", "catalog", 1, "{}"));
+    open("item/..", DESK);
+    browser.await("state taken_down");
+  }
+
+  @Test
+  void mapWarnsOfTheNodesAndShardsThatAProblemNames() {
+    open("item", DESK);
+    Object styles =
+        browser.run(
+            """
+            const script = document.querySelector("script[type=module]").src;
+            const { clusterMap } = await import(new URL("map.js", script));
+            const status = await (await fetch("v1/status")).json();
+            status.problems = [`the disk of ${status.nodes[0].id} is full`, "shard 0 lacks a copy"];
+            return [...clusterMap(status).querySelectorAll(".warn")].length;
+            """);
+    assertThat(styles).isEqualTo(2L);
   }
 
   @Test

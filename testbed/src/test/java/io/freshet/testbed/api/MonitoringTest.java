@@ -8,11 +8,13 @@ import io.freshet.testbed.sources.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -194,6 +196,46 @@ class MonitoringTest {
     assertThat(runbooks).contains(matches("(?<=alert:) \\w+\\n", alerts));
   }
 
+  @Test
+  void failuresOfEachKindOfQueryPage() throws IOException {
+    String alerts = Files.readString(Path.of("../deploy/alerts.yml"));
+    assertThat(matches("(?<=route=~\")POST /v1/search[^\"]+", alerts))
+        .hasSize(2)
+        .allSatisfy(routes ->
+            assertThat(List.of("POST /v1/search", "POST /v1/searches", "GET /v1/items/{id}"))
+                .allMatch(route -> route.matches(routes)));
+  }
+
+  @Test
+  void shardWithoutNodesIsLeaderlessAndItsReplayedChangesHaveNoTime(@TempDir Path dir)
+      throws IOException {
+    try (LocalCluster four =
+        LocalCluster.builder(dir)
+            .nodes(4)
+            .yaml(Caller.YAML)
+            .nodeFlags("--shards=1")
+            .flagsOf(0, "--roles=control,gateway")
+            .flagsOf(1, "--roles=control,gateway")
+            .flagsOf(2, "--roles=control,gateway")
+            .flagsOf(3, "--roles=gateway,staging,assembler,search,source")
+            .jvmOptions("-Xmx256m")
+            .start()) {
+      Caller gateway = new Caller(four.url(0));
+      gateway.write(Caller.put("a", "catalog", 1, "{}"));
+      four.kill(3);
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() ->
+              assertThat(gateway.get("/metrics").body())
+                  .containsPattern("\nfreshet_shards_leaderless\\S* 1"));
+      four.restart(3);
+      four.awaitServing();
+      assertThat(gateway.get("/v1/explain/a").body())
+          .contains("arrived")
+          .doesNotContain("changed_at");
+    }
+  }
+
   private void open(String page) {
     browser = Browser.openOrSkip();
     browser.visit(cluster.url(0) + "/#" + page);
@@ -221,7 +263,7 @@ class MonitoringTest {
                 const ids = Array.from({length: 1000}, (_, n) => `node${n}:7500`);
                 const nodes = ids.map((id, n) => ({id, zone: `z${n % 3}`, alive: n !== 17, roles: []}));
                 const shards = ids.map((id, n) => ({shard: n, leader: id, head: 9, cut: 9, items: 5, staging: [id], search: [id]}));
-                const map = (await import("/console/map.js")).clusterMap({nodes, shards, control: {leader: ids[0]}});
+                const map = (await import("/console/map.js")).clusterMap({problems: [], nodes, shards, control: {leader: ids[0]}});
                 map.style.width = "560px";
                 document.body.append(map);
                 const found = [map.offsetHeight, map.querySelectorAll("button.bad").length];

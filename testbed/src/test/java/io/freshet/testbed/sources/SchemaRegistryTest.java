@@ -3,6 +3,7 @@ package io.freshet.testbed.sources;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import io.freshet.model.json.Json;
 import io.freshet.sources.DeadLetter;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -200,6 +202,44 @@ class SchemaRegistryTest extends KafkaFixture {
     rig.expect("é", "catalog", "deleted");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ['null','string',DATE]                                                  | 2 20513     | at
+          [EMPTY,{'type':'record','name':'B','fields':[{'name':'on','type':DATE}]}] | 1 20513   | at.on
+          {'type':'map','values':DATE}                                            | 1 on 20513 0 | at.on
+          {'type':'array','items':DATE}                                           | 1 20513 0   | at.0
+          {'type':'array','items':['string',DATE]}                                | 1 1 20513 0 | at
+          """)
+  void timeKeepsItsTypeWhereverItLies(String type, String values, String path) throws IOException {
+    register(
+        1,
+        ITEM.formatted("{'name':'at','type':" + type + "}")
+            .replace("EMPTY", "{'type':'record','name':'A','fields':[]}")
+            .replace("DATE", "{'type':'int','logicalType':'date'}"));
+    String yaml = yaml(withRegistry() + ", paths: {fields: {title: " + path + "}}");
+    rig = new Rig(yaml.replace("title: text, body: text", "title: keyword"), folder).start();
+    Object[] written =
+        Splitter.on(' ')
+            .splitToStream("1 " + values)
+            .map(value -> value.equals("on") ? (Object) value : (Object) Integer.valueOf(value))
+            .toArray();
+    sendAvro("a", 1, written);
+    Rig.eventually(() -> assertThat(rig.shown("a", "catalog")).contains("2026-03-01"));
+  }
+
+  @Test
+  void recordOfFieldsMayBeNamedPayload() throws IOException {
+    String texts = "{'type':'record','name':'Texts','fields':[" + TITLE + "]}";
+    register(1, ITEM.formatted("{'name':'payload','type':" + texts + "}"));
+    start(withRegistry() + ", paths: {fields: payload}");
+    sendAvro("a", 1, 1, "Inside");
+    rig.expect("a", "catalog", "{'title':'Inside'}");
+  }
+
   @Test
   void checkNamesAMissingRegistryAWrongOneAndAColumnThatCannotFit() throws IOException {
     register(1, ITEM.formatted("{'name':'title','type':{'type':'int','logicalType':'date'}}"));
@@ -284,26 +324,41 @@ class SchemaRegistryTest extends KafkaFixture {
   void jsonEventIsReadThoughItCarriesAnotherRecordsHeaders(boolean hasRegistry) {
     start(hasRegistry ? withRegistry() : "group: catalog");
     entries.put("/schemas/guids/" + new UUID(7, 1), Map.of("schema", json("'string'")));
-    byte[] guid = ByteBuffer.allocate(17).put((byte) 1).putLong(7).putLong(1).array();
-    byte[] event = json("{'version':1,'fields':{'title':'Plain'}}").getBytes(UTF_8);
-    var record = new ProducerRecord<>(topic, 0, "a".getBytes(UTF_8), event);
-    record.headers().add("__key_schema_id", guid).add("__value_schema_id", guid);
-    bytes.send(record);
+    sendUnderHeaders("a", json("{'version':1,'fields':{'title':'Plain'}}").getBytes(UTF_8));
     rig.expect("a", "catalog", "{'title':'Plain'}");
+    sendUnderHeaders("a", null);
+    rig.expect("a", "catalog", "deleted");
   }
 
   @Test
   void keyThatReadsAsTextAndByAnothersHeaderNamesNoItem() {
     start(withRegistry());
     entries.put("/schemas/guids/" + new UUID(7, 1), Map.of("schema", json("'long'")));
-    byte[] guid = ByteBuffer.allocate(17).put((byte) 1).putLong(7).putLong(1).array();
-    byte[] event = json("{'version':1,'fields':{'title':'Plain'}}").getBytes(UTF_8);
-    var record = new ProducerRecord<>(topic, 0, "8".getBytes(UTF_8), event);
-    record.headers().add("__key_schema_id", guid).add("__value_schema_id", guid);
-    bytes.send(record);
+    sendUnderHeaders("8", json("{'version':1,'fields':{'title':'Plain'}}").getBytes(UTF_8));
     awaitCommit(1);
     assertThat(rig.shown("28", "catalog")).isEqualTo("absent");
     assertThat(rig.letters("events")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"no registry, 8", "text, 8", "schema, 28"})
+  void statedEncodingOfKeysHoldsUnderAnothersHeaders(String keys, String id) {
+    start(
+        keys.equals("no registry")
+            ? "group: catalog"
+            : withRegistry().replace("{url", "{keys: " + keys + ", url"));
+    entries.put("/schemas/guids/" + new UUID(7, 1), Map.of("schema", json("'long'")));
+    sendUnderHeaders("8", json("{'version':1,'fields':{'title':'Plain'}}").getBytes(UTF_8));
+    rig.expect(id, "catalog", "{'title':'Plain'}");
+    sendUnderHeaders("8", null);
+    rig.expect(id, "catalog", "deleted");
+  }
+
+  private void sendUnderHeaders(String key, byte[] value) {
+    byte[] guid = ByteBuffer.allocate(17).put((byte) 1).putLong(7).putLong(1).array();
+    var record = new ProducerRecord<>(topic, 0, key.getBytes(UTF_8), value);
+    record.headers().add("__key_schema_id", guid).add("__value_schema_id", guid);
+    bytes.send(record);
   }
 
   @Test

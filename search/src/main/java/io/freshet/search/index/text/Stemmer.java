@@ -108,6 +108,14 @@ public final class Stemmer {
     return stems.get(word);
   }
 
+  /** If not, a stem begins with its word's first letter. */
+  public boolean changesFirstLetters() {
+    return language == Language.ARABIC
+        || language == Language.INDONESIAN
+        || language == Language.IRISH
+        || language == Language.SERBIAN;
+  }
+
   String unmarked(String term) {
     return term.substring(1 + language.code().length());
   }

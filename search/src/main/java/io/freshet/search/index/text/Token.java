@@ -71,6 +71,10 @@ public record Token(String term, TermKind kind, int position, int start, int end
     return new Token(term, kind, otherPosition, start, end, spelling);
   }
 
+  public boolean overlaps(Token other) {
+    return start < other.end && other.start < end;
+  }
+
   public boolean covers(Token other) {
     return start <= other.start && other.end <= end;
   }

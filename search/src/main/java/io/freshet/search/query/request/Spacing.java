@@ -3,15 +3,18 @@ package io.freshet.search.query.request;
 import io.freshet.search.index.text.Scripts;
 import io.freshet.search.index.text.TermKind;
 import io.freshet.search.index.text.Token;
+import io.freshet.search.query.request.TypedText.Form;
 import io.freshet.search.query.wire.Clause;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds words that were typed together and are written apart, and the other way round. It needs no
  * dictionary: every reading is offered, and the index has only those that make sense.
  */
 final class Spacing {
-  private static final int LEAST_LETTERS_OF_A_PART = 2;
   private static final int MOST_LETTERS = 24;
 
   private Spacing() {}
@@ -28,17 +31,17 @@ final class Spacing {
         continue;
       }
       for (int cut = 1; cut < word.length(); cut++) {
-        if (mayPart(word, cut)) {
+        if (!isInNumber(word, cut)) {
           Token last = token(word.substring(cut), 1);
           Clause.Builder apart =
               text.stemmed(List.of(token(word.substring(0, cut), 0), last), last::equals);
           clauses.get(i).addVariants(apart.setIsOneWord(true).setRelation(Clause.Relation.SPACING));
         }
       }
-      String next = i + 1 < words.size() && text.hasSpaceAfter(i) ? words.get(i + 1).term() : "";
-      if (!next.isEmpty() && isSpaced(next) && !isInNumber(word + next, word.length())) {
+      Form both = withNext(text, i);
+      if (both != null) {
         Clause.Builder together =
-            text.stemmed(List.of(token(word + next, 0)))
+            text.stemmed(List.of(both.token()))
                 .setPrefix(clauses.get(i + 1).getPrefix())
                 .setRelation(Clause.Relation.SPACING);
         clauses.get(i).addVariants(together);
@@ -47,16 +50,32 @@ final class Spacing {
     }
   }
 
+  /** Each of so many first words, joined to the next. */
+  static List<Form> joinedNeighbours(TypedText text, int most) {
+    return IntStream.range(0, Math.min(text.size(), most))
+        .mapToObj(i -> withNext(text, i))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private static @Nullable Form withNext(TypedText text, int index) {
+    if (index + 1 >= text.size() || !text.hasSpaceAfter(index)) {
+      return null;
+    }
+    Token word = text.tokens().get(index);
+    Token next = text.tokens().get(index + 1);
+    String both = word.term() + next.term();
+    return isSpaced(word.term()) && isSpaced(next.term()) && !isInNumber(both, word.term().length())
+        ? new Form(
+            new Token(both, TermKind.WORD, word.position(), word.start(), next.end(), both),
+            next.position())
+        : null;
+  }
+
   private static boolean isSpaced(String word) {
     return word.length() <= MOST_LETTERS
         && word.chars().allMatch(Character::isUnicodeIdentifierPart)
         && Scripts.UNSPACED.containsNone(word);
-  }
-
-  private static boolean mayPart(String word, int cut) {
-    return (Character.isDigit(word.charAt(cut - 1)) || Character.isDigit(word.charAt(cut)))
-        ? !isInNumber(word, cut)
-        : Math.min(cut, word.length() - cut) >= LEAST_LETTERS_OF_A_PART;
   }
 
   private static boolean isInNumber(String word, int cut) {

@@ -2,32 +2,50 @@ package io.freshet.search.query.request;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.freshet.model.config.Language;
 import io.freshet.model.config.Synonyms;
 import io.freshet.search.index.text.NormalText;
+import io.freshet.search.index.text.Stemmer;
+import io.freshet.search.index.text.TermKind;
 import io.freshet.search.index.text.Token;
+import io.freshet.search.query.request.TypedText.Form;
 import io.freshet.search.query.wire.Clause;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** A configuration's synonyms, ready to be found in queries. No index holds any of them. */
+/**
+ * A configuration's synonyms, ready to be found in queries. No index holds any of them. Every
+ * spelling that finds a listed word finds its synonyms too.
+ */
 final class Thesaurus {
-  // A stem begins as its word does, but a stemmer may have rewritten its end.
-  private static final int LEAST_LETTERS_KEPT = 3;
-  private static final int MOST_LETTERS_CHANGED = 2;
-
   private static final LoadingCache<Synonyms, Thesaurus> PREPARED =
       Caffeine.newBuilder().maximumSize(4).executor(Runnable::run).build(Thesaurus::new);
 
-  private record Entry(String text, List<Token> words, List<String> set) {}
+  /**
+   * @param isRespaced whether it is two words of the text, typed as one
+   */
+  private record Entry(String text, List<Token> words, List<String> set, boolean isRespaced) {}
+
+  /** The entries whose first word begins so, as that language stems them. */
+  private record Drawer(String language, String start) {}
 
   private final NavigableMap<String, List<Entry>> byFirstWord = new TreeMap<>();
+
+  /** Each is stemmed at its first use. That is on the loop, and all at once can take seconds. */
+  private final Map<Drawer, ListMultimap<String, Entry>> byFirstStem = new ConcurrentHashMap<>();
 
   private Thesaurus(Synonyms synonyms) {
     for (List<String> set : synonyms.sets()) {
@@ -35,13 +53,20 @@ final class Thesaurus {
         TypedText read = read(text, List.of());
         // As wi-fi, and as wifi.
         for (List<Token> words : new LinkedHashSet<>(List.of(read.tokens(), read.joinedTokens()))) {
-          if (!words.isEmpty()) {
-            byFirstWord
-                .computeIfAbsent(words.getFirst().term(), _ -> new ArrayList<>())
-                .add(new Entry(text, words, set));
+          file(new Entry(text, words, set, /* isRespaced= */ false));
+        }
+        if (read.size() == 2) {
+          for (Form both : Spacing.joinedNeighbours(read, read.size())) {
+            file(new Entry(text, List.of(both.token()), set, /* isRespaced= */ true));
           }
         }
       }
+    }
+  }
+
+  private void file(Entry entry) {
+    if (!entry.words.isEmpty()) {
+      byFirstWord.computeIfAbsent(entry.words.getFirst().term(), _ -> new ArrayList<>()).add(entry);
     }
   }
 
@@ -53,15 +78,29 @@ final class Thesaurus {
     return new TypedText(new NormalText(text).text(), languages);
   }
 
-  /** Only these are stemmed. It runs on the loop, and stemming all entries can take seconds. */
-  private Iterable<Entry> entriesThatBeginLike(String key) {
-    String letters = Token.readable(key);
-    if (letters.equals(key) || letters.length() == 1) {
-      return byFirstWord.getOrDefault(letters, List.of());
+  private Iterable<Entry> entriesThatBeginWith(Token word, String language) {
+    if (language.isEmpty() || word.hasSymbol()) {
+      return byFirstWord.getOrDefault(word.term(), List.of());
     }
-    int kept = Math.max(LEAST_LETTERS_KEPT, letters.length() - MOST_LETTERS_CHANGED);
-    String start = letters.substring(0, Math.min(letters.length(), kept));
-    return Iterables.concat(byFirstWord.subMap(start, start + Character.MAX_VALUE).values());
+    int kept = Stemmer.of(Language.valueOf(language)).changesFirstLetters() ? 0 : 1;
+    Set<Entry> found = new LinkedHashSet<>();
+    for (String stem : word.stems(language)) {
+      for (String letters : List.of(word.term(), Token.readable(stem))) {
+        Drawer drawer = new Drawer(language, letters.substring(0, kept));
+        found.addAll(byFirstStem.computeIfAbsent(drawer, this::stemmed).get(stem));
+      }
+    }
+    return found;
+  }
+
+  private ListMultimap<String, Entry> stemmed(Drawer drawer) {
+    ImmutableListMultimap.Builder<String, Entry> byStem = ImmutableListMultimap.builder();
+    for (Entry entry :
+        Iterables.concat(
+            byFirstWord.subMap(drawer.start, drawer.start + Character.MAX_VALUE).values())) {
+      keysOf(entry.words.getFirst(), drawer.language).forEach(stem -> byStem.put(stem, entry));
+    }
+    return byStem.build();
   }
 
   /** The stem of "C++" is that of "C", so a word with a symbol stays as it is. */
@@ -73,50 +112,96 @@ final class Thesaurus {
    * Lets each synonym of some neighbouring words meet the clauses of them all.
    *
    * @param clauses one for each of the text's words
+   * @param respaced so many of the first words may have been typed together or apart
    * @param room how many synonyms may be added, counting one for each word that they stand for
    * @return the room that is left; if it is negative, some were not added
    */
-  int addTo(List<Clause.Builder> clauses, TypedText text, List<String> languages, int room) {
-    List<Token> words = text.tokens();
+  int addTo(List<Clause.Builder> clauses, TypedText text, int respaced, int room) {
     int left = room;
-    for (int first = 0; first < words.size(); first++) {
-      for (Entry entry : entriesThatStart(words.subList(first, words.size()), languages)) {
-        left -= (entry.set.size() - 1) * entry.words.size();
-        for (String other : entry.set) {
-          TypedText read = read(left < 0 || other.equals(entry.text) ? "" : other, languages);
-          if (read.size() > 0) {
-            Clause synonym = asSynonym(read.exactPhrase());
-            clauses
-                .subList(first, first + entry.words.size())
-                .forEach(at -> at.addVariants(synonym));
-          }
+    for (Match match : matchesIn(text, respaced)) {
+      left -= (match.entry.set.size() - 1) * match.entry.words.size();
+      for (String other : match.entry.set) {
+        if (left >= 0 && !other.equals(match.entry.text)) {
+          match.standIn(other, clauses, text);
         }
       }
     }
     return left;
   }
 
-  private Set<Entry> entriesThatStart(List<Token> words, List<String> languages) {
-    Set<Entry> found = new LinkedHashSet<>();
-    for (String language : Iterables.concat(List.of(""), languages)) {
-      for (String key : keysOf(words.getFirst(), language)) {
-        for (Entry entry : entriesThatBeginLike(key)) {
-          if (starts(entry.words, words, language)) {
-            found.add(entry);
+  private List<Match> matchesIn(TypedText text, int respaced) {
+    ListMultimap<Integer, Form> forms =
+        Multimaps.index(
+            Iterables.concat(text.forms(), Spacing.joinedNeighbours(text, respaced)),
+            form -> form.token().position());
+    List<Match> matches = new ArrayList<>();
+    Set<List<?>> seen = new HashSet<>();
+    for (Form first : forms.values()) {
+      int start = first.token().start();
+      for (String language : Iterables.concat(List.of(""), text.languages())) {
+        for (Entry entry : entriesThatBeginWith(first.token(), language)) {
+          for (Form last : endsOf(entry.words, first, forms, language)) {
+            int end = last.token().end();
+            if ((respaced > 0 || !entry.isRespaced)
+                && seen.add(List.of(entry.text, entry.set, start, end))) {
+              matches.add(new Match(entry, start, end));
+            }
           }
         }
       }
     }
-    return found;
+    return matches;
   }
 
-  private static boolean starts(List<Token> start, List<Token> words, String language) {
-    boolean isSame = start.size() <= words.size();
-    for (int i = 0; isSame && i < start.size(); i++) {
-      isSame =
-          !Collections.disjoint(keysOf(start.get(i), language), keysOf(words.get(i), language));
+  /** The forms with which the words end, if they follow each other from the first on. */
+  private static Set<Form> endsOf(
+      List<Token> words, Form first, ListMultimap<Integer, Form> forms, String language) {
+    Set<Form> reached = Set.of(first);
+    for (int i = 1; i < words.size() && !reached.isEmpty(); i++) {
+      int step = words.get(i).position() - words.get(i - 1).position();
+      Set<Form> next = new LinkedHashSet<>();
+      for (Form before : reached) {
+        for (Form form : forms.get(before.lastPosition() + step)) {
+          if (!Collections.disjoint(
+              keysOf(words.get(i), language), keysOf(form.token(), language))) {
+            next.add(form);
+          }
+        }
+      }
+      reached = next;
     }
-    return isSame;
+    return reached;
+  }
+
+  /** An entry that the characters [start, end) of a query spell. */
+  private record Match(Entry entry, int start, int end) {
+    void standIn(String synonym, List<Clause.Builder> clauses, TypedText text) {
+      TypedText alone = read(synonym, text.languages());
+      for (int i = 0; i < text.size() && alone.size() > 0; i++) {
+        if (touches(text.tokens().get(i))) {
+          String longer = withRestOf(text.tokens().get(i), synonym, text.tokens());
+          TypedText read = longer.equals(synonym) ? alone : read(longer, text.languages());
+          clauses.get(i).addVariants(asSynonym(read.exactPhrase()));
+        }
+      }
+    }
+
+    private boolean touches(Token word) {
+      return start < word.end() && word.start() < end;
+    }
+
+    /** A pair of characters may lie across the entry's edge. Its other half is still wanted. */
+    private String withRestOf(Token word, String synonym, List<Token> words) {
+      if (word.kind() != TermKind.PAIR
+          || (start <= word.start() && word.end() <= end)
+          || words.stream().anyMatch(other -> !touches(other) && other.overlaps(word))) {
+        return synonym;
+      }
+      int half = word.term().offsetByCodePoints(0, 1);
+      return word.start() < start
+          ? word.term().substring(0, half) + synonym
+          : synonym + word.term().substring(half);
+    }
   }
 
   private static Clause asSynonym(Clause phrase) {

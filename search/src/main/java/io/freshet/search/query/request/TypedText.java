@@ -29,7 +29,7 @@ final class TypedText {
   private final String text;
   private final List<String> languages;
 
-  private final List<String> plainWords = new ArrayList<>();
+  private final List<Token> plainWords = new ArrayList<>();
 
   /** Without the single characters of unspaced scripts, wherever a pair implies them. */
   private final List<Token> words = new ArrayList<>();
@@ -52,14 +52,14 @@ final class TypedText {
     this.languages = languages;
     for (Token token : Token.allOf(text)) {
       if (token.kind() == TermKind.WORD) {
-        plainWords.add(token.term());
+        plainWords.add(token);
       }
       if (token.kind() == TermKind.BARE || token.kind() == TermKind.JOINED) {
         variants.add(token);
       } else if (token.kind() == TermKind.ACCENTED) {
         accented.put(token.position(), token);
       } else if (token.kind() == TermKind.MARKED) {
-        if (marks.isEmpty() || !overlap(marks.lastEntry().getValue(), token)) {
+        if (marks.isEmpty() || !marks.lastEntry().getValue().overlaps(token)) {
           marks.put(words.getLast().start(), token);
         }
       } else if ((token.kind() == TermKind.WORD || token.kind() == TermKind.PAIR)
@@ -74,7 +74,32 @@ final class TypedText {
 
   /** One for each position. */
   List<String> plainWords() {
-    return plainWords;
+    return Lists.transform(plainWords, Token::term);
+  }
+
+  List<String> languages() {
+    return languages;
+  }
+
+  /** A term that stands for the words from its own position to the last. */
+  record Form(Token token, int lastPosition) {}
+
+  /** Each word, character and pair of characters, and each bare or joined form. */
+  List<Form> forms() {
+    List<Form> forms = new ArrayList<>();
+    for (Token token :
+        Stream.of(words, plainWords, variants).flatMap(List::stream).distinct().toList()) {
+      int last = token.position();
+      if (token.kind() == TermKind.JOINED) {
+        last =
+            plainWords.stream()
+                .filter(token::overlaps)
+                .mapToInt(Token::position)
+                .reduce(last, Math::max);
+      }
+      forms.add(new Form(token, last));
+    }
+    return forms;
   }
 
   int size() {
@@ -96,7 +121,7 @@ final class TypedText {
           // Of "C++" the bare "c" cannot go on, but of "#sour" the "sour" can.
           boolean mayGoOn = prefix && endsText(variant) && word.term().endsWith(variant.term());
           clause.addVariants(plain(List.of(variant)).setPrefix(mayGoOn));
-        } else if (variant.kind() == TermKind.JOINED && overlap(variant, word)) {
+        } else if (variant.kind() == TermKind.JOINED && variant.overlaps(word)) {
           clause.addVariants(
               stemmed(List.of(variant))
                   .setPrefix(prefix && endsText(variant))
@@ -169,7 +194,7 @@ final class TypedText {
         clauses.add(orInPairs(keepingSymbols(marked(joined(run))), run).build());
       } else {
         for (Token word : joined(run)) {
-          List<Token> parts = run.stream().filter(part -> overlap(part, word)).toList();
+          List<Token> parts = run.stream().filter(part -> part.overlaps(word)).toList();
           List<Token> whole = List.of(word);
           Clause.Builder clause =
               outerSymbols(word).isEmpty() ? stemmedWithSymbols(whole) : keepingSymbols(whole);
@@ -229,7 +254,7 @@ final class TypedText {
       return List.of();
     }
     return words.stream()
-        .filter(part -> overlap(part, whole))
+        .filter(part -> part.overlaps(whole))
         .map(part -> whole.covers(part) ? marks.getOrDefault(part.start(), part) : part)
         .filter(part -> !whole.covers(part) && part.hasSymbol())
         .toList();
@@ -337,7 +362,7 @@ final class TypedText {
   private static boolean continuesJoined(List<Token> before, Token word) {
     return !before.isEmpty()
         && before.getLast().kind() == TermKind.JOINED
-        && overlap(before.getLast(), word);
+        && before.getLast().overlaps(word);
   }
 
   private Token bare(Token word) {
@@ -350,10 +375,6 @@ final class TypedText {
         .filter(variant -> variant.kind() == kind && variant.position() == word.position())
         .findFirst()
         .orElse(word);
-  }
-
-  private static boolean overlap(Token one, Token other) {
-    return one.start() < other.end() && other.start() < one.end();
   }
 
   /** Punctuation may follow it, since the word may go on after an apostrophe or a point. */

@@ -195,12 +195,11 @@ final class WordsParser {
           int typos = leniency.typos ? Typos.allowedIn(word.getTerms(0)) : 0;
           own.add(count(typos == 0 ? word : word.toBuilder().setTypos(typos).build(), clauses));
         }
-        if (leniency.spacing) {
-          Spacing.addTo(own, text, respaced - typed.size());
-        }
+        int loose = leniency.spacing ? respaced - typed.size() : 0;
+        Spacing.addTo(own, text, loose);
         if (!configuration.synonyms().sets().isEmpty()) {
           roomForSynonyms =
-              Thesaurus.of(configuration.synonyms()).addTo(own, text, languages, roomForSynonyms);
+              Thesaurus.of(configuration.synonyms()).addTo(own, text, loose, roomForSynonyms);
         }
       }
       typed.addAll(text.plainWords());

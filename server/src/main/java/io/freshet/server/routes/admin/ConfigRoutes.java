@@ -25,6 +25,7 @@ import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.Permission;
 import io.freshet.sources.Sources;
+import io.freshet.sources.registry.SchemaRegistry;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
@@ -144,12 +145,19 @@ public final class ConfigRoutes {
   }
 
   private CompletableFuture<Plan> admit(Plan plan, Configuration given) {
-    if (!backend.environment().level().isSince06()
-        && given.groups().stream().anyMatch(GroupSpec::isConverted)) {
-      throw new InvalidInputException(
-          "release 0.5.0 cannot read version_unit, so run `freshet upgrade finish` first");
-    }
+    requireFinishIf(given.groups().stream().anyMatch(GroupSpec::isConverted), "version_unit");
+    requireFinishIf(
+        given.sources().values().stream()
+            .anyMatch(source -> source.path("schema_registry").has(SchemaRegistry.KEYS)),
+        "schema_registry.keys");
     return Sources.admit(backend.map().configuration(), given).thenApply(_ -> plan);
+  }
+
+  private void requireFinishIf(boolean isUsed, String setting) {
+    if (isUsed && !backend.environment().level().isSince06()) {
+      throw new InvalidInputException(
+          "release 0.5.0 cannot read " + setting + ", so run `freshet upgrade finish` first");
+    }
   }
 
   private CompletableFuture<Plan> prepared(Call call, Plan plan) {

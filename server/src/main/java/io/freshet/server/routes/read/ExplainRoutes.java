@@ -32,12 +32,12 @@ public final class ExplainRoutes {
   }
 
   public List<Route> routes() {
-    return List.of(Route.get("/v1/explain/{id}", this::explain));
+    return List.of(Route.get("/v1/explain/{id}", this::explain).taking("id"));
   }
 
   /** Both reads share a turn, or a burst's first reads would leave no memory for any second. */
   private CompletableFuture<Reply> explain(Call call) {
-    ItemId id = ItemId.of(call.path("id"));
+    ItemId id = ItemId.of(call.parameterOrPath("id"));
     return explanations.take(backend.map().shardOf(id), () -> explain(id, call.memory()));
   }
 

@@ -37,12 +37,12 @@ public final class StagingRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/v1/staging/{id}", this::row).allow(Permission.WRITE).taking("group"),
+        Route.get("/v1/staging/{id}", this::row).allow(Permission.WRITE).taking("group", "id"),
         Route.get("/v1/fence", _ -> fence()).allow(Permission.WRITE, Permission.FEED));
   }
 
   private CompletableFuture<Reply> row(Call call) {
-    ItemId id = ItemId.of(call.path("id"));
+    ItemId id = ItemId.of(call.parameterOrPath("id"));
     return turns
         .row(backend, rowId(id, call.parameter("group")), call.memory())
         .thenApply(row -> {

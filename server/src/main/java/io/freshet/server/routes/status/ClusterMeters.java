@@ -109,6 +109,16 @@ final class ClusterMeters {
         (double) backend.environment().disk().freeBytes());
   }
 
+  /** No node of their own is left to report them. */
+  private long desertedShards() {
+    ClusterMap map = backend.view().map();
+    return map == null
+        ? 0
+        : map.shards().stream()
+            .filter(shard -> shard.staging().stream().noneMatch(map::isAlive))
+            .count();
+  }
+
   private void recordShards(
       @Nullable Configuration configuration, List<Optional<Staging.ShardStatus>> statuses) {
     List<Staging.ShardStatus> led =
@@ -119,8 +129,8 @@ final class ClusterMeters {
     set("shards.led", "Shards that this node leads", led.size());
     set(
         "shards.leaderless",
-        "Shards placed on this node whose leader does not answer",
-        (double) statuses.stream().filter(Optional::isEmpty).count());
+        "Shards placed on this node whose leader does not answer, and those without a live node",
+        (double) (statuses.stream().filter(Optional::isEmpty).count() + desertedShards()));
     set(
         "items",
         "Items in the shards that this node leads",

@@ -12,6 +12,9 @@ const exactly = (_, value, context) =>
 
 export const parse = (text) => JSON.parse(text, exactly);
 
+/** A string is JSON already. */
+const textOf = (body) => (typeof body === "string" ? body : JSON.stringify(body));
+
 const shellWord = (text) => `'${text.replaceAll("'", "'\\''")}'`;
 
 /** A POST for a POSIX shell. It names the key's variable, and never holds the key. */
@@ -20,13 +23,16 @@ export const asCurl = (path, body) => [
   location.protocol === "https:" && "--cacert ca.pem",
   hasKey() && '-H "Authorization: Bearer $FRESHET_API_KEY"',
   "-H 'content-type: application/json'",
-  `-d ${shellWord(JSON.stringify(body))}`,
+  `-d ${shellWord(textOf(body))}`,
 ].filter(Boolean).join(" \\\n  ");
 
 /** Throws an error with the API's `code` and message. */
 export async function call(method, path, body) {
+  if (/[^ -~]/.test(sessionStorage.getItem(KEY) ?? "")) {
+    throw Object.assign(new Error("This key has a character that no key has, such as a curly quote."), { code: "unauthenticated" });
+  }
   const headers = hasKey() ? { Authorization: `Bearer ${sessionStorage.getItem(KEY)}` } : {};
-  const reply = await fetch(path, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(30_000) });
+  const reply = await fetch(path, { method, headers, body: textOf(body), signal: AbortSignal.timeout(30_000) });
   const json = parse(await reply.text());
   if (!reply.ok) {
     throw Object.assign(new Error(json.error.message), { code: json.error.code });

@@ -29,9 +29,12 @@ let latest = 0;
 /** Why the last button's request failed. It is shown until the next, or until the page is left. */
 let failedAction = null;
 
+/** Unlike decodeURIComponent, it leaves a % that begins no escape as it is. */
+const decoded = (text) => new URLSearchParams(`=${text.replace(/[+&]/g, encodeURIComponent)}`).get("");
+
 function wantedPage() {
   const [wanted, argument = "", options] = location.hash.slice(1).split("/");
-  return [PAGES.has(wanted) ? wanted : "overview", argument, Object.fromEntries(new URLSearchParams(options))];
+  return [PAGES.has(wanted) ? wanted : "overview", decoded(argument), Object.fromEntries(new URLSearchParams(options))];
 }
 
 function open() {
@@ -42,7 +45,7 @@ function open() {
   show();
   const form = PAGES.get(name).form;
   if (form) {
-    main.prepend(form(decodeURIComponent(argument), options));
+    main.prepend(form(argument, options));
     main.querySelector("input").select();
   }
 }
@@ -54,7 +57,7 @@ async function show() {
   forget.hidden = !hasKey();
   const overdue = setTimeout(() => turn === latest && fail(new Error("still waiting")), PATIENCE_MS);
   try {
-    const page = await PAGES.get(name)(decodeURIComponent(argument), act, options);
+    const page = await PAGES.get(name)(argument, act, options);
     if (turn === latest) {
       errorLine.hidden = signIn.hidden = true;
       draw(page.content);

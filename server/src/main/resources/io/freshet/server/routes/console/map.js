@@ -9,11 +9,14 @@ const BUSY_BACKLOG = 50_000;
 let chosen;
 
 export function clusterMap(status) {
+  const problemsOf = Map.groupBy(status.problems.flatMap(cellsNamedIn), ([key]) => key);
   const descriptions = new Map();
   const description = () => descriptions.get(chosen) ?? "Choose a cell for its details.";
   const cells = (all, members) =>
-    h("div", { class: all.length > DENSE_ABOVE ? "cells dense" : "cells" }, members.map(([key, style, text]) => {
-      descriptions.set(key, `${key}: ${text}`);
+    h("div", { class: all.length > DENSE_ABOVE ? "cells dense" : "cells" }, members.map(([key, own, text]) => {
+      const problems = problemsOf.get(key) ?? [];
+      const style = own === "good" && problems.length ? "warn" : own;
+      descriptions.set(key, `${key}: ${[text, ...problems.map(([, problem]) => problem)].join("; ")}`);
       const click = () => {
         chosen = key;
         document.getElementById("chosen").textContent = description();
@@ -34,6 +37,13 @@ export function clusterMap(status) {
     cells(status.shards, status.shards.map((shard) => shardCell(shard, down))),
   ];
   return card("Nodes and shards", "■ well  □ degraded  ● down", ...content, h("p", { id: "chosen", class: "quiet" }, description()));
+}
+
+/** Problems are sentences, which name nodes by their addresses. */
+function cellsNamedIn(problem) {
+  const nodes = problem.matchAll(/[^\s,(]+:\d+/g).map(([address]) => `Node ${address}`);
+  const shards = problem.matchAll(/\bshard (\d+)/g).map(([, shard]) => `Shard ${shard}`);
+  return [...new Set([...nodes, ...shards])].map((key) => [key, problem]);
 }
 
 function nodeCell(node, led, controlLeader) {

@@ -8,11 +8,14 @@ const MAX_VALUE_CHARS = 240;
 export const groupsTable = (groups) =>
   table(["Group", "Version", "Fields"], Object.entries(groups).map(([name, group]) => [name, served(group), fields(group)]));
 
+/** In the path itself, the browser would resolve the ids "." and "..". */
+const pathOf = (route, id) => `v1/${route}/${/^\.\.?$/.test(id) ? `-?id=${id}` : encodeURIComponent(id)}`;
+
 export async function item(id) {
   if (!id) {
     return { content: [] };
   }
-  const found = await call("GET", `v1/explain/${encodeURIComponent(id)}`);
+  const found = await call("GET", pathOf("explain", id));
   const rows = Object.entries(found.groups).map(([name, group]) => [
     name,
     version(group.announced),
@@ -25,7 +28,7 @@ export async function item(id) {
   const why = found.hidden_because ? `, because ${found.hidden_because}` : "";
   const when = found.staged === "deleted" ? ` at version ${version(found.deleted_at)}` : "";
   const verdict = `${found.staged}${when} in staging${why}; ${found.served} in search`;
-  const hidden = found.staged === "hidden" && (await call("GET", `v1/staging/${encodeURIComponent(id)}`));
+  const hidden = found.staged === "hidden" && (await call("GET", pathOf("staging", id)));
   return {
     content: [
       card(id, verdict, rows.length ? table(titles, rows) : null),

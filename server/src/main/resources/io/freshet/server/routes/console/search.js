@@ -19,7 +19,7 @@ const BOXES = [
 export async function search(words, _, options) {
   const request = requestOf(words, options);
   const reply = await call("POST", "v1/search", request);
-  const offset = request.offset ?? 0;
+  const offset = offsetOf(options);
   const total = `${count(reply.total)} ${reply.total === 1 ? "hit" : "hits"}`;
   const turn = (rel, label, to) => h("a", { rel, href: link("search", words, { ...options, offset: to }) }, label);
   return {
@@ -52,11 +52,14 @@ search.form = (words, options) => {
       h("label", {}, label, h("input", { name, placeholder, value: options[name] ?? "", autocapitalize: "off", spellcheck: false })))));
 };
 
+const offsetOf = (options) => Number(options.offset ?? 0) || 0;
+
+/** JSON goes as it was typed, since parsing it would drop the first of two equal keys. */
 function requestOf(words, options) {
-  const offset = Number(options.offset ?? 0);
+  const offset = offsetOf(options);
   const read = (name, reader) => options[name]?.trim() && { [name]: reader(name, options[name].trim()) };
-  return {
-    ...(words.trim() && { q: words }),
+  const members = {
+    ...(words.trim() && { q: JSON.stringify(words) }),
     ...read("filter", json),
     ...read("sort", namesOrJson),
     ...read("facets", namesOrJson),
@@ -65,13 +68,15 @@ function requestOf(words, options) {
     count: true,
     ...(offset + PAGE <= MAX_EXPLAINED && { explain: true }),
   };
+  return `{${Object.entries(members).map(([name, text]) => `"${name}":${text}`).join(",")}}`;
 }
 
-const namesOrJson = (name, text) => (/^[[{]/.test(text) ? json(name, text) : text.split(/[\s,]+/).filter(Boolean));
+const namesOrJson = (name, text) => (/^[[{]/.test(text) ? json(name, text) : JSON.stringify(text.split(/[\s,]+/).filter(Boolean)));
 
 function json(name, text) {
   try {
-    return parse(text);
+    parse(text);
+    return text;
   } catch (error) {
     const [, label, example] = BOXES.find(([box]) => box === name);
     throw Object.assign(new Error(`${label} is not valid JSON: ${error.message}. Write it like ${example}`), { code: "invalid" });
