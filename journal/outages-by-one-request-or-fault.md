@@ -11,6 +11,7 @@ Testers, who were models, stopped release 0.5.0 with requests that were within a
 | What a client makes a node hold is counted in the form in which it is held | Parsed searches, the searches of one request, and keyword fields' lists of items |
 | Nothing that a client sends runs for long on the loop | Long `rerank` expressions |
 | Nobody waits for a peer that is known to be out | Connectors, second indexes and catch-ups |
+| A shard throttles what its index has not shown that it can serve | [The window](hard-window.md) |
 | One lost node fails no search | [Two copies hold the cut](two-copies.md) |
 | A reply is marked until all that follows from a change is served | Second hops, and Kafka's ends |
 
@@ -34,6 +35,5 @@ The first test of a request's turns passed without the fix, so it now counts the
 
 ## What was not done
 
-- Nothing was changed in how a shard throttles bursts of writes.
 - The heap's shares add up to more than the heap.
 - The five fault runs with seed 6127 were not repeated, and no cost in speed was measured.

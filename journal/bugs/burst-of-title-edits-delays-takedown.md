@@ -1,6 +1,6 @@
 # burst-of-title-edits-delays-takedown
 
-Status: open
+Status: fixed
 Rank: 3
 
 After a burst of title edits, a taken-down item is served for up to ten seconds.
@@ -17,6 +17,14 @@ A node of two cores acknowledged 40,000 edits of items with long descriptions wi
 
 The gates of live writes are only open or shut, and an entry is filled to 1 MiB however small the window is. This comes from reading the code.
 
-## What remains
+## The fix
 
-No fix was tried. The next step is to give `Admission.take` the window's remaining room, and to charge a change of text by the item's text.
+The [window](../hard-window.md) is a hard limit, and an entry takes only the start of a request that has room. In one run of the case, the item was then served for 0.1 s.
+
+## The test
+
+`BurstsTest.suddenFloodIsServedInTime`, `cheapChangesEarnNoRoomForDearOnes` and `roomThatWasEarnedEndsWithIdleness`. They fail without the fix.
+
+## The cost
+
+Senders are throttled sooner, and a large write to an idle shard takes several rounds.

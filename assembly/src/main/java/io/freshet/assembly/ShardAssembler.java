@@ -81,6 +81,7 @@ final class ShardAssembler {
   private long waitingSinceNanos;
   private boolean fetching;
   private boolean releasing;
+  private long releasingSinceNanos;
   private boolean releasesFail;
   private long indexed;
   private long toldAtNanos;
@@ -188,6 +189,14 @@ final class ShardAssembler {
     return noticed > cut ? env.loop().nanoTime() - waitingSinceNanos : 0;
   }
 
+  private boolean releaseHangs() {
+    return releasing && env.loop().nanoTime() - releasingSinceNanos > ANSWER_PERIOD.toNanos();
+  }
+
+  private boolean awaitsKeepers() {
+    return releasing && !releasesFail && unreleased.size() >= MAX_UNRELEASED_GENERATIONS;
+  }
+
   private void step() {
     if (stopped) {
       return;
@@ -203,7 +212,7 @@ final class ShardAssembler {
     }
     watchForStragglers();
     boolean frontIsApplied = inEveryIndex(link -> link.follows(front) && link.hasApplied(front));
-    if (releasesFail && frontIsApplied && front > indexed) {
+    if ((releasesFail || releaseHangs()) && frontIsApplied && front > indexed) {
       // Writes go on without the keepers, at the pace of the index.
       indexed = front;
       env.rpc()
@@ -273,9 +282,7 @@ final class ShardAssembler {
   }
 
   private void closeGeneration() {
-    if (fetching
-        || noticed <= front
-        || (releasing && !releasesFail && unreleased.size() >= MAX_UNRELEASED_GENERATIONS)) {
+    if (fetching || noticed <= front || awaitsKeepers()) {
       return;
     }
     long now = env.loop().nanoTime();
@@ -354,6 +361,7 @@ final class ShardAssembler {
       return;
     }
     releasing = true;
+    releasingSinceNanos = env.loop().nanoTime();
     Futures.guard(
         env.loop(),
         releases
@@ -382,7 +390,7 @@ final class ShardAssembler {
             .setShard(shard)
             .setSequence(cut)
             .setHasStraggler(hasStraggler)
-            .setIsIndexing(indexes.stream().anyMatch(IndexLinks::isIndexing));
+            .setIsIndexing(!awaitsKeepers() && indexes.stream().anyMatch(IndexLinks::isIndexing));
     indexes.stream()
         .flatMapToLong(index -> index.secondCopies(front, cut, toldAtNanos))
         .max()

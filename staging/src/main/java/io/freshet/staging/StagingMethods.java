@@ -27,7 +27,9 @@ public final class StagingMethods {
   /** The same for bulk rows. */
   public static final Duration BULK_WAIT = Duration.ofSeconds(5);
 
-  /** Why the rest of a batch was throttled, if it may be sent again at once. */
+  /**
+   * Why the rest of a batch was throttled, if it may be sent again at once. Gateways compare it.
+   */
   public static final String ENTRY_IS_FULL = "its shard is busy rewriting large values";
 
   public static final Rpc.Signal<Noticed> NOTICED =

@@ -98,6 +98,7 @@ final class StagingCluster {
               Released cut =
                   Released.newBuilder()
                       .setShard(notices.getShard())
+                      .setIsIndexing(index != null || releases)
                       .setSequence(
                           index != null
                               ? index.applyAsLong(notices)

@@ -215,7 +215,12 @@ final class ShardWrite {
       return index + 1 == parts.size() ? completedFuture(true) : sendInOrder(index + 1);
     }
     boolean wasCut = Arrays.stream(throttled).anyMatch(this::wasCutOff);
-    ShardWrite rest = followUp(wasCut ? 1 : 0);
+    // A sender that repeats a whole request must get past the lines that it has sent before.
+    boolean appliedAny =
+        placesOf(List.of(parts.get(index)))
+            .anyMatch(place -> whole.results()[place].outcome() == Outcome.APPLIED);
+    boolean onlyRepeats = !appliedAny && throttled.length < parts.get(index).count;
+    ShardWrite rest = followUp(wasCut && !onlyRepeats ? 1 : 0);
     int[] places =
         IntStream.concat(Arrays.stream(throttled), placesOf(parts.subList(index + 1, parts.size())))
             .toArray();
@@ -239,8 +244,7 @@ final class ShardWrite {
     if (!wasCut || rest.cuts <= MOST_CUTS) {
       return rest.send().thenCompose(_ -> sendHeldTakedowns(index));
     }
-    rest.parts.forEach(part ->
-        rest.refuse(part, WriteResult.refused(Outcome.THROTTLED, StagingMethods.ENTRY_IS_FULL)));
+    rest.parts.forEach(part -> rest.refuse(part, busy("the index is catching up")));
     return rest.sendUrgentOnly(rest.parts);
   }
 
@@ -326,10 +330,7 @@ final class ShardWrite {
           }
           if (!reply.getThrottled().isEmpty()) {
             part.moved = reply.getMoved();
-            return refuse(
-                part,
-                WriteResult.refused(
-                    Outcome.THROTTLED, "shard " + shard + " is busy: " + reply.getThrottled()));
+            return refuse(part, busy(reply.getThrottled()));
           }
           ByteReader decisions = new ByteReader(reply.getDecisions());
           part.places
@@ -342,6 +343,10 @@ final class ShardWrite {
                           reply.getSequence()));
           return Optional.empty();
         });
+  }
+
+  private WriteResult busy(String why) {
+    return WriteResult.refused(Outcome.THROTTLED, "shard " + shard + " is busy: " + why);
   }
 
   private int tokenShard(int place) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +30,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Past its {@link BacklogShares share} of the backlog, a queue of takedowns takes its turns with
  * the live writes. Within its share, a source's live writes pass while all others must wait.
+ *
+ * <p>An entry takes only what the {@link IndexWindows} have room for, if need be the start of a
+ * write.
  */
 final class Admission {
   /** A request and its reply. */
   record Write(
       WriteRequest request,
+      IndexWork work,
       CompletableFuture<WriteReply> reply,
       long arrivedNanos,
       long deadlineNanos,
@@ -62,6 +67,9 @@ final class Admission {
   private static final int FEW_CHANGES = 16;
 
   private static final int FEW_BYTES = 16 << 10;
+
+  /** Takedowns that bring text go in pieces of this size, so that their share bounds them. */
+  private static final int URGENT_PIECE = 1024;
 
   private enum Kind {
     ORDINARY,
@@ -106,10 +114,10 @@ final class Admission {
     final Deque<Write> writes = new ArrayDeque<>();
     long bytes;
 
-    boolean mayGo(Predicate<WriteRequest> gate, long freeBytes) {
+    boolean mayGo(Predicate<Write> gate, long freeBytes) {
       return !writes.isEmpty()
           && writes.element().bytes() <= freeBytes
-          && gate.test(writes.element().request());
+          && gate.test(writes.element());
     }
 
     Write take() {
@@ -120,6 +128,7 @@ final class Admission {
   }
 
   private final long laneBytes;
+  private final IndexWindows windows;
   private final BacklogShares<Queue> shares = new BacklogShares<>();
   private final Lane fanOut = new Lane();
   private final Lane bulk = new Lane();
@@ -129,11 +138,12 @@ final class Admission {
 
   private long takes;
 
-  Admission(long laneBytes) {
+  Admission(long laneBytes, IndexWindows windows) {
+    this.windows = windows;
     this.laneBytes = laneBytes;
   }
 
-  CompletableFuture<WriteReply> offer(WriteRequest request, long nowNanos) {
+  CompletableFuture<WriteReply> offer(WriteRequest request, IndexWork work, long nowNanos) {
     Batch batch = request.getBatch();
     if (batch.getSerializedSize() + BYTES_AROUND_A_BATCH > MOST_BYTES) {
       return completedFuture(
@@ -157,7 +167,8 @@ final class Admission {
             ? StagingMethods.BULK_WAIT
             : allUrgent || request.getUrgent() == 0 ? StagingMethods.LIVE_WAIT : PARTLY_URGENT_WAIT;
     Write write =
-        new Write(request, new CompletableFuture<>(), nowNanos, nowNanos + wait.toNanos(), takes);
+        new Write(
+            request, work, new CompletableFuture<>(), nowNanos, nowNanos + wait.toNanos(), takes);
     lane.writes.add(write);
     lane.bytes += write.bytes();
     return write.reply();
@@ -176,13 +187,8 @@ final class Admission {
   List<Write> take(Gates gates, long mostBytes) {
     takes++;
     List<Write> taken = new ArrayList<>();
-    long bytes = takeInTurns(taken, 0, mostBytes, request -> goesFirst(request, gates));
-    bytes =
-        takeInTurns(
-            taken,
-            bytes,
-            mostBytes,
-            request -> Queue.of(request).kind() != Kind.BANS && gates.live().test(request));
+    long bytes = takeInTurns(taken, 0, mostBytes, write -> goesFirst(write.request(), gates));
+    bytes = takeInTurns(taken, bytes, mostBytes, write -> goesInTurn(write, gates));
     for (Write light;
         bytes < FULL_ENTRY_BYTES && (light = takeLight(gates, mostBytes - bytes)) != null; ) {
       taken.add(light);
@@ -190,9 +196,11 @@ final class Admission {
     }
     // One paced request may go even into a full entry, so that bulk keeps a small share.
     long room = gates.pacedRoom();
+    Predicate<Write> paced = write -> gates.paced().test(write.request()) && hasRoom(write);
     for (Lane lane : List.of(fanOut, bulk)) {
-      while (room > 0 && lane.mayGo(gates.paced(), mostBytes - bytes)) {
+      while (room > 0 && lane.mayGo(paced, mostBytes - bytes)) {
         taken.add(lane.take());
+        windows.took(taken.getLast().batch(), taken.getLast().work());
         bytes += taken.getLast().bytes();
         room = bytes < FULL_ENTRY_BYTES ? room - taken.getLast().batch().getCount() : 0;
       }
@@ -209,15 +217,30 @@ final class Admission {
     };
   }
 
+  private boolean goesInTurn(Write write, Gates gates) {
+    return !spreadsBans(write.request())
+        && gates.live().test(write.request())
+        && (hasRoom(write) || (onlyHides(write) && !windows.of(write.batch()).isLate()));
+  }
+
+  private boolean hasRoom(Write write) {
+    return windows.of(write.batch()).admits(write.work());
+  }
+
+  /** The index does little for such takedowns and deletes, whatever their items hold. */
+  private static boolean onlyHides(Write write) {
+    return isAllUrgent(write.request()) && write.work().isCheap();
+  }
+
   /** Gives the entry's bytes afterwards. */
   private long takeInTurns(
-      List<Write> taken, long bytesBefore, long mostBytes, Predicate<WriteRequest> gate) {
+      List<Write> taken, long bytesBefore, long mostBytes, Predicate<Write> gate) {
     long bytes = bytesBefore;
     Deque<Queue> turns = new ArrayDeque<>(live.keySet());
     while (!turns.isEmpty() && bytes < FULL_ENTRY_BYTES) {
       Queue queue = turns.remove();
       if (requireNonNull(live.get(queue)).mayGo(gate, mostBytes - bytes)) {
-        taken.add(serve(queue));
+        taken.add(serve(queue, this::startThatFits));
         bytes += taken.getLast().bytes();
         if (live.containsKey(queue)) {
           turns.add(queue);
@@ -231,21 +254,30 @@ final class Admission {
   private @Nullable Write takeLight(Gates gates, long freeBytes) {
     for (Map.Entry<Queue, Lane> waiting : live.entrySet()) {
       Queue queue = waiting.getKey();
-      Batch next = waiting.getValue().writes.element().batch();
+      Write next = waiting.getValue().writes.element();
       if (!queue.isUrgent()
-          && waiting.getValue().mayGo(gates.early(), freeBytes)
-          && shares.isWithinShare(queue, next)) {
-        shares.letPass(queue, next);
-        return serve(queue);
+          && waiting.getValue().mayGo(write -> gates.early().test(write.request()), freeBytes)
+          && shares.isWithinShare(
+              queue, next.batch(), windows.of(next.batch()).nearlyFits(next.work()))) {
+        shares.letPass(queue, next.batch());
+        return serve(queue, UnaryOperator.identity());
       }
     }
     return null;
   }
 
+  private Write startThatFits(Write write) {
+    IndexWindow window = windows.of(write.batch());
+    return window.fitsWhole(write.work()) || onlyHides(write)
+        ? write
+        : WriteStart.of(write, window, isAllUrgent(write.request()) ? URGENT_PIECE : FEW_CHANGES);
+  }
+
   /** A queue that is served goes to the end of the line. */
-  private Write serve(Queue queue) {
+  private Write serve(Queue queue, UnaryOperator<Write> part) {
     Lane lane = requireNonNull(live.remove(queue));
-    Write write = lane.take();
+    Write write = part.apply(lane.take());
+    windows.took(write.batch(), write.work());
     if (!lane.writes.isEmpty()) {
       live.put(queue, lane);
     }

@@ -46,9 +46,12 @@ final class BacklogShares<Q> {
   /**
    * Whether an ordinary write may pass a shut shard. Such writes may add half as much again as went
    * in turn, and that is divided equally between the sources. A flood has had more than its part.
+   *
+   * @param isShown whether the index has shown that it can serve so much more of such work
    */
-  boolean isWithinShare(Q queue, Batch batch) {
-    long room = Math.max(LEAST_PASSING_BYTES, (ordinary.total() - passed.total()) / 2);
+  boolean isWithinShare(Q queue, Batch batch, boolean isShown) {
+    long room =
+        Math.max(LEAST_PASSING_BYTES, isShown ? (ordinary.total() - passed.total()) / 2 : 0);
     long bytes = bytesOf(batch);
     return passed.total() + bytes <= room
         && ordinary.of(queue) + bytes <= room / ordinary.sendersWith(queue);

@@ -1,5 +1,6 @@
 package io.freshet.staging.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -57,7 +58,7 @@ public final class ShardLeader {
   private final UnreadWrites unread;
   private final Admission admission;
   private final Pacer pacer;
-  private final LiveWindow liveWindow;
+  private final IndexWindows windows;
   private final RightOfWay rightOfWay;
   private final AssemblerChoice assemblerChoice;
   private final BulkRate bulkRate;
@@ -98,12 +99,14 @@ public final class ShardLeader {
     this.oldestUnspread = new OldestUnspread(shard);
     long laneBytes = Math.max(1 << 16, env.bytesFor(HeapShare.ADMISSION_LANE));
     this.unread = new UnreadWrites(shard, laneBytes);
-    this.admission = new Admission(laneBytes);
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(electedAtNanos);
     this.pacer = new Pacer(electedAtNanos);
     this.rightOfWay = new RightOfWay(electedAtNanos);
-    this.liveWindow = new LiveWindow(electedAtNanos);
+    this.windows =
+        new IndexWindows(
+            IndexWindows.shardsPerNode(requireNonNull(cluster.map()), number), electedAtNanos);
+    this.admission = new Admission(laneBytes, windows);
     this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);
     this.bulkRate = new BulkRate(electedAtNanos);
     this.cutProofs =
@@ -137,7 +140,12 @@ public final class ShardLeader {
   }
 
   public CompletableFuture<WriteReply> write(WriteRequest request) {
-    CompletableFuture<WriteReply> reply = admission.offer(request, env.loop().nanoTime());
+    Configuration configuration = configuration();
+    IndexWork work =
+        configuration != null && env.has(Defence.BULK_PACING)
+            ? IndexWork.of(request.getBatch(), configuration)
+            : IndexWork.NONE;
+    CompletableFuture<WriteReply> reply = admission.offer(request, work, env.loop().nanoTime());
     if (!reply.isDone() && (!request.getBatch().getBulk() || request.getUrgent() > 0)) {
       commitTick.arrived(request, env.loop().nanoTime());
     }
@@ -186,6 +194,9 @@ public final class ShardLeader {
   public void released(Released report) {
     long cut = report.getSequence();
     boolean resumesBulk = pacer.noteStraggler(report.getHasStraggler(), env.loop().nanoTime());
+    if (report.hasIsIndexing()) {
+      windows.heard(report.getIsIndexing());
+    }
     assemblerChoice.heard(cut > released);
     released = Math.max(released, cut);
     lateCopies.released(released);
@@ -202,9 +213,7 @@ public final class ShardLeader {
    */
   public void indexed(long sequence) {
     if (sequence > indexed) {
-      if (sequence > paced()) {
-        liveWindow.released(paced(), sequence, shard.sequence(), lagNanos(), env.loop().nanoTime());
-      }
+      windows.heard(/* cutCanMove= */ true);
       indexed = sequence;
       boolean windowBinds =
           admission.hasFanOutWaiting()
@@ -219,6 +228,7 @@ public final class ShardLeader {
     long now = env.loop().nanoTime();
     admission.expire(now);
     cutProofs.tick();
+    windows.tick(shard.sequence() > paced());
     bulkRate.adjust(crowding.of(number), pacer.isBesideLive(now), now);
     links.step();
     proposeNext();
@@ -313,6 +323,7 @@ public final class ShardLeader {
       return;
     }
     long backlog = shard.sequence() - paced();
+    windows.backlogIs(paced(), shard.sequence(), env.loop().nanoTime());
     rightOfWay.note(
         admission.hasLargeBanWaiting() || largeBanThrough > paced(),
         lagNanos(),
@@ -320,7 +331,6 @@ public final class ShardLeader {
     boolean open =
         Pacer.admitsLive(backlog - pacer.extraBulkRows(), lagNanos())
             && !rightOfWay.belongsToBan(env.loop().nanoTime())
-            && !liveWindow.isShut(backlog, lagNanos())
             && !shard.isBehindOnWriteBack();
     long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? bulkRoom() : 0;
     if (waitsForTick(bulkRoom)) {
@@ -330,10 +340,7 @@ public final class ShardLeader {
     ByteString configuration = newer == null ? ByteString.EMPTY : newer.encode();
     admission.backlogIs(paced(), shard.sequence());
     boolean holdsLarge = largeBacklog.isFull(paced());
-    boolean slows = liveWindow.slows(backlog, env.loop().nanoTime());
-    Predicate<WriteRequest> unheld =
-        request ->
-            !(holdsLarge && largeBacklog.mayAddTo(request)) && !(slows && isOrdinary(request));
+    Predicate<WriteRequest> unheld = request -> !(holdsLarge && largeBacklog.mayAddTo(request));
     Admission.Gates gates =
         new Admission.Gates(
             open || !env.has(Defence.BULK_PACING) ? unheld : _ -> false,
@@ -357,10 +364,6 @@ public final class ShardLeader {
     proposing = true;
     long proposedAt = env.loop().nanoTime();
     commitTick.proposed(proposedAt);
-    // Light writes that pass must not use up the turn of those that are slowed.
-    if (!slows && writes.stream().anyMatch(write -> isOrdinary(write.request()))) {
-      liveWindow.tookLive(proposedAt);
-    }
     long before = shard.sequence();
     Futures.guard(
         env.loop(),
@@ -425,8 +428,6 @@ public final class ShardLeader {
       long applied,
       long proposedAtNanos) {
     long bulkRows = 0;
-    long bytes = 0;
-    long changes = 0;
     boolean urgent = false;
     for (int i = 0; i < writes.size(); i++) {
       Admission.Write write = writes.get(i);
@@ -446,8 +447,6 @@ public final class ShardLeader {
                   .setSequence(shard.sequence())
                   .setDecisions(decisions.get(i))
                   .build());
-      bytes += write.batch().getChanges().size();
-      changes += write.batch().getCount();
       urgent |= write.request().getUrgent() > 0;
       if (write.batch().getBulk()) {
         largeBanThrough = write.request().getUrgent() > 0 ? shard.sequence() : largeBanThrough;
@@ -458,7 +457,6 @@ public final class ShardLeader {
       }
     }
     if (applied > 0) {
-      liveWindow.applied(shard.sequence(), changes, bytes);
       // Rows that changed nothing give the index no work, and would never be released.
       pacer.took(shard.sequence(), Math.min(bulkRows, applied), proposedAtNanos);
       notifyAssembler(urgent);

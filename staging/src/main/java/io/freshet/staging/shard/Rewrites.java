@@ -12,8 +12,8 @@ import java.util.List;
  * its work. Past the bound, a change that would add to that work is throttled, and with it the rest
  * of its batch, which must not overtake it.
  */
-final class Rewrites {
-  static final Decision CUT =
+public final class Rewrites {
+  public static final Decision CUT =
       new Decision(Outcome.THROTTLED, null, null, List.of(), null, StagingMethods.ENTRY_IS_FULL);
 
   /** It decides what an entry applies, so another bound needs another {@link Edition}. */

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  private final Admission admission = new Admission(1000);
+  private final Admission admission = new Admission(1000, new IndexWindows(1, 0));
 
   private CompletableFuture<WriteReply> offer(String source, boolean bulk, int count, int urgent) {
     Batch batch =
@@ -23,7 +23,9 @@ class AdmissionTest {
             .setChanges(ByteString.copyFrom(new byte[count]))
             .build();
     return admission.offer(
-        WriteRequest.newBuilder().setSource(source).setUrgent(urgent).setBatch(batch).build(), 0);
+        WriteRequest.newBuilder().setSource(source).setUrgent(urgent).setBatch(batch).build(),
+        IndexWork.NONE,
+        0);
   }
 
   private List<String> take(boolean liveOpen, long bulkRoom) {

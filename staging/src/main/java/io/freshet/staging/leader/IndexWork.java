@@ -1,0 +1,61 @@
+package io.freshet.staging.leader;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
+import io.freshet.model.ByteReader;
+import io.freshet.model.Change;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldType;
+import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.ChangeCodec;
+import io.freshet.staging.wire.Batch;
+
+/**
+ * What a batch asks of the index. A change costs anything from microseconds to milliseconds, since
+ * a new title makes the index redo its item's other text, and a new count does not. So only changes
+ * of one kind compare: those of one group, or deletes. A long change counts as several.
+ *
+ * @param units by kind
+ * @param isCheap whether it brings no text and no vector
+ */
+record IndexWork(Multiset<Integer> units, boolean isCheap) {
+  static final IndexWork NONE = new IndexWork(ImmutableMultiset.of(), true);
+
+  /** Text of this size costs the index about what a change without any does. */
+  private static final int BYTES_PER_UNIT = 256;
+
+  private static final int DELETES = -1;
+
+  /** Those of a fan-out or a split, which are not known before they are applied. */
+  private static final int UNNAMED_ROWS = -2;
+
+  static IndexWork of(Batch batch, Configuration configuration) {
+    Multiset<Integer> units = HashMultiset.create();
+    if (batch.hasLinks() || batch.hasSplit()) {
+      units.add(UNNAMED_ROWS, batch.getCount());
+    }
+    for (ByteReader in = new ByteReader(batch.getChanges()); in.hasMore(); ) {
+      int start = in.position();
+      int kind = kindOf(ChangeCodec.read(in));
+      units.add(kind, unitsOf(in.position() - start));
+    }
+    return new IndexWork(
+        units, units.elementSet().stream().noneMatch(kind -> isDear(kind, configuration)));
+  }
+
+  static int kindOf(Change change) {
+    return change.deletes() ? DELETES : change.group();
+  }
+
+  static int unitsOf(int bytes) {
+    return Math.max(1, bytes / BYTES_PER_UNIT);
+  }
+
+  private static boolean isDear(int kind, Configuration configuration) {
+    GroupSpec group = kind < 0 ? null : configuration.group(kind);
+    return group != null
+        && group.fields().stream()
+            .anyMatch(field -> field.type() == FieldType.TEXT || field.type() == FieldType.VECTOR);
+  }
+}
