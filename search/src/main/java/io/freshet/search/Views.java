@@ -25,8 +25,11 @@ public interface Views {
     return false;
   }
 
-  /** Whether queries have switched from this index to a later one. */
-  default boolean isReplaced(long index) {
+  /**
+   * Whether queries have switched from this index to a later one, or from the ranking of this
+   * version of the configuration.
+   */
+  default boolean isReplaced(long index, long configuration) {
     return false;
   }
 

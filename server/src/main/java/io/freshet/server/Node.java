@@ -99,6 +99,12 @@ public final class Node {
               env.disk().giveWayToSearches(isSearched);
             });
     queries = new QueryCoordinator(env, view, control.cuts(), control.metadata(), staging::settle);
+    queries
+        .rankings()
+        .settleBy(present ->
+            env.self().equals(control.admin().status().leader())
+                ? control.admin().install(present).thenCompose(_ -> moveCut())
+                : null);
   }
 
   private CompletableFuture<Fence> moveCut() {

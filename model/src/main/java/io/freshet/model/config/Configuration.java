@@ -9,6 +9,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -234,6 +235,24 @@ public record Configuration(
   /** Whether the index before this one is still kept, and so may still answer somewhere. */
   public boolean isSwitching() {
     return transition.second() != null && building() == null;
+  }
+
+  /** Whether it scores the same index by other weights or synonyms than the one before it. */
+  public boolean changesRanking() {
+    Configuration previous = transition.previous();
+    return previous != null
+        && previous.index() == index()
+        && !(previous.synonyms.equals(synonyms) && previous.weights().equals(weights()));
+  }
+
+  private Map<FieldRef, Float> weights() {
+    Map<FieldRef, Float> weights = new HashMap<>();
+    for (GroupSpec group : groups) {
+      group.fields().stream()
+          .filter(field -> field.type() == FieldType.TEXT && field.indexed())
+          .forEach(field -> weights.put(new FieldRef(group.id(), field.id()), field.weight()));
+    }
+    return weights;
   }
 
   /** Whether the group's stored values may have other fields or types than it has now. */

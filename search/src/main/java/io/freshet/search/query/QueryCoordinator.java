@@ -89,6 +89,7 @@ public final class QueryCoordinator {
   private final SharedReads reads;
   private final Tokens tokens;
   private final ReplicaChooser replicas;
+  private final RankingChanges rankings;
   private final SearchRun.Means means;
   private final SearchBatches batches;
   private final LongPages longPages;
@@ -139,7 +140,9 @@ public final class QueryCoordinator {
     this.cuts = new CutReader(loop, cuts, reads, times);
     this.replicas = new ReplicaChooser(environment);
     ViewLeases leases = new ViewLeases(replicas);
-    this.means = new SearchRun.Means(replicas, leases, times, new LongReranks(environment));
+    this.rankings = new RankingChanges(environment, cluster, metadata);
+    this.means =
+        new SearchRun.Means(replicas, leases, times, new LongReranks(environment), rankings);
     this.batches = new SearchBatches(replicas, leases, reads);
     this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
@@ -300,6 +303,10 @@ public final class QueryCoordinator {
     }
     Futures.forward(Futures.all(answers), all);
     return all;
+  }
+
+  public RankingChanges rankings() {
+    return rankings;
   }
 
   private void useHubs(Set<NodeId> hubs) {

@@ -98,7 +98,9 @@ public final class QueryServer {
       return completedFuture(QueryReply.newBuilder().setRefusal(Refusal.BUSY).build());
     }
     QueryReply.Builder reply =
-        QueryReply.newBuilder().setIndexIsReplaced(replicas.isReplaced(request.getIndex()));
+        QueryReply.newBuilder()
+            .setIndexIsReplaced(
+                replicas.isReplaced(request.getIndex(), request.getConfiguration()));
     SortedMap<Integer, IndexView> held = new TreeMap<>();
     boolean closed =
         replicas.isClosedUnknownTo(request.getConfiguration())

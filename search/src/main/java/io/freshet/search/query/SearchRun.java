@@ -44,10 +44,16 @@ final class SearchRun {
   private static final ByteString NO_ROW = ByteString.copyFrom(Row.EMPTY.bytes());
 
   /** What all searches of a gateway use. */
-  record Means(ReplicaChooser replicas, ViewLeases leases, StepTimes times, LongReranks reranks) {}
+  record Means(
+      ReplicaChooser replicas,
+      ViewLeases leases,
+      StepTimes times,
+      LongReranks reranks,
+      RankingChanges rankings) {}
 
   private final StepTimes times;
   private final LongReranks reranks;
+  private final RankingChanges rankings;
   private final ReplicaChooser replicas;
   private final @Nullable SearchBatches batches;
   private final Attempt attempt;
@@ -79,6 +85,7 @@ final class SearchRun {
     this.replicas = means.replicas();
     this.times = means.times();
     this.reranks = means.reranks();
+    this.rankings = means.rankings();
     this.batches = batches;
     this.attempt = attempt;
     this.shards = shards;
@@ -260,10 +267,13 @@ final class SearchRun {
     return page.build();
   }
 
-  /** Whether another node may answer at this cut by another table of statistics, or index. */
+  /**
+   * Whether another node may answer at this cut by another table of statistics, index or weights.
+   */
   private boolean isProvisional(Gathered ranked) {
     return request.search().getStatistics().getProvisional()
         || requireNonNull(attempt.map().configuration()).isSwitching()
+        || !rankings.isSettled(request.configuration())
         || Iterables.any(ranked.replies(), QueryReply::getIndexIsReplaced);
   }
 

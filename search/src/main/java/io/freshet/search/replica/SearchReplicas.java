@@ -124,10 +124,12 @@ public final class SearchReplicas implements Views {
   }
 
   @Override
-  public boolean isReplaced(long index) {
+  public boolean isReplaced(long index, long configuration) {
     ClusterMap map = cluster.map();
     Configuration present = map == null ? null : map.configuration();
-    return present != null && index < present.index();
+    return present != null
+        && (index < present.index()
+            || (configuration < present.version() && present.changesRanking()));
   }
 
   @Override

@@ -181,7 +181,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
     }
 
     @Override
-    public boolean isReplaced(long index) {
+    public boolean isReplaced(long index, long configuration) {
       return knowsALaterIndex;
     }
 
