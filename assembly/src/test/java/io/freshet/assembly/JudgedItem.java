@@ -20,7 +20,6 @@ import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SecondHops;
 import io.freshet.staging.rules.WriteRules;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -105,13 +104,17 @@ final class JudgedItem {
     Row row = row(ID);
     Version owed = row.cell(group.id()).owed();
     if (owed != null) {
-      Fields inputs =
-          group
-              .derive()
-              .inputsIn(input ->
-                  configuration.inputFor(
-                      group, row.cell(input), row.cell(input).valueOrEmpty(JudgedItem::leftOut)));
-      Fields value = Fields.of(Arrays.stream(inputs.toArray(0)).filter(Objects::nonNull).toList());
+      Fields value =
+          Fields.of(
+              group.inputs().stream()
+                  .map(input -> {
+                    Cell cell = row.cell(input.group());
+                    return configuration
+                        .inputFor(group, cell, cell.valueOrEmpty(JudgedItem::leftOut))
+                        .get(input.field());
+                  })
+                  .filter(Objects::nonNull)
+                  .toList());
       write(new Change.Put(ID, group.id(), owed, value));
     }
   }

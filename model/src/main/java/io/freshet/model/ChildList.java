@@ -120,6 +120,23 @@ public final class ChildList {
     return out.build(header);
   }
 
+  /**
+   * A field's list as a get shows it: a place for each child, with null for no value. It is empty
+   * if no child has one.
+   */
+  public static List<@Nullable Object> shown(Fields value, int field) {
+    List<@Nullable Object> list = new ArrayList<>();
+    boolean any = false;
+    for (Cursor child = new Cursor(value); child.next(); ) {
+      Object element = child.get(field);
+      any |= element != null;
+      if (element != null || child.state() == Child.State.LIVE) {
+        list.add(element);
+      }
+    }
+    return any ? list : List.of();
+  }
+
   /** The same children, each with its fields edited. */
   public static Fields edit(GroupSpec group, Fields value, UnaryOperator<Fields> edit) {
     Builder out = new Builder(group, new Cursor(Fields.EMPTY));

@@ -11,14 +11,20 @@ import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.sources.resolve.Asked;
+import io.freshet.sources.resolve.HotItems;
+import io.freshet.sources.resolve.HotQuestions;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.WakeUps;
 import io.freshet.sources.wire.Owed;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import io.freshet.staging.rules.Overtaking;
+import io.freshet.staging.rules.Parents;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,14 +34,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way of live changes into staging. An announcement gets one quick lookup first, so that most
- * never become debts. Whatever does make a debt wakes the resolver of its shard.
+ * never become debts, and those of {@link HotItems} wait longer. Whatever does make a debt wakes
+ * the resolver of its shard.
  */
 final class Intake implements Context.Writer {
   private static final Rpc.Signal<Owed> OWED = new Rpc.Signal<>("sources.owed", Owed.parser());
@@ -49,25 +56,47 @@ final class Intake implements Context.Writer {
   private final Staging staging;
   private final ClusterView view;
   private final Function<Configuration, Map<Integer, Lookup>> lookups;
+  private final HotQuestions hotQuestions;
+  private final HotItems hotItems;
   private final Map<Long, Long> signalledAt = new ConcurrentHashMap<>();
 
   /**
    * @param lookups by group, the lookups that are running for a configuration
    */
   Intake(
-      Rpc rpc,
+      Environment environment,
       Staging staging,
       ClusterView view,
       Function<Configuration, Map<Integer, Lookup>> lookups) {
-    this.rpc = rpc;
+    this.rpc = environment.rpc();
     this.staging = staging;
     this.view = view;
     this.lookups = lookups;
+    hotQuestions = new HotQuestions(environment, this::resolverOf, this::presentLookups);
+    hotItems = new HotItems(hotQuestions);
   }
 
   /** Call it on the loop. */
   void listen() {
     rpc.listen(OWED, (_, owed) -> wakeUps.ring(owed.getGroup(), owed.getShard()));
+    hotQuestions.serve();
+  }
+
+  private @Nullable NodeId resolverOf(int group, ItemId id) {
+    ClusterMap map = view.map();
+    if (map == null || map.configuration() == null) {
+      return null;
+    }
+    GroupSpec spec = map.configuration().group(group);
+    ItemId row = (spec == null || spec.link() == null) ? id : Parents.id(group, id.utf8());
+    return Assignment.resolverOf(map, map.shardOf(row));
+  }
+
+  private Map<Integer, Lookup> presentLookups() {
+    ClusterMap map = view.map();
+    return (map == null || map.configuration() == null)
+        ? Map.of()
+        : lookups.apply(map.configuration());
   }
 
   @Override
@@ -85,46 +114,84 @@ final class Intake implements Context.Writer {
       return stage(configuration, origin, changes);
     }
     // Only the announced items wait, with all their changes, which keep their order.
-    Map<Boolean, List<Change>> byWaiting =
-        changes.stream()
-            .collect(Collectors.partitioningBy(change -> announced.contains(change.id())));
-    List<Change> waiting = requireNonNull(byWaiting.get(true));
-    return stage(configuration, origin, requireNonNull(byWaiting.get(false)))
+    return Intake.<Change>inTwo(
+        changes,
+        change -> announced.contains(change.id()),
+        prompt -> stage(configuration, origin, prompt),
+        waiting -> stageAnswered(configuration, origin, ask(waiting, byGroup), byGroup));
+  }
+
+  /** Takes two parts of a list their own ways, and gives the results in the list's order. */
+  private static <T> CompletableFuture<List<WriteResult>> inTwo(
+      List<? extends T> all,
+      Predicate<T> waits,
+      Function<List<T>, CompletableFuture<List<WriteResult>>> atOnce,
+      Function<List<T>, CompletableFuture<List<WriteResult>>> later) {
+    Map<Boolean, List<T>> byWaiting = all.stream().collect(Collectors.partitioningBy(waits));
+    return atOnce
+        .apply(requireNonNull(byWaiting.get(false)))
         .thenCombine(
-            lookUp(waiting, byGroup)
-                .thenCompose(found -> stageFound(configuration, origin, waiting, found, byGroup)),
+            later.apply(requireNonNull(byWaiting.get(true))),
             (prompt, late) -> {
               Iterator<WriteResult> nextPrompt = prompt.iterator();
               Iterator<WriteResult> nextLate = late.iterator();
-              return changes.stream()
-                  .map(change -> (announced.contains(change.id()) ? nextLate : nextPrompt).next())
+              return all.stream()
+                  .map(one -> (waits.test(one) ? nextLate : nextPrompt).next())
                   .toList();
             });
   }
 
-  /** The changes, with its value in the place of each announcement that was answered in time. */
-  private static CompletableFuture<List<Change>> lookUp(
-      List<Change> changes, Map<Integer, Lookup> byGroup) {
-    List<CompletableFuture<Change>> answers = new ArrayList<>(changes.size());
+  private List<Asked> ask(List<Change> changes, Map<Integer, Lookup> byGroup) {
+    List<Asked> asked = new ArrayList<>(changes.size());
     Set<ItemId> withLives = new HashSet<>();
     for (Change change : changes) {
-      Lookup lookup = byGroup.get(change.group());
       // It is of the life that its item will have by then, which the stored row cannot tell yet.
       boolean awaitsItsLife = change.life() == null && withLives.contains(change.id());
-      answers.add(
-          change.unplaced() instanceof Change.Announce && lookup != null && !awaitsItsLife
-              ? lookup.quick(change).exceptionally(_ -> change)
-              : completedFuture(change));
+      boolean asks = change.unplaced() instanceof Change.Announce && !awaitsItsLife;
+      asked.add(new Asked(change, asks ? byGroup.get(change.group()) : null, hotItems));
       if (change.life() != null) {
         withLives.add(change.id());
       }
     }
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-        .orTimeout(Lookup.QUICK.toNanos(), TimeUnit.NANOSECONDS)
-        .handle((_, _) ->
-            IntStream.range(0, changes.size())
-                .mapToObj(i -> answers.get(i).getNow(changes.get(i)))
-                .toList());
+    return asked;
+  }
+
+  private CompletableFuture<List<WriteResult>> stageAnswered(
+      Configuration configuration, Origin origin, List<Asked> asked, Map<Integer, Lookup> byGroup) {
+    Function<List<Asked>, CompletableFuture<List<WriteResult>>> stage =
+        some ->
+            stageFound(
+                configuration,
+                origin,
+                some.stream().map(Asked::sent).toList(),
+                some.stream().map(Asked::end).toList(),
+                byGroup);
+    return Asked.answersWithin(Lookup.QUICK, asked)
+        .thenCompose(_ -> {
+          Set<ItemId> hot = itemsThatWaitLonger(configuration, asked);
+          return inTwo(
+              asked,
+              one -> hot.contains(one.sent().id()),
+              stage,
+              late ->
+                  Asked.answersWithin(HotItems.LONGEST_WAIT, late)
+                      .thenCompose(_ -> stage.apply(late)));
+        });
+  }
+
+  /** No takedown or delete waits for that. */
+  private static Set<ItemId> itemsThatWaitLonger(Configuration configuration, List<Asked> asked) {
+    Set<ItemId> hot = new HashSet<>();
+    asked.stream().filter(Asked::waitsLonger).forEach(one -> hot.add(one.sent().id()));
+    for (Asked one : asked) {
+      Change change = one.sent();
+      if (hot.contains(change.id())
+          && !one.isLookedUp()
+          && Overtaking.isUrgent(configuration, change, System.currentTimeMillis())) {
+        hot.remove(change.id());
+      }
+    }
+    return hot;
   }
 
   /** Stages the looked-up values, and answers for the announcements that they stand for. */

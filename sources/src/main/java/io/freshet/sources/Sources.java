@@ -89,7 +89,7 @@ public final class Sources implements AutoCloseable {
     this.metadata = metadata;
     this.view = view;
     foldedFields = new FoldedFields(metadata, Ticker.systemTicker());
-    intake = new Intake(environment.rpc(), staging, view, this::lookupsOf);
+    intake = new Intake(environment, staging, view, this::lookupsOf);
     reports = new Reports(environment.rpc());
     errands = new Errands(environment.rpc(), this::readyNodes);
   }

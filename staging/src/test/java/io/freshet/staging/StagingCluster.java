@@ -275,9 +275,13 @@ final class StagingCluster {
 
   /** Resends until every change is applied or has lost for good, and gives the merged token. */
   Fence write(List<? extends Change> changes) {
+    return write(Origin.live("test"), changes);
+  }
+
+  Fence write(Origin origin, List<? extends Change> changes) {
     List<WriteResult> results;
     do {
-      results = world.await(staging().write(configuration(), Origin.live("test"), changes));
+      results = world.await(staging().write(configuration(), origin, changes));
     } while (results.stream().anyMatch(result -> result.outcome().asksForResend()));
     assertThat(results).noneMatch(result -> result.outcome().isFailure());
     return results.stream().map(WriteResult::token).reduce(Fence.NONE, Fence::merge);

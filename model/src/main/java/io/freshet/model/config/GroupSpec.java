@@ -12,7 +12,6 @@ import io.freshet.model.VersionUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -87,18 +86,6 @@ public record GroupSpec(
         joined = joined == null ? next : joined.append(next);
       }
       return any ? joined : null;
-    }
-
-    /**
-     * What a deriver is given: the one input group's value, or else the inputs in their order.
-     *
-     * @param values by group
-     */
-    public Fields inputsIn(IntFunction<Fields> values) {
-      return hasSeveralGroups()
-          ? Fields.of(
-              from.stream().map(input -> values.apply(input.group()).get(input.field())).toArray())
-          : values.apply(from.getFirst().group());
     }
   }
 

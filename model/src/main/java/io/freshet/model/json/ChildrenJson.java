@@ -26,19 +26,23 @@ public final class ChildrenJson {
     out.writeStartObject();
     for (FieldSpec field : group.fields()) {
       if (lists.has(field.id())) {
-        out.writeArrayPropertyStart(field.name());
-        for (ChildList.Cursor child = new ChildList.Cursor(value); child.next(); ) {
-          Object element = child.get(field.id());
-          if (element != null) {
-            RecordWriter.writeValue(out, field, element);
-          } else if (child.state() == Child.State.LIVE) {
-            out.writeNull();
-          }
-        }
-        out.writeEndArray();
+        writeList(out.writeName(field.name()), field, value);
       }
     }
     out.writeEndObject();
+  }
+
+  /** One of those lists. */
+  public static void writeList(JsonGenerator out, FieldSpec field, Fields value) {
+    out.writeStartArray();
+    for (Object element : ChildList.shown(value, field.id())) {
+      if (element == null) {
+        out.writeNull();
+      } else {
+        RecordWriter.writeValue(out, field, element);
+      }
+    }
+    out.writeEndArray();
   }
 
   /** Each child by its key, with its version and, if it has them, its fields. */

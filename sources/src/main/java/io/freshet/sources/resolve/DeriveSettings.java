@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Fields;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
@@ -15,7 +14,6 @@ import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
 import io.freshet.staging.Staging;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -32,7 +30,7 @@ public final class DeriveSettings {
   public DeriveSettings(Setting block, GroupSpec group, Configuration configuration) {
     this.group = group;
     derivation = requireNonNull(group.derive());
-    List<FieldSpec> inputs = inputsOf(derivation, configuration);
+    List<Input> inputs = Input.allOf(derivation, configuration);
     if (block.get("builtin").isGiven()) {
       block.allowOnly("from", "model", "builtin");
       Tokenizer tokenizer = tokenizer(block, inputs, group);
@@ -74,32 +72,16 @@ public final class DeriveSettings {
     transport = secrets -> new HttpDeriver(new HttpService(address, secrets), exchange);
   }
 
-  private static Tokenizer tokenizer(Setting block, List<FieldSpec> inputs, GroupSpec group) {
+  private static Tokenizer tokenizer(Setting block, List<Input> inputs, GroupSpec group) {
     block.get("builtin").oneOf("derivation", List.of("tokens"));
     if (group.fields().size() != 1 || group.fields().getFirst().type() != FieldType.KEYWORD) {
       throw block.get("builtin").error("tokens needs a group with one field, of type keyword");
     }
-    for (FieldSpec input : inputs) {
+    for (FieldSpec input : inputs.stream().map(Input::field).toList()) {
       if (input.type() != FieldType.TEXT && input.type() != FieldType.KEYWORD) {
         throw block.get("from").error(input.name() + " is neither text nor keyword");
       }
     }
     return new Tokenizer(inputs, group.fields().getFirst());
-  }
-
-  /** With the ids that they have in a debt's inputs, and the names that the service knows. */
-  private static List<FieldSpec> inputsOf(
-      GroupSpec.Derivation derivation, Configuration configuration) {
-    List<FieldSpec> inputs = new ArrayList<>();
-    for (FieldRef from : derivation.from()) {
-      GroupSpec holder = requireNonNull(configuration.group(from.group()));
-      FieldSpec field =
-          holder.fields().stream().filter(one -> one.id() == from.field()).findAny().orElseThrow();
-      inputs.add(
-          derivation.hasSeveralGroups()
-              ? field.as(inputs.size(), holder.name() + "." + field.name())
-              : field);
-    }
-    return inputs;
   }
 }

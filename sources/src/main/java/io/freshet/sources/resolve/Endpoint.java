@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.failsafe.CircuitBreaker;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.Questions.Ask;
 import io.freshet.sources.resolve.Questions.Fate;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server that is asked about single items. It gathers the questions into batches by priority,
@@ -31,23 +33,36 @@ import java.util.function.Supplier;
 public final class Endpoint<Q, R> implements Running {
   private static final Duration LINGER = Duration.ofMillis(1);
 
-  /** Who goes first. Retries come last, so that stuck debts cannot spend the budget of new ones. */
+  /** Who goes first. Stuck debts, hot items and bulk jobs cannot spend the budget of new debts. */
   public enum Priority {
     FIRST_TRY,
     QUICK,
+    /** Another version of the same item was asked about a moment ago. */
+    HOT,
     RETRY,
+    BULK,
     /** Requests with this question have gone unanswered more than once. */
     UNANSWERED_BEFORE,
     /** The server has refused this very question, and will likely do so again. */
-    REFUSED_BEFORE;
+    REFUSED_BEFORE,
+    /** Either of those two, in bulk work. */
+    BULK_SUSPECT;
+
+    boolean isNew() {
+      return compareTo(HOT) < 0;
+    }
 
     boolean isRetry() {
       return compareTo(RETRY) >= 0;
     }
 
+    boolean isBulk() {
+      return this == BULK || this == BULK_SUSPECT;
+    }
+
     /** Whether the question itself may be what makes requests fail. */
     boolean isSuspect() {
-      return compareTo(RETRY) > 0;
+      return compareTo(BULK) > 0;
     }
   }
 
@@ -58,6 +73,11 @@ public final class Endpoint<Q, R> implements Running {
   public interface Transport<Q, R> {
     /** An answer for each question, in order. One that throws fails only its own question. */
     List<Supplier<R>> call(List<Q> questions) throws Exception;
+
+    /** What a question is about, if one request can settle all that wait about it; else null. */
+    default @Nullable ItemId subject(Q question) {
+      return question instanceof ItemId id ? id : null;
+    }
 
     /** What a question adds to a request, if that can be much. */
     default int bytes(Q question) {
@@ -123,11 +143,13 @@ public final class Endpoint<Q, R> implements Running {
   private final Budget.Account budget;
   private final Pause pause;
   private final Semaphore openRequests;
-  private final AtomicInteger openRetries = new AtomicInteger();
+  private final AtomicInteger openBehindNew = new AtomicInteger();
 
   // Each kind of question has its own breaker, so that stuck ones keep out only their like.
   private final CircuitBreaker<Object> ofNew = newBreaker();
+  private final CircuitBreaker<Object> ofHotItems = newBreaker();
   private final CircuitBreaker<Object> ofRetries = newBreaker();
+  private final CircuitBreaker<Object> ofBulk = newBreaker();
   private final CircuitBreaker<Object> ofSuspects = newBreaker();
 
   private final ReentrantLock lock = new ReentrantLock();
@@ -166,7 +188,13 @@ public final class Endpoint<Q, R> implements Running {
       long expiresAt = System.nanoTime() + patience.toNanos();
       if (closed
           || !waiting.offer(
-              new Ask<>(question, transport.bytes(question), priority, expiresAt, answer))) {
+              new Ask<>(
+                  question,
+                  transport.subject(question),
+                  transport.bytes(question),
+                  priority,
+                  expiresAt,
+                  answer))) {
         return failedFuture(busy());
       }
       changed.signal();
@@ -184,11 +212,11 @@ public final class Endpoint<Q, R> implements Running {
         if (limits.batchSize() > 1) {
           Thread.sleep(LINGER);
         }
-        boolean affordable = budget.awaitTurn();
+        boolean affordable = budget.awaitTurn(this::foremost);
         List<Ask<Q, R>> batch = nextBatch(isCrowded());
         boolean paused = pause.isOn();
         if (affordable && !batch.isEmpty() && !paused && breakerOf(batch).tryAcquirePermit()) {
-          openRetries.addAndGet(batch.getFirst().priority().isRetry() ? 1 : 0);
+          openBehindNew.addAndGet(batch.getFirst().priority().isNew() ? 0 : 1);
           Thread.startVirtualThread(() -> request(batch));
         } else {
           if (affordable) {
@@ -208,9 +236,9 @@ public final class Endpoint<Q, R> implements Running {
     }
   }
 
-  /** Whether retries hold three quarters of the places for requests. */
+  /** Whether all but new questions hold three quarters of the places for requests. */
   private boolean isCrowded() {
-    return openRetries.get() >= Math.max(1, limits.concurrency() * 3 / 4);
+    return openBehindNew.get() >= Math.max(1, limits.concurrency() * 3 / 4);
   }
 
   private static CircuitBreaker<Object> newBreaker() {
@@ -223,14 +251,17 @@ public final class Endpoint<Q, R> implements Running {
   private CircuitBreaker<Object> breakerOf(List<Ask<Q, R>> batch) {
     return switch (batch.getFirst().priority()) {
       case FIRST_TRY, QUICK -> ofNew;
+      case HOT -> ofHotItems;
       case RETRY -> ofRetries;
-      case UNANSWERED_BEFORE, REFUSED_BEFORE -> ofSuspects;
+      case BULK -> ofBulk;
+      case UNANSWERED_BEFORE, REFUSED_BEFORE, BULK_SUSPECT -> ofSuspects;
     };
   }
 
   /** Any answer ends the row of failures for every kind of question. */
   private void noteServerIsUp() {
-    for (CircuitBreaker<Object> breaker : List.of(ofNew, ofRetries, ofSuspects)) {
+    for (CircuitBreaker<Object> breaker :
+        List.of(ofNew, ofHotItems, ofRetries, ofBulk, ofSuspects)) {
       breaker.close();
       breaker.recordSuccess();
     }
@@ -260,6 +291,15 @@ public final class Endpoint<Q, R> implements Running {
         changed.await();
       }
       return waiting.takeExpired(System.nanoTime());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Priority foremost() {
+    lock.lock();
+    try {
+      return waiting.foremost(isCrowded());
     } finally {
       lock.unlock();
     }
@@ -316,7 +356,7 @@ public final class Endpoint<Q, R> implements Running {
   private void freePlace(List<Ask<Q, R>> batch) {
     lock.lock();
     try {
-      openRetries.addAndGet(batch.getFirst().priority().isRetry() ? -1 : 0);
+      openBehindNew.addAndGet(batch.getFirst().priority().isNew() ? 0 : -1);
       openRequests.release();
       changed.signal();
     } finally {

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
-import io.freshet.model.config.FieldSpec;
 import io.freshet.model.json.Json;
-import io.freshet.model.json.RecordWriter;
 import io.freshet.model.json.ValueReader;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.JsonMapping;
@@ -24,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 /** Posts items' inputs to the user's service, which answers with the derived fields of each. */
 final class HttpDeriver implements Endpoint.Transport<Staging.Debt, Fields> {
   /** What a request holds, and where the reply has its parts. */
-  record Exchange(long model, List<FieldSpec> inputs, JsonPath items, JsonMapping mapping) {}
+  record Exchange(long model, List<Input> inputs, JsonPath items, JsonMapping mapping) {}
 
   private final HttpService service;
   private final Exchange exchange;
@@ -63,6 +61,11 @@ final class HttpDeriver implements Endpoint.Transport<Staging.Debt, Fields> {
   }
 
   @Override
+  public ItemId subject(Staging.Debt debt) {
+    return debt.id();
+  }
+
+  @Override
   public int bytes(Staging.Debt debt) {
     return InputRoom.bytesOf(debt);
   }
@@ -73,12 +76,7 @@ final class HttpDeriver implements Endpoint.Transport<Staging.Debt, Fields> {
     for (Staging.Debt debt : debts) {
       out.writeStartObject().writeStringProperty("id", debt.id().toString());
       out.writeObjectPropertyStart("inputs");
-      for (FieldSpec input : exchange.inputs()) {
-        Object value = requireNonNull(debt.inputs()).get(input.id());
-        if (value != null) {
-          RecordWriter.writeValue(out.writeName(input.name()), input, value);
-        }
-      }
+      exchange.inputs().forEach(input -> input.write(out, debt));
       out.writeEndObject().writeEndObject();
     }
     out.writeEndArray().writeEndObject();

@@ -2,6 +2,8 @@ package io.freshet.sources.resolve;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -36,10 +38,20 @@ public final class Lookup implements Payer, Running {
   /** How long a debt waits for its turn. After that it tries even a replica that is behind. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  /** An item that is owed anew within so long goes behind those that change less often. */
+  private static final Duration HOT_GAP = Duration.ofSeconds(2);
+
+  /**
+   * What a copy holds, before any fence.
+   *
+   * @param configuration the version of the one by which its fields were read
+   */
+  record Reply(Found found, boolean isPrimarys, long configuration) {}
+
   /**
    * @param age how long ago, at least, it was announced
    */
-  private record Question(ItemId id, LifeVersion announced, Duration age) {
+  record Question(ItemId id, LifeVersion announced, Duration age) {
     static Question of(Change announcement) {
       Version version = ((Change.Announce) announcement.unplaced()).version();
       return new Question(
@@ -56,6 +68,10 @@ public final class Lookup implements Payer, Running {
   private final Endpoint<ItemId, Found> replica;
   private final @Nullable Endpoint<ItemId, Found> primary;
   private final ReplicaLag lag = new ReplicaLag();
+
+  /** By the hash of its id, what an item was last found to owe. */
+  private final Cache<Integer, LifeVersion> owedLately =
+      CacheBuilder.newBuilder().maximumSize(4096).expireAfterWrite(HOT_GAP).build();
 
   /**
    * @param budget this node's, for the group's primary
@@ -97,45 +113,97 @@ public final class Lookup implements Payer, Running {
       copy = primary;
     }
     return ask(copy, question, Endpoint.Priority.QUICK, QUICK)
-        // A withdrawal may lose a race, and only a debt would then remember the version.
-        .thenApply(answer ->
-            answer.lifeless() instanceof Change.Valued value
-                ? announcement.around(value).in(answer.life())
-                : announcement);
+        .thenApply(answer -> inPlaceOf(announcement, answer));
+  }
+
+  /** A withdrawal may lose a race, and only a debt would then remember the version. */
+  private static Change inPlaceOf(Change announcement, Change answer) {
+    return answer.lifeless() instanceof Change.Valued value
+        ? announcement.around(value).in(answer.life())
+        : announcement;
+  }
+
+  /** Asks once about a hot item, for all its announcements from this one on. */
+  CompletableFuture<Reply> askAboutHot(Question least) {
+    Supplier<CompletableFuture<Reply>> askReplica = () -> replyOf(replica, least);
+    Endpoint<ItemId, Found> fresher = primary;
+    if (fresher == null) {
+      return askReplica.get();
+    }
+    if (lag.isBehind()) {
+      probe(least);
+      return replyOf(fresher, least).exceptionallyCompose(_ -> askReplica.get());
+    }
+    return askReplica
+        .get()
+        .exceptionallyCompose(_ -> {
+          probe(least);
+          return replyOf(fresher, least);
+        });
+  }
+
+  private CompletableFuture<Reply> replyOf(Endpoint<ItemId, Found> copy, Question least) {
+    return copy.ask(least.id(), Endpoint.Priority.HOT, PATIENCE)
+        .thenApply(found -> replyFrom(copy, found))
+        .thenCompose(reply -> fenced(least, reply).thenApply(_ -> reply));
+  }
+
+  /** As {@link #quick}, with the reply to a request that was sent after the announcement came. */
+  CompletableFuture<Change> answerWith(Reply reply, Change announcement) {
+    if (reply.configuration() != context.configuration().version()) {
+      return completedFuture(announcement);
+    }
+    return completedFuture(Question.of(announcement))
+        .thenCompose(question -> fenced(question, reply))
+        .thenApply(answer -> inPlaceOf(announcement, answer));
   }
 
   @Override
   public CompletableFuture<Change> pay(Claim claim) {
-    LifeVersion owed = claim.debt().owed();
-    Question question =
-        new Question(
-            claim.debt().id(),
-            new LifeVersion(owed.life(), spec.counted(owed.version())),
-            claim.age());
+    Question question = questionOf(claim);
+    Endpoint.Priority priority = isHot(claim) ? Endpoint.Priority.HOT : claim.priority();
     Endpoint<ItemId, Found> fresher = primary;
     if (fresher == null) {
-      return askReplica(question, claim.priority());
+      return askReplica(question, priority);
     }
     Supplier<CompletableFuture<Change>> askPrimary =
-        () -> ask(fresher, question, claim.priority(), PATIENCE);
+        () -> ask(fresher, question, priority, PATIENCE);
     if (lag.isBehind() && claim.age().compareTo(PATIENCE) < 0) {
       probe(question);
       return askPrimary.get();
     }
     // A retry tells nothing of lag: its version may be old by now, or may never come.
-    CompletableFuture<Change> answer = askReplica(question, claim.priority());
+    CompletableFuture<Change> answer = askReplica(question, priority);
     return (claim.tries() == 0 ? judged(answer) : answer)
         .exceptionallyCompose(_ -> askPrimary.get());
   }
 
-  /** Pays the debts of bulk jobs. They are asked about as retries are, behind new live ones. */
+  private Question questionOf(Claim claim) {
+    LifeVersion owed = claim.debt().owed();
+    return new Question(
+        claim.debt().id(), new LifeVersion(owed.life(), spec.counted(owed.version())), claim.age());
+  }
+
+  private boolean isHot(Claim claim) {
+    LifeVersion owed = claim.debt().owed();
+    LifeVersion before =
+        claim.tries() == 0 ? owedLately.asMap().put(claim.debt().id().hash(), owed) : null;
+    return before != null && !before.equals(owed);
+  }
+
+  /** Pays the debts of bulk jobs. They may have waited for longer than the replica lags. */
   public Payer ofBulkDebts() {
     return new Payer() {
       @Override
       public CompletableFuture<Change> pay(Claim claim) {
-        return Lookup.this.pay(
-            new Claim(
-                claim.debt(), claim.tries() + 1, claim.age(), claim.refused(), claim.unanswered()));
+        Question question = questionOf(claim);
+        Endpoint.Priority priority =
+            claim.priority().isSuspect() ? Endpoint.Priority.BULK_SUSPECT : Endpoint.Priority.BULK;
+        Endpoint<ItemId, Found> fresher = primary;
+        CompletableFuture<Change> answer = askReplica(question, priority);
+        return fresher == null
+            ? answer
+            : answer.exceptionallyCompose(_ -> ask(fresher, question, priority, PATIENCE));
       }
 
       @Override
@@ -144,8 +212,8 @@ public final class Lookup implements Payer, Running {
       }
 
       @Override
-      public boolean answersInBulk() {
-        return false;
+      public Origin bulkOrigin(String name) {
+        return context.fetchingInBulk(name);
       }
     };
   }
@@ -207,11 +275,12 @@ public final class Lookup implements Payer, Running {
       Question question,
       Endpoint.Priority priority,
       Duration patience) {
-    boolean isCaughtUp = copy.equals(primary) || question.age().compareTo(longestLag) >= 0;
-    ReplyFence fence =
-        new ReplyFence(group, context.configuration().owner(), question.announced(), isCaughtUp);
     return copy.ask(question.id(), priority, patience)
-        .thenCompose(found -> fenced(question.id(), fence, found));
+        .thenCompose(found -> fenced(question, replyFrom(copy, found)));
+  }
+
+  private Reply replyFrom(Endpoint<ItemId, Found> copy, Found found) {
+    return new Reply(found, copy.equals(primary), context.configuration().version());
   }
 
   private CompletableFuture<Change> judged(CompletableFuture<Change> replicaAnswer) {
@@ -232,7 +301,12 @@ public final class Lookup implements Payer, Running {
     }
   }
 
-  private CompletableFuture<Change> fenced(ItemId id, ReplyFence fence, Found found) {
+  private CompletableFuture<Change> fenced(Question question, Reply given) {
+    ItemId id = question.id();
+    Found found = given.found();
+    boolean isCaughtUp = given.isPrimarys() || question.age().compareTo(longestLag) >= 0;
+    ReplyFence fence =
+        new ReplyFence(group, context.configuration().owner(), question.announced(), isCaughtUp);
     LifeVersion reply = fenced ? found.at(spec) : fence.announced();
     if (reply == null) {
       throw new UnavailableException(

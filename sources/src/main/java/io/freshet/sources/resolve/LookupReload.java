@@ -65,6 +65,7 @@ public final class LookupReload implements AutoCloseable {
   private final Context context;
   private final GroupSpec group;
   private final Activity activity;
+  private final Origin live;
   private final LookupSettings settings;
   private final LookupCheck lookup;
   private @Nullable ItemId lastAnswered;
@@ -73,6 +74,7 @@ public final class LookupReload implements AutoCloseable {
     this.context = context;
     this.group = group;
     this.activity = activity;
+    live = Origin.live(activity.name() + " reload");
     Setting block =
         Setting.root(context.configuration().yaml()).get("groups").get(group.name()).get("lookup");
     settings = new LookupSettings(block, group, context.configuration());
@@ -97,7 +99,13 @@ public final class LookupReload implements AutoCloseable {
                     .formatted(group.name()));
         new LaterItems(context, group, activity).beginNow();
       }
-      context.scan(items -> reload.markSeen(asking.repair(asking.rowsOf(items), TRIES), activity));
+      // A stale value that is served could lack a takedown, whose lookup must not wait for any job.
+      Origin origin =
+          (canHide && group.serveStale())
+              ? asking.live
+              : context.fetchingInBulk(asking.live.source());
+      context.scan(
+          items -> reload.markSeen(asking.repair(asking.rowsOf(items), TRIES, origin), activity));
       return reload;
     }
   }
@@ -106,11 +114,14 @@ public final class LookupReload implements AutoCloseable {
   void fillIn(List<Staging.Item> items, int tries) throws InterruptedException {
     var _ =
         repair(
-            Maps.filterValues(rowsOf(items), row -> row.cell(group.id()).latest() == null), tries);
+            Maps.filterValues(rowsOf(items), row -> row.cell(group.id()).latest() == null),
+            tries,
+            live);
   }
 
   /** Stages what the replies show, and gives the ids whose rows are not known to be gone. */
-  private List<ItemId> repair(Map<ItemId, Row> rows, int tries) throws InterruptedException {
+  private List<ItemId> repair(Map<ItemId, Row> rows, int tries, Origin origin)
+      throws InterruptedException {
     List<ItemId> kept = new ArrayList<>();
     Map<ItemId, String> failures = new LinkedHashMap<>(Maps.toMap(rows.keySet(), _ -> ""));
     Backoff backoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(5));
@@ -134,7 +145,7 @@ public final class LookupReload implements AutoCloseable {
           failures.put(id, lookup.describe(e));
         }
       }
-      context.deliver(Origin.live(activity.name() + " reload"), newer, activity);
+      context.deliver(origin, newer, activity);
     }
     if (!failures.isEmpty()) {
       withhold(failures);
@@ -149,7 +160,7 @@ public final class LookupReload implements AutoCloseable {
       throw new UnavailableException(
           "the lookup cannot make up for the gap: " + failures.values().iterator().next());
     }
-    try (Sink sink = new Sink(context, Origin.live(activity.name() + " reload"), activity)) {
+    try (Sink sink = new Sink(context, live, activity)) {
       for (Map.Entry<ItemId, String> failure : failures.entrySet()) {
         String reason =
             "a change may have been missed, and the lookup fails for this id: "

@@ -1,6 +1,7 @@
 package io.freshet.sources.resolve;
 
 import io.freshet.model.Change;
+import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -36,9 +37,9 @@ public interface Payer {
     return CompletableFuture.completedFuture(true);
   }
 
-  /** Whether its answers to bulk debts are staged as bulk rows, which a stream may overrule. */
-  default boolean answersInBulk() {
-    return true;
+  /** As whose writes its answers to bulk debts are staged. */
+  default Origin bulkOrigin(String name) {
+    return Origin.bulk(name);
   }
 
   /** What a claim takes room from, until it is settled. All shards share it. */

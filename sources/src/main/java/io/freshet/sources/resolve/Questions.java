@@ -1,13 +1,22 @@
 package io.freshet.sources.resolve;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.freshet.model.ItemId;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.resolve.Endpoint.Priority;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +32,13 @@ final class Questions<Q, R> {
   /** What failed before may be mended by now, so it gets one request in so many at least. */
   private static final int TURN_OF_THE_FAILED = 16;
 
+  /**
+   * Hot items and stuck debts never run out, so bulk work gets one request in so many of theirs.
+   */
+  static final int TURN_OF_BULK = 16;
+
+  private static final int TURN_OF_RETRIES_AMONG_HOT = 4;
+
   /** The search for a bad question never has so many requests taken in a row. */
   private static final int TAKEN_BEFORE_JOINING = 6;
 
@@ -37,11 +53,26 @@ final class Questions<Q, R> {
   }
 
   record Ask<Q, R>(
-      Q question, int bytes, Priority priority, long expiresAt, CompletableFuture<R> answer) {}
+      Q question,
+      @Nullable ItemId subject,
+      int bytes,
+      Priority priority,
+      long expiresAt,
+      CompletableFuture<R> answer) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Ask<?, ?> ask && answer.equals(ask.answer);
+    }
+
+    @Override
+    public int hashCode() {
+      return answer.hashCode();
+    }
+  }
 
   /** One priority's questions. The halves of its refused batches take turns with the others. */
   private final class Line {
-    final Deque<Ask<Q, R>> single = new ArrayDeque<>();
+    final SequencedSet<Ask<Q, R>> single = new LinkedHashSet<>();
     final Deque<List<Ask<Q, R>>> halves = new ArrayDeque<>();
     final Priority priority;
     boolean sentHalf;
@@ -65,9 +96,14 @@ final class Questions<Q, R> {
       this.priority = priority;
     }
 
-    /** Retries that may hang leave the last places for requests to new questions. */
+    /** Bulk work, and what may hang, leave the last places for requests to new questions. */
     boolean maySend(boolean crowded) {
-      return !isEmpty() && !(crowded && lastUnanswered && priority.isRetry());
+      return !isEmpty()
+          && !(crowded && (priority.isBulk() || (lastUnanswered && !priority.isNew())));
+    }
+
+    boolean sharesBatches() {
+      return !priority.isSuspect() && !priority.isBulk();
     }
 
     boolean isEmpty() {
@@ -76,6 +112,7 @@ final class Questions<Q, R> {
   }
 
   private final Map<Priority, Line> lines = new EnumMap<>(Priority.class);
+  private final SetMultimap<ItemId, Ask<Q, R>> bySubject = LinkedHashMultimap.create();
   private final int batchSize;
 
   private long turns;
@@ -87,8 +124,54 @@ final class Questions<Q, R> {
 
   /** Says false if there is no room. */
   boolean offer(Ask<Q, R> ask) {
-    Deque<Ask<Q, R>> queue = line(ask.priority()).single;
-    return queue.size() < MAX_QUEUED && queue.add(ask);
+    Set<Ask<Q, R>> queue = line(ask.priority()).single;
+    if (queue.size() >= MAX_QUEUED) {
+      return false;
+    }
+    if (ask.subject() != null) {
+      bySubject.put(ask.subject(), ask);
+    }
+    return queue.add(ask);
+  }
+
+  private Ask<Q, R> remove(Ask<Q, R> ask) {
+    line(ask.priority()).single.remove(ask);
+    bySubject.remove(ask.subject(), ask);
+    return ask;
+  }
+
+  /**
+   * An item takes one turn, however many questions wait about it in whichever lines. The last of
+   * them is sent, and those that differ from it fail.
+   */
+  private Ask<Q, R> takeWithItsLike(Ask<Q, R> first) {
+    if (first.subject() == null || bySubject.get(first.subject()).size() == 1) {
+      return remove(first);
+    }
+    List<Ask<Q, R>> all = List.copyOf(bySubject.get(first.subject()));
+    Ask<Q, R> last = all.getLast();
+    all.forEach(this::remove);
+    for (Ask<Q, R> earlier : all.subList(0, all.size() - 1)) {
+      last.answer()
+          .whenComplete((answer, failure) -> {
+            if (failure != null) {
+              earlier.answer().completeExceptionally(Futures.cause(failure));
+            } else if (earlier.question().equals(last.question())) {
+              earlier.answer().complete(answer);
+            } else {
+              earlier
+                  .answer()
+                  .completeExceptionally(new UnavailableException("it has changed again"));
+            }
+          });
+    }
+    return new Ask<>(
+        last.question(),
+        last.subject(),
+        last.bytes(),
+        first.priority(),
+        last.expiresAt(),
+        last.answer());
   }
 
   /** Each half keeps the priority of its most urgent question, which is its first. */
@@ -103,9 +186,10 @@ final class Questions<Q, R> {
    * failures between are a rate limit's, and smaller batches would only waste what it allows.
    */
   void rest() {
-    Line line = line(Priority.UNANSWERED_BEFORE);
-    line.rested = true;
-    line.trust = Math.max(line.trust, line.trustAfterRest);
+    for (Line line : List.of(line(Priority.UNANSWERED_BEFORE), line(Priority.BULK_SUSPECT))) {
+      line.rested = true;
+      line.trust = Math.max(line.trust, line.trustAfterRest);
+    }
   }
 
   void note(List<Ask<Q, R>> batch, Fate fate) {
@@ -131,16 +215,25 @@ final class Questions<Q, R> {
   }
 
   /**
-   * @param crowded whether retries hold most of the places for requests
+   * @param crowded whether all but new questions hold most of the places for requests
    */
   boolean hasBatch(boolean crowded) {
     return lines.values().stream().anyMatch(line -> line.maySend(crowded));
   }
 
+  /** The first priority of live work that may go; bulk if there is none. */
+  Priority foremost(boolean crowded) {
+    return lines.values().stream()
+        .filter(line -> !line.priority.isBulk() && line.maySend(crowded))
+        .map(line -> line.priority)
+        .findFirst()
+        .orElse(Priority.BULK);
+  }
+
   /** Those that wait at this priority, except for the halves of refused batches. */
   List<Ask<Q, R>> takeAll(Priority priority) {
     List<Ask<Q, R>> all = List.copyOf(line(priority).single);
-    line(priority).single.clear();
+    all.forEach(this::remove);
     return all;
   }
 
@@ -148,13 +241,13 @@ final class Questions<Q, R> {
     List<Ask<Q, R>> expired = new ArrayList<>();
     for (Line line : lines.values()) {
       while (!line.single.isEmpty() && line.single.getFirst().expiresAt() - nowNanos < 0) {
-        expired.add(line.single.removeFirst());
+        expired.add(remove(line.single.getFirst()));
       }
     }
     return expired;
   }
 
-  /** Empty if nothing may go. Suspects share a batch only with their like. */
+  /** Empty if nothing may go. Suspects and bulk work share a batch only with their like. */
   List<Ask<Q, R>> takeBatch(boolean crowded) {
     List<Line> ready = lines.values().stream().filter(line -> line.maySend(crowded)).toList();
     if (ready.isEmpty()) {
@@ -179,12 +272,12 @@ final class Questions<Q, R> {
     boolean suspects = first.priority.isSuspect();
     int most = suspects ? Math.min(first.trust, batchSize) : batchSize;
     long bytes = 0;
-    for (Line line : lines.values()) {
-      while ((suspects ? line == first : !line.priority.isSuspect())
+    for (Line line : Iterables.concat(List.of(first), lines.values())) {
+      while ((line == first || (first.sharesBatches() && line.sharesBatches()))
           && !line.single.isEmpty()
           && batch.size() < most
           && bytes < MAX_BATCH_BYTES) {
-        batch.add(line.single.removeFirst());
+        batch.add(takeWithItsLike(line.single.getFirst()));
         bytes += batch.getLast().bytes();
       }
     }
@@ -220,11 +313,21 @@ final class Questions<Q, R> {
    * only if they can make up for it with larger batches.
    */
   private boolean mayOvertake(Line line, Line foremost) {
-    if (overtook || !(line.priority.isSuspect() || !line.halves.isEmpty())) {
+    if (overtook) {
       return false;
     }
-    return turns - line.lastTurn >= TURN_OF_THE_FAILED
-        || (line.trust > 1 && (batchSize > 1 || foremost.priority.isRetry()));
+    long waited = turns - line.lastTurn;
+    if (line.priority.isBulk() && !foremost.priority.isBulk()) {
+      return waited >= TURN_OF_BULK && !foremost.priority.isNew();
+    }
+    if (line.priority == Priority.RETRY
+        && foremost.priority == Priority.HOT
+        && waited >= TURN_OF_RETRIES_AMONG_HOT) {
+      return true;
+    }
+    boolean needsOwnTurns = line.priority.isSuspect() || !line.halves.isEmpty();
+    return waited >= TURN_OF_THE_FAILED
+        || (needsOwnTurns && line.trust > 1 && (batchSize > 1 || foremost.priority.isRetry()));
   }
 
   private Line line(Priority priority) {

@@ -8,6 +8,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Notice;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.DerivationInputs;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
@@ -103,7 +104,10 @@ final class RecentDebts implements Resolver.Debts {
     forget(id);
     if (cell.owed() != null && (derivation == null || !cell.bulk())) {
       Fields inputs =
-          derivation == null ? null : derivation.inputsIn(input -> inputFrom(row.cell(input)));
+          derivation == null
+              ? null
+              : new DerivationInputs(context.configuration(), derivation)
+                  .pack(input -> inputFrom(row.cell(input)));
       Staging.Debt debt = Staging.Debt.of(id, cell, inputs);
       byAge.put(id, debt);
       keptBytes += InputRoom.bytesOf(debt);

@@ -373,7 +373,10 @@ public final class Resolver implements Running {
   }
 
   private List<Supplier<WriteResult>> write(List<Change> changes) throws InterruptedException {
-    Origin origin = new Origin(activity.name(), scope.lane() == Lane.BULK && payer.answersInBulk());
+    Origin origin =
+        scope.lane() == Lane.BULK
+            ? payer.bulkOrigin(activity.name())
+            : Origin.live(activity.name());
     return Task.await(context.writer().write(context.configuration(), origin, changes)).stream()
         .<Supplier<WriteResult>>map(result -> () -> result)
         .toList();

@@ -1,7 +1,5 @@
 package io.freshet.sources.resolve;
 
-import static java.util.Objects.requireNonNull;
-
 import io.freshet.model.Fields;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.json.FieldsReader;
@@ -28,26 +26,24 @@ final class Tokenizer implements Endpoint.Transport<Staging.Debt, Fields> {
   private static final Pattern STACKED_MARKS =
       Pattern.compile("([\\p{M}\\uFF9E\\uFF9F]{255})[\\p{M}\\uFF9E\\uFF9F]*+");
 
-  private final List<FieldSpec> inputs;
+  private final List<Input> inputs;
   private final FieldSpec output;
 
-  Tokenizer(List<FieldSpec> inputs, FieldSpec output) {
+  Tokenizer(List<Input> inputs, FieldSpec output) {
     this.inputs = inputs;
     this.output = output;
   }
 
   @Override
   public List<Supplier<Fields>> call(List<Staging.Debt> debts) {
-    return debts.stream()
-        .<Supplier<Fields>>map(debt -> () -> tokens(requireNonNull(debt.inputs())))
-        .toList();
+    return debts.stream().<Supplier<Fields>>map(debt -> () -> tokens(debt)).toList();
   }
 
-  private Fields tokens(Fields source) {
+  private Fields tokens(Staging.Debt debt) {
     @Nullable Object[] values = new Object[output.id() + 1];
     values[output.id()] =
         inputs.stream()
-            .<Object>flatMap(input -> texts(source.get(input.id())))
+            .<Object>flatMap(input -> texts(input.in(debt)))
             .map(text -> STACKED_MARKS.matcher(text.toString()).replaceAll("$1"))
             .map(text -> Normalizer.normalize(text, Normalizer.Form.NFKC))
             .flatMap(text -> WORD.matcher(text.toLowerCase(Locale.ROOT)).results())

@@ -120,6 +120,11 @@ public record Context(
     return level.getAsInt() >= Release.LEVEL_06;
   }
 
+  /** The origin of what a lookup says in bulk work. Release 0.5.0 would let it lose its ties. */
+  public Origin fetchingInBulk(String job) {
+    return isSince06() ? Origin.fetchedInBulk(job) : Origin.live(job);
+  }
+
   /** Release 0.5.0 would serve an item whose owed list has lost the child that leads to a ban. */
   public boolean mayRemoveFromOwedList(GroupSpec group) {
     return isSince06() || !configuration.leadsToAVerdict(group);

@@ -313,6 +313,7 @@ final class ShardWrite {
             .setBatch(
                 part.batch
                     .setBulk(whole.origin().bulk())
+                    .setRanksAsStream(whole.origin().ranksAsStream())
                     .setAtomicity(whole.origin().atomicity())
                     .setCount(part.count)
                     .setSplits(splits)

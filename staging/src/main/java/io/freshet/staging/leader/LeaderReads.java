@@ -12,6 +12,7 @@ import io.freshet.model.Life;
 import io.freshet.model.Notice;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.DerivationInputs;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
 import io.freshet.staging.client.ReadReplies;
@@ -177,14 +178,14 @@ public final class LeaderReads {
           ? shard.debts().owing(group, request.getBulk(), after, request.getLimit())
           : List.of();
     }
-    return request.getBulk() ? List.of() : owedParents(shard, group, after, request.getLimit());
+    return owedParents(shard, group, request.getBulk(), after, request.getLimit());
   }
 
   /** They are in the order of their names, so those that were handed over lie among the rest. */
   private static List<ItemId> owedParents(
-      Shard shard, int group, @Nullable ItemId after, int limit) {
+      Shard shard, int group, boolean bulk, @Nullable ItemId after, int limit) {
     List<ItemId> own = new ArrayList<>();
-    List<ItemId> names = shard.debts().owedParents(group, after, limit);
+    List<ItemId> names = shard.debts().owedParents(group, bulk, after, limit);
     while (!names.isEmpty()) {
       names.stream()
           .map(name -> Parents.id(group, name.utf8()))
@@ -192,7 +193,7 @@ public final class LeaderReads {
           .forEach(own::add);
       names =
           own.size() < limit
-              ? shard.debts().owedParents(group, names.getLast(), limit - own.size())
+              ? shard.debts().owedParents(group, bulk, names.getLast(), limit - own.size())
               : List.of();
     }
     return own;
@@ -224,8 +225,8 @@ public final class LeaderReads {
         Configuration configuration = requireNonNull(shard.configuration());
         debt.setInputs(
             ByteString.copyFrom(
-                derivation
-                    .inputsIn(input ->
+                new DerivationInputs(configuration, derivation)
+                    .pack(input ->
                         Conversions.asConfigured(
                             configuration,
                             requireNonNull(configuration.group(input)),

@@ -26,7 +26,7 @@ record SeveralInputs(Step step) {
             step.row(),
             decided,
             step.largeValues(),
-            step.bulk());
+            step.bulkWork());
     for (GroupSpec group : step.configuration().dependents()) {
       row = owing(row, group);
     }
@@ -57,7 +57,7 @@ record SeveralInputs(Step step) {
   private boolean differs(GroupSpec group, Cell is) {
     List<FieldRef> own =
         group.inputs().stream().filter(input -> input.group() == is.group()).toList();
-    return Step.differ(
+    return step.differ(
         own, step.inputFor(group, step.row().cell(is.group())), step.inputFor(group, is));
   }
 }

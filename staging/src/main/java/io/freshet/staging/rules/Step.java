@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param largeValues gives, by group, a value that the row left out
  * @param bulk whether the change comes from a bulk job
+ * @param bulkWork whether the debts that follow from it are bulk, as also from a job's lookups
  * @param sequence the one that the change takes if it applies
  * @param sender the fields of the change's group that its sender knew; null for the configured ones
  * @param place that of the change's event; null if it has none
@@ -38,6 +40,7 @@ record Step(
     Row row,
     IntFunction<Fields> largeValues,
     boolean bulk,
+    boolean bulkWork,
     long sequence,
     Edition edition,
     @Nullable KnownFields sender,
@@ -51,24 +54,31 @@ record Step(
       long sequence,
       Edition edition,
       @Nullable KnownFields sender) {
-    this(configuration, row, largeValues, bulk, sequence, edition, sender, null);
+    this(configuration, row, largeValues, bulk, bulk, sequence, edition, sender, null);
   }
 
   /** The same step, on a row that it has begun to change. */
   Step on(Row changed) {
-    return new Step(configuration, changed, largeValues, bulk, sequence, edition, sender, place);
+    return new Step(
+        configuration, changed, largeValues, bulk, bulkWork, sequence, edition, sender, place);
   }
 
   Step under(Configuration other) {
-    return new Step(other, row, largeValues, bulk, sequence, edition, sender, place);
+    return new Step(other, row, largeValues, bulk, bulkWork, sequence, edition, sender, place);
   }
 
   Step sentWith(@Nullable KnownFields known) {
-    return new Step(configuration, row, largeValues, bulk, sequence, edition, known, place);
+    return new Step(
+        configuration, row, largeValues, bulk, bulkWork, sequence, edition, known, place);
   }
 
   Step at(Change.Place event) {
-    return new Step(configuration, row, largeValues, bulk, sequence, edition, sender, event);
+    return new Step(
+        configuration, row, largeValues, bulk, bulkWork, sequence, edition, sender, event);
+  }
+
+  Step asBulkWork(boolean is) {
+    return new Step(configuration, row, largeValues, bulk, is, sequence, edition, sender, place);
   }
 
   boolean keepsMarks() {
@@ -162,7 +172,7 @@ record Step(
         !Objects.equals(parent, Parents.of(row, group, largeValues))
             || (parent != null && row.cell(group.id()).latest() == null);
     return isNew
-        ? changed.with(linkRules().relinked(changed, group, parent != null, bulk, sequence))
+        ? changed.with(linkRules().relinked(changed, group, parent != null, bulkWork, sequence))
         : changed;
   }
 
@@ -174,10 +184,20 @@ record Step(
     return spec != null && spec.link() != null;
   }
 
-  static boolean differ(List<FieldRef> inputs, Fields before, Fields after) {
+  /** Children's lists also differ if a value has moved from one child to another. */
+  boolean differ(List<FieldRef> inputs, Fields before, Fields after) {
     return inputs.stream()
-        .anyMatch(
-            input -> !Objects.deepEquals(before.get(input.field()), after.get(input.field())));
+        .anyMatch(input ->
+            !Objects.deepEquals(before.get(input.field()), after.get(input.field()))
+                || (edition.isSince06()
+                    && holdsChildren(input.group())
+                    && !ChildList.shown(before, input.field())
+                        .equals(ChildList.shown(after, input.field()))));
+  }
+
+  private boolean holdsChildren(int group) {
+    GroupSpec spec = configuration.group(group);
+    return spec != null && spec.many();
   }
 
   /** A derived version is (input version, model). */
@@ -197,7 +217,7 @@ record Step(
               : known.append(Version.of(1)).append(model);
     }
     // A live debt stays live, so that bulk work cannot push it to the back.
-    boolean asBulk = bulk && (cell.owed() == null || cell.bulk());
+    boolean asBulk = bulkWork && (cell.owed() == null || cell.bulk());
     return new Cell(
         cell.group(), sequence, cell.version(), owed, asBulk, 0, cell.fields(), Marks.NONE);
   }

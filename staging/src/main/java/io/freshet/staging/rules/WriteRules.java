@@ -91,6 +91,11 @@ public final class WriteRules {
     return new WriteRules(step.sentWith(known));
   }
 
+  /** The same rules, for a change whose derivations and links are bulk work, or are not. */
+  public WriteRules asBulkWork(boolean is) {
+    return is == step.bulkWork() ? this : new WriteRules(step.asBulkWork(is));
+  }
+
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
     GroupSpec group = step.configuration().group(change.group());

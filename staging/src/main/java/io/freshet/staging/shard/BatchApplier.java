@@ -207,7 +207,7 @@ final class BatchApplier {
   /** It changes no row. A conflict is final, so that much is noted at once. */
   private Ruling decide(Change sent, Rows.Held held, Row stored, long sequence, boolean mayBeCut) {
     Change change = sent.lifeless();
-    boolean bulk = batch.getBulk();
+    boolean bulk = batch.getBulk() && !batch.getRanksAsStream();
     Configuration current = configuration();
     WriterWindows writers = shard.writers;
     Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && stored.isDeleted() ? Row.EMPTY : stored;
@@ -253,6 +253,7 @@ final class BatchApplier {
             : row;
     WriteRules rules =
         new WriteRules(current, seen, held, bulk, sequence, edition)
+            .asBulkWork(batch.getBulk())
             .sentWith(knownToSender(change.group()));
     Decision decision = rules.decide(sent);
     if (mayBeCut && !rewrites.hasRoomFor(held, decision)) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which items owe which group. It changes in the same step as the row, so no debt is ever lost.
  * Each group has a live and a bulk list, so that live debts never wait behind bulk ones. A linked
- * group also lists its owed parents, and apart from all others the items that wait with them.
+ * group also lists its owed parents so, and apart from all others the items that wait with them.
  *
  * <p>No rule reads it, so replicas need not agree on which list holds a debt.
  */
@@ -36,6 +36,7 @@ public final class DebtIndex {
   // The numbers of these lists are stored. Each is added to a group's id.
   private static final int WITH_PARENT_LISTS = 1 << 20;
   private static final int PARENT_LISTS = 2 << 20;
+  private static final int BULK_PARENT_LISTS = 3 << 20;
 
   /** When a list's debts arose. Those past the limit, or from before a restart, share one time. */
   private static final class Ages {
@@ -84,12 +85,56 @@ public final class DebtIndex {
     move(id, from, to, new Moment(nowNanos, after.changedAt()));
   }
 
-  /** Lists a parent, under its name, exactly if its cell is owed. */
-  void updateParent(ItemId parent, Cell cell, long nowNanos) {
+  /**
+   * Lists a parent, under its name, exactly if its cell is owed.
+   *
+   * @param byBulk whether a debt that is new is bulk. Release 0.5.0 would never pay such a one
+   */
+  void updateParent(ItemId parent, Cell cell, boolean byBulk, long nowNanos) {
     ItemId name = Parents.nameOf(parent);
-    int list = PARENT_LISTS + cell.group();
+    int from = holderOfParent(name, cell.group());
+    int to = from != NO_LIST ? from : parentList(cell.group(), byBulk);
+    move(name, from, cell.owed() != null ? to : NO_LIST, new Moment(nowNanos, cell.changedAt()));
+  }
+
+  private int holderOfParent(ItemId name, int group) {
+    int live = parentList(group, false);
+    int bulk = parentList(group, true);
+    return holds(live, name) ? live : holds(bulk, name) ? bulk : NO_LIST;
+  }
+
+  boolean hasBulk(int group) {
+    return count(list(group, true)) + count(parentList(group, true)) > 0;
+  }
+
+  /** Whether an item or a parent owes the group to its lookup, as bulk work. */
+  boolean isAnnouncedInBulk(ItemId id, Row row, GroupSpec group) {
+    return owesLookup(id, row, group)
+        && (Parents.isParent(id)
+            ? !holds(parentList(group.id(), false), Parents.nameOf(id))
+            : holderOf(id, row.cell(group.id())) == list(group.id(), true));
+  }
+
+  /** Makes what an item or a parent owes to the group's lookup, if anything, bulk or live. */
+  void relist(ItemId id, Row row, @Nullable GroupSpec group, boolean bulk, long nowNanos) {
+    if (group == null || !owesLookup(id, row, group)) {
+      return;
+    }
+    Cell cell = row.cell(group.id());
     Moment now = new Moment(nowNanos, cell.changedAt());
-    move(name, holds(list, name) ? list : NO_LIST, cell.owed() != null ? list : NO_LIST, now);
+    if (Parents.isParent(id)) {
+      ItemId name = Parents.nameOf(id);
+      move(name, holderOfParent(name, group.id()), parentList(group.id(), bulk), now);
+    } else {
+      move(id, holderOf(id, cell), list(group.id(), bulk), now);
+    }
+  }
+
+  private static boolean owesLookup(ItemId id, Row row, GroupSpec group) {
+    return group.lookup() != null
+        && (Parents.isParent(id) ? Parents.groupOf(id) == group.id() : group.link() == null)
+        && !row.isDeleted()
+        && row.cell(group.id()).owed() != null;
   }
 
   private static int listFor(Cell cell, @Nullable GroupSpec group, boolean announcedInBulk) {
@@ -187,8 +232,8 @@ public final class DebtIndex {
   }
 
   /** The names of a linked group's owed parents. */
-  public List<ItemId> owedParents(int group, @Nullable ItemId after, int limit) {
-    return listed(PARENT_LISTS + group, after, limit);
+  public List<ItemId> owedParents(int group, boolean bulk, @Nullable ItemId after, int limit) {
+    return listed(parentList(group, bulk), after, limit);
   }
 
   /**
@@ -294,6 +339,10 @@ public final class DebtIndex {
 
   private static int list(int group, boolean bulk) {
     return 2 * group + (bulk ? 1 : 0);
+  }
+
+  private static int parentList(int group, boolean bulk) {
+    return (bulk ? BULK_PARENT_LISTS : PARENT_LISTS) + group;
   }
 
   private static byte[] prefix(int list) {

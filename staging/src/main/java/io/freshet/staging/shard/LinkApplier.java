@@ -86,7 +86,7 @@ final class LinkApplier {
   private void listIfOwed(ItemId parent) {
     if (shard.splits.owns(parent)) {
       Cell cell = shard.rows.get(parent).row.cell(Parents.groupOf(parent));
-      shard.debts.updateParent(parent, cell, nowNanos);
+      shard.debts.updateParent(parent, cell, false, nowNanos);
     }
   }
 

@@ -476,13 +476,17 @@ public final class Shard implements StateMachine<List<ByteString>> {
     if (edition.isSince04() && change instanceof Change.Rederive) {
       indexLink(held, change.group());
     }
+    if (!bulk && debts.hasBulk(change.group())) {
+      // Even if it changes nothing, this write is served only once that debt is paid.
+      debts.relist(held.id, held.row, specOf(change.group()), false, now);
+    }
     Row changed = decision.row();
     if (changed != null) {
       indexLinks(held, changed, bulk, edition);
       commit(
           held,
           changed,
-          bulk,
+          bulk && (edition.isSince06() || !Parents.isParent(held.id)),
           decision.touched(),
           changed.isDeleted() ? requireNonNull(configuration).owner() : change.group(),
           requireNonNull(decision.version()),
@@ -573,7 +577,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         debts.update(id, was, is, specOf(group), bulk, now);
       } else if (Parents.groupOf(id) == group) {
         // A first hop's parent has a cell of the second hop too, which nobody pays.
-        debts.updateParent(id, is, now);
+        debts.updateParent(id, is, bulk, now);
       }
     }
     indexValue(id, was, is);

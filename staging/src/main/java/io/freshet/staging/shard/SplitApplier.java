@@ -62,8 +62,11 @@ final class SplitApplier {
       shard.skipSequence(nowNanos);
     }
     for (MovedRows moved : fill.getRowsList()) {
+      MovingDebts debts = new MovingDebts(shard, moved);
       for (ByteReader in = new ByteReader(moved.getRows()); in.hasMore(); ) {
-        adopt(ItemId.fromUtf8(in.sized()), Row.wrap(in.sized()), moved.getAfter());
+        ItemId id = ItemId.fromUtf8(in.sized());
+        adopt(id, Row.wrap(in.sized()), moved.getAfter());
+        debts.relist(id, nowNanos);
       }
     }
     if (!fill.getKeysTo().isEmpty()) {

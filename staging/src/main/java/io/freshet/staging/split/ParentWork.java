@@ -9,6 +9,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.leader.ShardLeader;
 import io.freshet.staging.shard.ChangeLog;
+import io.freshet.staging.shard.MovingDebts;
 import io.freshet.staging.shard.MovingKeys;
 import io.freshet.staging.shard.RowFetcher;
 import io.freshet.staging.shard.Rows;
@@ -81,13 +82,14 @@ final class ParentWork {
         .thenApply(fill ->
             shard.isClosed()
                 ? Pulled.getDefaultInstance()
-                : Pulled.newBuilder().setFill(withWriteTimes(finish(pull, fill))).build());
+                : Pulled.newBuilder().setFill(annotated(finish(pull, fill))).build());
   }
 
-  private Fill.Builder withWriteTimes(Fill.Builder fill) {
+  private Fill.Builder annotated(Fill.Builder fill) {
     Configuration configuration = shard.configuration();
     if (configuration != null) {
       fill.getRowsBuilderList().forEach(rows -> WriteTimes.noteIn(rows, configuration));
+      fill.getRowsBuilderList().forEach(rows -> MovingDebts.noteIn(rows, shard));
     }
     return fill;
   }

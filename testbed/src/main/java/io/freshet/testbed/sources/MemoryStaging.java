@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fence;
@@ -13,6 +15,7 @@ import io.freshet.model.Notice;
 import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.DerivationInputs;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.NodeId;
 import io.freshet.staging.LetterStore;
@@ -41,6 +44,7 @@ public class MemoryStaging implements Staging {
   private final Supplier<Configuration> configuration;
   private final NavigableMap<ItemId, Row> rows = new TreeMap<>();
   private final NavigableSet<ItemId> owing = new TreeSet<>();
+  private final SetMultimap<ItemId, Integer> announcedInBulk = HashMultimap.create();
   private final Queue<Notice> ring = EvictingQueue.create(10_000);
   private final LetterStore letters = new MemoryLetters();
   private long sequence;
@@ -73,10 +77,19 @@ public class MemoryStaging implements Staging {
                 configuration.get(),
                 row(change.id()),
                 _ -> Fields.EMPTY,
-                origin.bulk(),
+                origin.bulk() && !origin.ranksAsStream(),
                 sequence + 1)
+            .asBulkWork(origin.bulk())
             .decide(change);
     Row row = decision.row();
+    GroupSpec group = configuration.get().group(change.group());
+    if (!origin.bulk()) {
+      announcedInBulk.remove(change.id(), change.group());
+    } else if (group != null
+        && group.lookup() != null
+        && row(change.id()).cell(group.id()).owed() == null) {
+      announcedInBulk.put(change.id(), change.group());
+    }
     if (row != null) {
       sequence++;
       rows.put(change.id(), row);
@@ -168,12 +181,14 @@ public class MemoryStaging implements Staging {
         break;
       }
       Cell cell = row(id).cell(group);
-      boolean inLane = (derivation != null && cell.bulk()) == bulk;
+      boolean inLane =
+          (derivation != null ? cell.bulk() : announcedInBulk.containsEntry(id, group)) == bulk;
       if (cell.owed() != null && inLane) {
         Fields inputs =
             derivation == null
                 ? null
-                : derivation.inputsIn(input -> row(id).cell(input).valueOrEmpty(_ -> Fields.EMPTY));
+                : new DerivationInputs(configuration.get(), derivation)
+                    .pack(input -> row(id).cell(input).valueOrEmpty(_ -> Fields.EMPTY));
         debts.add(Debt.of(id, cell, inputs));
       }
     }

@@ -4,22 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.model.Change;
+import io.freshet.model.Child;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.staging.Origin;
+import io.freshet.testbed.load.Tasks;
 import io.freshet.testbed.sources.JsonServer.Reply;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class DerivationTest {
@@ -117,6 +125,72 @@ class DerivationTest {
     rig.start();
     IntStream.range(0, 60).forEach(n -> rig.expect("item" + n, "tokens", "{'tokens':'t/0'}"));
     assertThat(largestBatch).hasValueLessThanOrEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", catalog.title"})
+  void serviceGetsChildrenAsAGetShowsThem(String otherInput) {
+    try (JsonServer echo =
+        new JsonServer(request -> {
+          JsonNode item = request.body().path("items").path(0);
+          String inputs = item.path("inputs").toString().replace("licences.", "").replace("\"", "");
+          return new Reply(
+              200,
+              Map.of(
+                  "items",
+                  List.of(Map.of("id", item.path("id"), "fields", Map.of("seen", inputs)))));
+        })) {
+      String groups =
+          """
+            licences: {many: true, fields: {ended: long, note: text}}
+            echo: {fields: {seen: text}, derive: {from: [licences.ended, licences.note%s], url: '%s'}}
+            years: {fields: {seen: text}, derive: {from: [licences.ended%1$s], url: '%2$s'}}
+          """;
+      rig = new Rig(CATALOG + groups.formatted(otherInput, echo.url()), folder).start();
+      rig.write(licences(1, Fields.of(null, null, "renewed"), Fields.of(null, 2026L, "lapsed")));
+      rig.expect("a", "echo", "{'seen':'{ended:[null,2026],note:[renewed,lapsed]}'}");
+      rig.expect("a", "years", "{'seen':'{ended:[null,2026]}'}");
+
+      rig.write(licences(2, Fields.of(null, 2026L), Fields.EMPTY));
+      rig.expect("a", "years", "{'seen':'{ended:[2026,null]}'}");
+    }
+  }
+
+  private Change licences(long number, Fields german, Fields french) {
+    Version version = Version.of(number);
+    return Change.Children.some(
+        ItemId.of("a"),
+        rig.group("licences"),
+        List.of(
+            new Child("de", version, Child.State.LIVE, german),
+            new Child("fr", version, Child.State.LIVE, french)));
+  }
+
+  @Test
+  void switchIsRefusedThoughTheHeadOfTheBacklogIsPaidMeanwhile() {
+    rig = new Rig(yaml("builtin: tokens"), folder).start();
+    rig.node.apply(byService(1));
+    Supplier<CompletableFuture<Optional<String>>> missing =
+        () -> rig.sources.missingNextValues(rig.node.configuration(), false);
+    Rig.eventually(() ->
+        assertThat(missing.get())
+            .succeedsWithin(Duration.ofMinutes(1))
+            .isEqualTo(Optional.empty()));
+    write(Origin.live("test"), 1000, _ -> "slow");
+    IntStream.range(0, 1000).forEach(n -> rig.expect("item" + n, "tokens", "{'tokens':['slow']}"));
+    int next = rig.group("tokens@next");
+    List<Change.Put> allButTheLast =
+        rig.staging.debts(0, next, false, null, 999).join().stream()
+            .map(debt -> new Change.Put(debt.id(), next, debt.version(), Fields.EMPTY))
+            .toList();
+
+    CompletableFuture<Optional<String>> answer = missing.get();
+    // A third of the time that the check gives the service.
+    Tasks.sleep(Duration.ofSeconds(1));
+    rig.staging.write(rig.node.configuration(), Origin.live("test"), allButTheLast).join();
+
+    assertThat(answer.join()).get().asString().contains("no value in tokens@next");
+    slowMayAnswer.countDown();
   }
 
   private Reply derive(JsonServer.Request request) {

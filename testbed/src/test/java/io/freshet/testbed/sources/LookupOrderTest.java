@@ -1,0 +1,149 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
+import io.freshet.sources.resolve.Lookup;
+import io.freshet.staging.Origin;
+import io.freshet.testbed.load.Tasks;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Hot items and bulk jobs cost the other lookups nothing, and hot items stay served. */
+class LookupOrderTest {
+  private static final String ONE_AT_A_TIME = "url: 'SERVICE/replica/{id}', concurrency: 1";
+
+  @TempDir Path folder;
+  private final List<String> asked = new CopyOnWriteArrayList<>();
+  private volatile ToLongFunction<String> versionAt = _ -> 1;
+  private final JsonServer service =
+      new JsonServer(request -> {
+        asked.add(request.uri());
+        long version = versionAt.applyAsLong(request.uri());
+        return new JsonServer.Reply(
+            200, Map.of("version", version, "fields", Map.of("state", "at" + version)));
+      });
+  private Rig rig;
+
+  @AfterEach
+  void stop() {
+    rig.close();
+    service.close();
+  }
+
+  @Test
+  void hotItemIsNeverOwedThoughItsLookupIsSlowAndLags() {
+    start("url: 'SERVICE/replica/{id}'");
+    for (int next = 1; next <= 4; next++) {
+      long version = next;
+      AtomicInteger replies = new AtomicInteger();
+      versionAt =
+          _ -> {
+            Tasks.sleep(Lookup.QUICK.multipliedBy(2));
+            return replies.getAndIncrement() == 0 ? version - 1 : version;
+          };
+      announce(Origin.live("test"), "verdict", version, List.of("hot"));
+      rig.expect("hot", "verdict", "{'state':'at" + version + "'}");
+    }
+    assertThat(rig.appliedTo("hot")).filteredOn(Change.Announce.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void hotItemWhoseValueDoesNotComeIsOwedAndThenWaitsNoMore() {
+    start("url: 'SERVICE/replica/{id}'");
+    announce(Origin.live("test"), "verdict", 2, List.of("hot"));
+    announce(Origin.live("test"), "verdict", 3, List.of("hot"));
+    assertThat(rig.cell("hot", "verdict").owed()).isEqualTo(Version.of(3));
+    assertThat(rig.cell("hot", "verdict").version()).isNull();
+
+    announce(Origin.live("test"), "verdict", 2, List.of("waits"));
+    rig.applied.clear();
+    announce(Origin.live("test"), "verdict", 4, List.of("waits", "hot", "cold"));
+    assertThat(rig.applied)
+        .map(change -> change.id().toString())
+        .containsExactly("hot", "cold", "waits");
+  }
+
+  @Test
+  void liveRetryPassesABulkJob() {
+    AtomicInteger tries = new AtomicInteger();
+    versionAt =
+        uri -> {
+          Tasks.sleep(Duration.ofMillis(10));
+          return uri.endsWith("live") && tries.incrementAndGet() < 3 ? 0 : 1;
+        };
+    start(ONE_AT_A_TIME);
+    announce(Origin.bulk("job"), "verdict", 1, ids("bulk", 1000));
+    Rig.eventually(() -> assertThat(asked).isNotEmpty());
+
+    announce(Origin.live("test"), "verdict", 1, List.of("live"));
+
+    rig.expect("live", "verdict", "{'state':'at1'}");
+    assertThat(asked.lastIndexOf("/replica/live") - asked.indexOf("/replica/live")).isLessThan(100);
+  }
+
+  @Test
+  void bulkJobOfAGroupThatCanHideLeavesASharedPrimaryToLiveEdits() {
+    versionAt = uri -> uri.startsWith("/primary") ? 1 : 0;
+    start(
+        "url: 'SERVICE/replica/{id}', primary_url: 'SERVICE/primary/{id}', primary_per_second: 20");
+    announce(Origin.bulk("job"), "verdict", 1, ids("bulk", 200));
+    Rig.eventually(() -> assertThat(asked).anyMatch(uri -> uri.startsWith("/primary")));
+
+    announce(Origin.live("test"), "catalog", 1, ids("live", 20));
+
+    ids("live", 20).forEach(id -> rig.expect(id, "catalog", "{'state':'at1'}"));
+    assertThat(asked.stream().filter(uri -> uri.startsWith("/primary/bulk")).count())
+        .isLessThan(150);
+  }
+
+  @Test
+  void whatIsDerivedFromABulkJobsLookupsIsBulkWork() {
+    start(ONE_AT_A_TIME);
+    announce(Origin.bulk("job"), "catalog", 1, List.of("a"));
+
+    rig.expect("a", "tokens", "{'tokens':['at1']}");
+    assertThat(rig.cell("a", "tokens").bulk()).isTrue();
+    assertThat(rig.cell("a", "catalog").bulk()).isFalse();
+  }
+
+  private void start(String lookup) {
+    String yaml =
+        """
+        owner: catalog
+        groups:
+          catalog: {fields: {state: keyword}, lookup: {LOOKUP}}
+          verdict: {fields: {state: keyword}, hide_when: {state: [down]}, lookup: {LOOKUP}}
+          tokens: {fields: {tokens: keyword}, derive: {from: [catalog.state], builtin: tokens}}
+        """;
+    rig =
+        new Rig(
+                yaml.replace("LOOKUP", lookup + ", audit_per_second: 0")
+                    .replace("SERVICE", service.url()),
+                folder)
+            .start();
+  }
+
+  private static List<String> ids(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(n -> prefix + n).toList();
+  }
+
+  private void announce(Origin origin, String group, long version, List<String> ids) {
+    List<Change.Announce> changes =
+        ids.stream()
+            .map(id -> new Change.Announce(ItemId.of(id), rig.group(group), Version.of(version)))
+            .toList();
+    rig.sources.write(rig.node.configuration(), origin, changes).join();
+  }
+}
