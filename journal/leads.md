@@ -72,7 +72,7 @@ These were read in the code, unless a run is named.
 | Lives | The types still allow a change to drop its life |
 | Versions | After a group moves from PostgreSQL to a topic, events may lose in silence if their versions have three or four parts, and it holds children or the configuration has changed again. So may those of a new `paths.version` with lower values |
 | Commands | A revision that is asked of a 0.5.0 node is missing, so the command goes without one. A question that comes again in the same words has the same revision. A pause just before `resume` reads its question is not noticed |
-| Kafka | A power cut of a lone broker and of Freshet may open no gap. A mirror that stamps records anew may let an old snapshot end a gap. A topic that leaves a source's list loses its checkpoint. A takedown source whose `brokers` change has no first read |
+| Kafka | A mirror that stamps records anew may let an old snapshot end a gap. A takedown source whose `brokers` change has no first read |
 | Debezium | A source's log epoch and floors go by its name, so a rename forgets them. Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
 | Upgrades | An owner without lives passes `upgrade finish` with no word, and Debezium's next start-over then closes searches until an operator acts (seen once) |
 | PostgreSQL | The rollback of a removed source opens no gap, so an id that was used again meanwhile keeps the old item's groups |

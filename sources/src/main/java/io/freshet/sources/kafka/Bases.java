@@ -26,9 +26,15 @@ final class Bases implements AutoCloseable {
     EXPIRED
   }
 
-  /** One batch a fetch, and no fetch that waits at the partition's end. */
+  /** One batch a fetch, aborted or not, and no fetch that waits at the partition's end. */
   private static final Map<String, String> SMALL_FETCHES =
-      Map.of("max.partition.fetch.bytes", "1", "fetch.max.wait.ms", "10");
+      Map.of(
+          "max.partition.fetch.bytes",
+          "1",
+          "fetch.max.wait.ms",
+          "10",
+          "isolation.level",
+          "read_uncommitted");
 
   private final KafkaSource source;
   private final Secrets secrets;
@@ -41,19 +47,30 @@ final class Bases implements AutoCloseable {
 
   /** What has become of the record at this offset, in the partition of a later event. */
   Fate fateOf(long offset, KafkaEvent later) {
+    return fateOfAny(new TopicPartition(later.topic(), later.partition()), offset, offset);
+  }
+
+  /**
+   * Whether a hole begins with an aborted record, or with a marker and then one. Compaction takes
+   * every aborted record that it passes, so it has not reached this hole.
+   */
+  boolean isAborted(TopicPartition partition, long from, long to) {
+    return fateOfAny(partition, from, Math.min(from + 1, to - 1)) == Fate.PRESENT;
+  }
+
+  private Fate fateOfAny(TopicPartition partition, long first, long last) {
     if (consumer == null) {
       consumer = source.connectAlone(secrets, SMALL_FETCHES);
     }
-    TopicPartition partition = new TopicPartition(later.topic(), later.partition());
     consumer.assign(Set.of(partition));
-    consumer.seek(partition, offset);
+    consumer.seek(partition, first);
     long deadline = System.nanoTime() + KafkaSource.BROKER_PATIENCE.toNanos();
     try {
       while (System.nanoTime() - deadline < 0) {
         List<ConsumerRecord<byte[], byte[]>> records =
             consumer.poll(Duration.ofMillis(100)).records(partition);
-        if (consumer.position(partition) > offset) {
-          boolean isThere = !records.isEmpty() && records.getFirst().offset() == offset;
+        if (consumer.position(partition) > last || !records.isEmpty()) {
+          boolean isThere = !records.isEmpty() && records.getFirst().offset() <= last;
           return isThere ? Fate.PRESENT : Fate.COMPACTED;
         }
       }

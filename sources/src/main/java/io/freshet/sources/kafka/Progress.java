@@ -135,6 +135,7 @@ final class Progress {
       OffsetAndMetadata reached,
       long end,
       Topics topics,
+      Bases bases,
       Sweeper sweeper)
       throws InterruptedException {
     lastEnd = end;
@@ -145,10 +146,10 @@ final class Progress {
     if (reached.offset() - next > records.size()) {
       long expected = next;
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        isCompacted |= noteHole(expected, record.offset(), end, topics);
+        isCompacted |= noteHole(expected, record.offset(), end, topics, bases);
         expected = record.offset() + 1;
       }
-      isCompacted |= noteHole(expected, reached.offset(), end, topics);
+      isCompacted |= noteHole(expected, reached.offset(), end, topics, bases);
       long retention = topics.tombstoneMillis(partition.topic());
       // Half of it, since the producers' clocks are not this node's.
       if (now - Math.max(beganAt, eventAt) > retention / 2) {
@@ -171,15 +172,17 @@ final class Progress {
    * Compaction takes a key's earlier events with any that it takes. So what is read from its first
    * hole on has no hole in its key's events behind it, unless compaction has run again.
    */
-  private boolean noteHole(long from, long to, long end, Topics topics) {
+  private boolean noteHole(long from, long to, long end, Topics topics, Bases bases) {
     if (from == to || topics.tombstoneMillis(partition.topic()) == Long.MAX_VALUE) {
       return false;
     }
-    if (to - from == 1 && topics.hasTransactions(partition)) {
+    boolean isFirst = !hasMetAHole || from >= holeUntil;
+    if ((to - from == 1 && topics.hasTransactions(partition))
+        || (isFirst && bases.isAborted(partition, from, to))) {
       hasMarkers = true;
       return false;
     }
-    if (!hasMetAHole || from >= holeUntil) {
+    if (isFirst) {
       holeAt = from;
     }
     hasMetAHole = true;

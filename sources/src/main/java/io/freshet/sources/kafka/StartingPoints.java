@@ -5,8 +5,11 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -50,22 +53,28 @@ final class StartingPoints {
     isRestored = !copy.offsets().isEmpty() && !copy.cluster().equals(context.clusterId());
     isRestoring = context.configuration().restoring() != Restoring.NO;
     saved = copy.readBy(context.clusterId());
-    committed = topics.committed(consumerGroup);
+    committed = topics.committed(consumerGroup).orElse(saved);
   }
 
-  /** The start of each partition that exists. The checkpoint begins there. */
+  /** The start of each partition that can be read. The checkpoint begins there. */
   Map<TopicPartition, OffsetAndMetadata> find(KafkaConsumer<?, ?> consumer)
       throws InterruptedException {
     Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
     for (Map.Entry<TopicPartition, Long> oldest :
-        consumer.beginningOffsets(topics.partitions()).entrySet()) {
+        consumer.beginningOffsets(readable()).entrySet()) {
       starts.put(oldest.getKey(), start(oldest.getKey(), oldest.getValue()));
     }
-    // The broker drops a topic's offsets with it, so only these show that it was made again.
+    // The broker forgets the offsets of a topic that is deleted or unlisted, and these do not.
     Map<TopicPartition, OffsetAndMetadata> known = new HashMap<>(saved);
     known.putAll(checkpoint.remembered());
-    known.keySet().removeIf(partition -> !topics.isMissing(partition.topic()));
+    topics.partitions().forEach(partition -> known.compute(partition, (_, _) -> last(partition)));
     known.putAll(starts);
+    // A topic that was made again may have fewer partitions.
+    Set<TopicPartition> existing = Set.copyOf(topics.partitions());
+    known
+        .keySet()
+        .removeIf(each ->
+            !existing.contains(each) && existing.contains(new TopicPartition(each.topic(), 0)));
     checkpoint.beginAt(known);
     if (!saved.keySet().containsAll(starts.keySet())) {
       // Before any event is staged, or a restore would take a later loss for a first read.
@@ -74,11 +83,27 @@ final class StartingPoints {
     return starts;
   }
 
+  /** A topic is first read as a whole, since a partition without an offset counts as added. */
+  private List<TopicPartition> readable() {
+    List<TopicPartition> all = topics.partitions();
+    Set<String> waiting = new HashSet<>();
+    all.stream().filter(topics::isOffline).forEach(each -> waiting.add(each.topic()));
+    all.stream().filter(each -> last(each) != null).forEach(each -> waiting.remove(each.topic()));
+    return all.stream()
+        .filter(each -> !topics.isOffline(each) && !waiting.contains(each.topic()))
+        .toList();
+  }
+
+  private @Nullable OffsetAndMetadata last(TopicPartition partition) {
+    OffsetAndMetadata own = own(partition);
+    return own != null ? own : saved.get(partition);
+  }
+
   private OffsetAndMetadata start(TopicPartition partition, long oldest)
       throws InterruptedException {
     String life = topics.life(partition.topic());
     OffsetAndMetadata own = own(partition);
-    OffsetAndMetadata last = own != null ? own : saved.get(partition);
+    OffsetAndMetadata last = last(partition);
     if (last == null) {
       return withoutOffset(partition, life, oldest);
     }
@@ -152,7 +177,22 @@ final class StartingPoints {
         bookmark.reader() == Bookmark.UNKNOWN_READER
             ? isGroupOfItsOwn && !bookmark.life().isEmpty()
             : bookmark.reader() == reader;
-    return isOwn ? commit : null;
+    return isOwn ? further(commit, saved.get(partition)) : null;
+  }
+
+  /**
+   * A broker that loses a partition's end may lose its commits too. The copy then shows the loss.
+   */
+  private static OffsetAndMetadata further(
+      OffsetAndMetadata commit, @Nullable OffsetAndMetadata copy) {
+    if (copy == null || copy.offset() <= commit.offset() || copy.leaderEpoch().isEmpty()) {
+      return commit;
+    }
+    Bookmark ofCopy = Bookmark.parse(copy.metadata());
+    Bookmark ofCommit = Bookmark.parse(commit.metadata());
+    return ofCopy.life().equals(ofCommit.life()) && ofCopy.filling().equals(ofCommit.filling())
+        ? copy
+        : commit;
   }
 
   /** How far back an operator has set the consumer group, by a reset or by naming a new one. */

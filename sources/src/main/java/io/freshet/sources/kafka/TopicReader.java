@@ -82,6 +82,9 @@ final class TopicReader {
   /** Null unless changes wait behind a snapshot. */
   private @Nullable SentByConnect sent;
 
+  /** With those that have no leader, and are not read. */
+  private List<TopicPartition> partitions = List.of();
+
   private boolean hasReportedCompaction;
   private boolean mustPollFewer;
 
@@ -175,11 +178,11 @@ final class TopicReader {
   private Map<TopicPartition, OffsetAndMetadata> start(Topics topics) throws InterruptedException {
     ReuseOfIds.endGapIfRemedied(context, source);
     SentByConnect.forgetQuestion(context, source.name);
-    // Before any fetch, so that a topic that is replaced later is noticed.
-    consumer.assign(topics.partitions());
     String group = consumer.groupMetadata().groupId();
     Map<TopicPartition, OffsetAndMetadata> starts =
         new StartingPoints(source, context, topics, checkpoint, gaps, group).find(consumer);
+    consumer.assign(starts.keySet());
+    partitions = topics.partitions();
     starts.forEach((partition, start) -> {
       consumer.seek(partition, start);
       progress.put(partition, new Progress(partition, start, clockLead));
@@ -228,7 +231,7 @@ final class TopicReader {
     }
     boolean isCurrent =
         lag != null && lag.compareTo(CURRENT) < 0 && lag.toNanos() < System.nanoTime() - beganAt;
-    boolean mayOvertake = progress.size() > 1 && (!isCurrent || lender.hasLent());
+    boolean mayOvertake = partitions.size() > 1 && (!isCurrent || lender.hasLent());
     long bytes = 0;
     for (Duration patience = longest; bytes < MAX_READ_BYTES; patience = Duration.ZERO) {
       ConsumerRecords<byte[], byte[]> records = fetch(patience, topics);
@@ -239,7 +242,7 @@ final class TopicReader {
           safeOffsets.noteFetch(partition, at.offset(sweeper.isOwed()));
         }
         long end = next.getValue().offset() + consumer.currentLag(partition).orElse(0);
-        if (at.pass(records.records(partition), next.getValue(), end, topics, sweeper)
+        if (at.pass(records.records(partition), next.getValue(), end, topics, bases, sweeper)
             && ReuseOfIds.isUnguarded(context, source)
             && !hasReportedCompaction) {
           ReuseOfIds.report(context, source.name, "compaction has taken unread events");
@@ -359,7 +362,7 @@ final class TopicReader {
   private long sumOfOldestOffsets(String topic) {
     return TopicReload.sum(
         consumer.beginningOffsets(
-            Sets.filter(progress.keySet(), partition -> partition.topic().equals(topic))));
+            partitions.stream().filter(each -> each.topic().equals(topic)).toList()));
   }
 
   private void stageInTheirTurn(List<Reading> readings, Topics topics, TopicEnds ends)

@@ -18,17 +18,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
@@ -47,12 +50,25 @@ final class Topics implements AutoCloseable {
   private static final int CHECK_PATIENCE_MILLIS = 2000;
   private static final Duration USUAL_TOMBSTONE_LIFE = Duration.ofDays(1);
 
-  /** A topic's life, and how many partitions it has. */
-  private record Shape(String life, int partitions) {
-    static final Shape MISSING = new Shape("", 0);
+  /** A topic's life, how many partitions it has, and which of them have no leader. */
+  private record Shape(String life, int partitions, Set<Integer> offline) {
+    static final Shape MISSING = new Shape("", 0, Set.of());
 
     static Shape of(TopicDescription topic) {
-      return new Shape(Bookmark.LIFE + topic.topicId(), topic.partitions().size());
+      return new Shape(
+          Bookmark.LIFE + topic.topicId(),
+          topic.partitions().size(),
+          topic.partitions().stream()
+              .filter(each -> each.leader() == null || each.leader().isEmpty())
+              .map(TopicPartitionInfo::partition)
+              .collect(Collectors.toSet()));
+    }
+
+    /** A reader waits for a leader that goes, but has not started a partition that had none. */
+    boolean outdates(Shape known) {
+      return !life.equals(known.life)
+          || partitions != known.partitions
+          || !offline.containsAll(known.offline);
     }
   }
 
@@ -81,6 +97,12 @@ final class Topics implements AutoCloseable {
   /** Whether the source names the topic, and the brokers do not show it. */
   boolean isMissing(String topic) {
     return Shape.MISSING.equals(shapes.get().get(topic));
+  }
+
+  boolean isOffline(TopicPartition partition) {
+    return requireNonNull(shapes.get().get(partition.topic()))
+        .offline()
+        .contains(partition.partition());
   }
 
   List<TopicPartition> partitions() {
@@ -131,9 +153,19 @@ final class Topics implements AutoCloseable {
    * A group's offsets. A consumer that fetched them itself would adopt their leader epochs, and
    * after one from an earlier life of the topic it would take every leader of this life for
    * outdated.
+   *
+   * @return empty if the group's coordinator does not answer
    */
-  Map<TopicPartition, OffsetAndMetadata> committed(String group) {
-    return await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+  Optional<Map<TopicPartition, OffsetAndMetadata>> committed(String group) {
+    var patience =
+        new ListConsumerGroupOffsetsOptions()
+            .timeoutMs((int) KafkaSource.BROKER_PATIENCE.toMillis());
+    try {
+      return Optional.of(
+          await(admin.listConsumerGroupOffsets(group, patience).partitionsToOffsetAndMetadata()));
+    } catch (TimeoutException e) {
+      return Optional.empty();
+    }
   }
 
   /** Whether the partition no longer starts with its first event. */
@@ -211,8 +243,8 @@ final class Topics implements AutoCloseable {
                   activity.problem(explain(topic, failure));
                 }
                 if ((failure == null || isAbsence(failure))
-                    && !(failure == null ? Shape.of(found) : Shape.MISSING)
-                        .equals(known.get(topic))) {
+                    && (failure == null ? Shape.of(found) : Shape.MISSING)
+                        .outdates(requireNonNull(known.get(topic)))) {
                   changed = true;
                 }
               }));
@@ -222,7 +254,9 @@ final class Topics implements AutoCloseable {
 
   /** Checks at once. */
   boolean haveChangedNow() {
-    if (!shapes.get().equals(fetchShapes())) {
+    Map<String, Shape> known = shapes.get();
+    if (fetchShapes().entrySet().stream()
+        .anyMatch(now -> now.getValue().outdates(requireNonNull(known.get(now.getKey()))))) {
       changed = true;
     }
     return changed;

@@ -23,12 +23,15 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 
 /** One Kafka broker, run from the jars on this program's class path. */
 public final class KafkaBroker implements AutoCloseable {
   private final ServerProcess process = new ServerProcess("kafka");
   private final int port = ServerProcess.freePort();
   private final int saslPort = ServerProcess.freePort();
+  private final int controllerPort;
+  private final String clusterId;
   private final String host;
   private final String password = UUID.randomUUID().toString();
 
@@ -58,7 +61,23 @@ public final class KafkaBroker implements AutoCloseable {
    * @param settings replace the usual ones
    */
   KafkaBroker(String host, String settings) throws IOException {
+    this(host, settings, null);
+  }
+
+  private KafkaBroker(String host, String settings, @Nullable KafkaBroker first)
+      throws IOException {
     this.host = host;
+    controllerPort = first == null ? ServerProcess.freePort() : first.controllerPort;
+    clusterId = first == null ? Uuid.randomUuid().toString() : first.clusterId;
+    String role =
+        first == null
+            ? ""
+            : """
+            process.roles=broker
+            node.id=2
+            listeners=PLAINTEXT://%s:%d
+            """
+                .formatted(host, port);
     Files.writeString(
         process.folder.resolve("server.properties"),
         """
@@ -83,17 +102,22 @@ public final class KafkaBroker implements AutoCloseable {
         broker.heartbeat.interval.ms=500
         broker.session.timeout.ms=4000
         """
-                .formatted(port, saslPort, ServerProcess.freePort(), password, host)
+                .formatted(port, saslPort, controllerPort, password, host)
+            + role
             + settings);
     restart();
+  }
+
+  /** Starts broker 2 of this one's cluster. */
+  KafkaBroker second() throws IOException {
+    return new KafkaBroker(host, "", this);
   }
 
   /** The broker's process. It formats its folder first, which saves starting a second JVM. */
   public static void main(String[] arguments) {
     if (!Files.exists(Path.of("data"))) {
       StorageTool.execute(
-          new String[] {"format", "-c", "server.properties", "-t", Uuid.randomUuid().toString()},
-          System.out);
+          new String[] {"format", "-c", "server.properties", "-t", arguments[0]}, System.out);
     }
     Kafka.main(new String[] {"server.properties"});
   }
@@ -188,7 +212,7 @@ public final class KafkaBroker implements AutoCloseable {
 
   /** Starts the broker on the data it has, after a kill. */
   public void restart() throws IOException {
-    process.start(ServerProcess.java(KafkaBroker.class.getName()), this::listens);
+    process.start(ServerProcess.java(KafkaBroker.class.getName(), clusterId), this::listens);
   }
 
   private static String oneLine(Path pem) throws IOException {

@@ -303,6 +303,32 @@ class CompactedTopicTest extends KafkaFixture {
   }
 
   @Test
+  void abortedTransactionIsNoCompaction() throws Exception {
+    set("delete.retention.ms", "86400000");
+    set("min.compaction.lag.ms", "86400000");
+    start("group: catalog, format: debezium, paths: {version: source.lsn}");
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address(), "transactional.id", topic);
+    try (KafkaProducer<String, String> writer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      writer.initTransactions();
+      commit(writer, 10, "a", "'body':'old'");
+      settle();
+      rig.stop();
+      writer.beginTransaction();
+      writer.send(update(20, "a", "'body':'aborted'")).get();
+      writer.abortTransaction();
+      commit(writer, 30, "a", "'title':'edited','body':'__debezium_unavailable_value'");
+    }
+
+    rig.start();
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'edited','body':'old'}");
+    assertThat(rig.gaps()).isEmpty();
+  }
+
+  @Test
   void holeOfOneOffsetIsNoMarkerIfCompactionHasTakenTheStoredValuesEvent() throws Exception {
     set("delete.retention.ms", "86400000");
     set("min.compaction.lag.ms", "86400000");

@@ -8,6 +8,7 @@ import io.freshet.model.json.Json;
 import io.freshet.sources.kafka.Checkpoint;
 import io.freshet.sources.kafka.CheckpointStore;
 import io.freshet.sources.support.Stored;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -114,7 +116,10 @@ class OffsetsTest extends KafkaFixture {
   @Test
   void deletedTopicStopsNoOtherAndIsReportedWhenItIsMadeAgain() throws Exception {
     broker.createTopic(other, 1);
-    producer.send(new ProducerRecord<>(other, "before", EMPTY));
+    // A producer that still knows the topic makes it again with its next look at the brokers.
+    try (KafkaProducer<String, String> once = broker.producer()) {
+      once.send(new ProducerRecord<>(other, "before", EMPTY)).get();
+    }
     rig = new Rig(bothTopics(), folder).start();
     awaitCheckpoint(other + "\",\"partition\":0,\"next\":1");
     rig.stop();
@@ -253,11 +258,7 @@ class OffsetsTest extends KafkaFixture {
     }
     start("group: catalog");
     settle();
-    broker.kill();
-    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-      file.truncate(kept);
-    }
-    broker.restart();
+    loseEndOf(segment, kept);
     Rig.eventually(() -> assertThat(rig.letters("events").toString()).contains("missed"));
 
     try (KafkaProducer<String, String> fresh = broker.producer()) {
@@ -265,6 +266,91 @@ class OffsetsTest extends KafkaFixture {
     }
 
     rig.expect("a", "catalog", "deleted");
+  }
+
+  @Test
+  void partitionWithoutALeaderStopsNoOtherAndGoesOnWhereItWas() throws Exception {
+    // The first commit makes the topic of offsets, which must not be on the second broker.
+    start("group: catalog");
+    settle();
+    try (KafkaBroker second = broker.second();
+        Admin admin = broker.admin()) {
+      NewTopic split = new NewTopic(other, Map.of(0, List.of(1), 1, List.of(2)));
+      Rig.eventually(() -> assertThat(admin.describeCluster().nodes().get()).hasSize(2));
+      admin.createTopics(List.of(split)).all().get();
+      producer.send(new ProducerRecord<>(other, 1, "before", EMPTY)).get();
+      restart(bothTopics());
+      awaitCheckpoint(other + "\",\"partition\":1,\"next\":1");
+      rig.stop();
+      dropBefore(new TopicPartition(other, 1), 1);
+      second.kill();
+      Rig.eventually(() -> assertThat(admin.describeCluster().nodes().get()).hasSize(1));
+
+      producer.send(new ProducerRecord<>(other, 0, "a", EMPTY));
+      rig.start().expect("a", "catalog", "{}");
+      awaitCheckpoint(other + "\",\"partition\":0,\"next\":1");
+      assertThat(rig.sources.wholeAsOfNanos()).isEmpty();
+
+      second.restart();
+      producer.send(new ProducerRecord<>(other, 1, "b", EMPTY));
+      rig.expect("b", "catalog", "{}");
+      assertThat(rig.gaps()).isEmpty();
+    } finally {
+      try (Admin admin = broker.admin()) {
+        admin.unregisterBroker(2).all().get();
+      }
+    }
+  }
+
+  @Test
+  void eventsThatATopicDroppedWhileItWasUnlistedAreAGap() throws Exception {
+    broker.createTopic(other, 1);
+    producer.send(new ProducerRecord<>(other, "before", EMPTY));
+    rig = new Rig(bothTopics(), folder).start();
+    awaitCheckpoint(other + "\",\"partition\":0,\"next\":1");
+    restart(yaml("group: catalog"));
+    send(0, "a", EMPTY);
+    awaitCheckpoint(topic + "\",\"partition\":0,\"next\":1");
+    producer.send(new ProducerRecord<>(other, "before", null)).get();
+    dropBefore(new TopicPartition(other, 0), 2);
+
+    // A new consumer group stands for one whose offsets have expired.
+    restart(bothTopics().replace("group: catalog}", named + "}"));
+
+    rig.expectState("events", "paused", "may have been missed");
+  }
+
+  @Test
+  void brokerThatLostItsEndAndTheLastCommitHasAGap() throws Exception {
+    send(0, "first", EMPTY).get();
+    Path segment = broker.firstSegment(new TopicPartition(topic, 0));
+    long kept = Files.size(segment);
+    start(named);
+    settle(topic);
+    try (Admin admin = broker.admin()) {
+      var earlier = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+      send(0, "second", EMPTY);
+      awaitCheckpoint("\"next\":2");
+      rig.stop();
+      admin.alterConsumerGroupOffsets(topic, earlier).all().get();
+    }
+    loseEndOf(segment, kept);
+
+    rig.start().expectState("events", "paused", "may have been missed");
+  }
+
+  private static void loseEndOf(Path segment, long keptBytes) throws IOException {
+    broker.kill();
+    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.truncate(keptBytes);
+    }
+    broker.restart();
+  }
+
+  private static void dropBefore(TopicPartition partition, long offset) throws Exception {
+    try (Admin admin = broker.admin()) {
+      admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset))).all().get();
+    }
   }
 
   private void awaitCheckpoint(String part) {
