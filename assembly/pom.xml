@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>io.freshet</groupId>
+      <artifactId>freshet-sources</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.freshet</groupId>
       <artifactId>freshet-simulation</artifactId>
       <scope>test</scope>
     </dependency>

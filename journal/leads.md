@@ -68,7 +68,6 @@ These were read in the code, unless a run is named.
 
 | Part | Lead |
 |---|---|
-| Derived groups | A verdict is not matched loosely against `hide_when` |
 | Lives | The types still allow a change to drop its life |
 | Versions | After a group moves from PostgreSQL to a topic, events may lose in silence if their versions have three or four parts, and it holds children or the configuration has changed again. So may those of a new `paths.version` with lower values |
 | Commands | A revision that is asked of a 0.5.0 node is missing, so the command goes without one. A question that comes again in the same words has the same revision. A pause just before `resume` reads its question is not noticed |
@@ -89,7 +88,6 @@ These fixes are known to be partial, and what remains has no test:
 - Questions on truncation and compaction are still dead letters, outside the one store of doubts. Reads that 0.5.0 noted are believed.
 - A block that is deleted during a change of keys stands.
 - The heap's shares still add up to more than the heap.
-- The stricter check of renamed keys begins with the first upgraded node, and not at `upgrade finish`.
 
 Two checkers were changed with the fixes, and models that wrote no fix read them:
 

@@ -14,19 +14,20 @@ and a nightly export that lacked a row published an embargoed video.
 | Which values can hide? | Those of `hide_when` and `serve`, and the links and inputs that lead to them | `hidingFields`, `valueCanHide` |
 | Which absences hide? | Those of the owner and of `required` groups, and of what leads to one | `absenceHides` |
 
+`outlastsItsItem` and `endsWithItsItem` say which whole values a delete keeps, for the tombstone and for all code about reused ids.
+
 `judgedFields` is the first part of the first answer, for code that looks at one value. `hidesAt` judges a value at a time. The write rules have no clock, so they use `hidesEver`, and keep every time.
 `GroupSpec.hasHideWhen` remains for the rules of earlier editions, and where that very setting is meant.
 
-Only a stated value, the clock or an operator's yes makes a hidden item visible. `StaysHiddenTest` crosses 12 ways to hide with random runs of 13 kinds of change, at 150 seeds each.
+Only a stated value, the clock or an operator's yes makes a hidden item visible. `StaysHiddenTest` crosses 14 ways to hide with random runs of 14 kinds of change, at 150 seeds each.
 At the end of a run it mends every other reason to hide the item, so that none can cover for the one under test, and then lifts that one. It found [dropped-bound-needs-no-yes](bugs/dropped-bound-needs-no-yes.md).
 
 ## Where the rule had to bend
 
 - **Urgency does not go by links and inputs.** Nearly every write of a catalogue has a title and a creator, so nothing could be throttled. A time is urgent if it hides its item now or within 5 s.
 - **A tombstone keeps no input of a verdict.** That would keep a deleted item's text through every erasure, and judge the next item by it. The next item's own text is judged before it is served.
-- **A time that was never read ends with its item.** If its event is a dead letter when the item is deleted, the id's next item does not wait for that letter, as it would in a group with `hide_when`. That is [an open bug](bugs/delete-drops-announced-embargo.md).
 
-The property test leaves out deletes and new lives for those last two.
+So after a new life, the property test asks only that the judged content is not served, and that the item hides again as soon as it has that content.
 
 ## What a deleted item leaves
 

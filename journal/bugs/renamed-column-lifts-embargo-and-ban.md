@@ -23,4 +23,4 @@ It guards `Configuration.hidingFields`, in events, lookups and the replies of de
 
 ## The cost
 
-An event that leaves out such a field on purpose, beside a key that nothing reads, is now a dead letter. Its producer must send `null`, or the key must be listed in `paths.ignore`. This holds as soon as a node of 0.6.0 reads the source.
+An event that leaves out such a field on purpose, beside a key that nothing reads, is now a dead letter. Its producer must send `null`, or the key must be listed in `paths.ignore`. This holds from `upgrade finish` on.

@@ -1,5 +1,15 @@
 package io.freshet.assembly;
 
+import tools.jackson.databind.node.ObjectNode;
+import java.util.Optional;
+import java.util.Objects;
+import io.freshet.sources.support.KeyDrift;
+import io.freshet.sources.support.JsonMapping;
+import io.freshet.model.json.Json;
+import io.freshet.model.config.Setting;
+import io.freshet.model.config.FieldSpec;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.ChildList;
 import static io.freshet.assembly.JudgedItem.ID;
 import static io.freshet.assembly.JudgedItem.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +38,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class StaysHiddenTest {
   private static final int SEEDS = 150;
   private static final int STEPS = 25;
-  private static final long STAMP = 5000;
+  private static final Setting PATHS = Setting.root("{id: id}");
+private static final long STAMP = 5000;
   private static final Instant PAST = NOW.minusSeconds(60);
   private static final Instant FUTURE = NOW.plusSeconds(60);
   private static final String YAML =
@@ -44,6 +55,8 @@ class StaysHiddenTest {
         credits: {fields: {creator: keyword, role: text}}
         creator: {link: credits.creator, fields: {banned: boolean, ends_at: timestamp, network: keyword}, hide_when: {banned: [true]}}
         network: {link: creator.network, fields: {closed: boolean, ends_at: timestamp}, hide_when: {closed: [true]}}
+        cast: {many: true, fields: {actor: keyword, part: text}}
+        actor: {link: cast.actor, fields: {barred: boolean}, hide_when: {barred: [true]}}
         captions: {fields: {text: text}}
         spam: {derive: {from: [catalog.title, captions.text], model: 1, timeout_ms: 1}, fields: {words: keyword}, hide_when: {words: [pills]}}
       """;
@@ -78,7 +91,9 @@ class StaysHiddenTest {
     EXPIRY_OF_PARENT("creator", false, PAST, "it"),
     BAN_OVER_TWO_HOPS("network", true),
     EXPIRY_OVER_TWO_HOPS("network", false, PAST),
-    VERDICT("captions", "pills");
+    BAN_OF_A_CHILDS_PARENT("actor", true),
+VERDICT("captions", "pills"),
+VERDICT_ON_THE_OWNER("catalog", "pills");
 
     final String group;
 
@@ -98,8 +113,7 @@ class StaysHiddenTest {
     DELETE_AND_CREATION,
     NEW_LIFE,
     ERASURE,
-    DEAD_LETTER,
-    EDIT,
+    DEAD_LETTER, RENAMED_KEY, EDIT,
     CONFIGURATION,
     ROLLBACK,
     SWITCH_OF_MODEL,
@@ -119,7 +133,7 @@ class StaysHiddenTest {
       hide(way);
       List<String> history = new ArrayList<>();
       for (int step = 0; step < STEPS; step++) {
-        Kind kind = oneOf(kindsFor(way));
+        Kind kind = oneOf(List.of(Kind.values()));
         GroupSpec group =
             oneOf(
                 item.configuration.groups().stream()
@@ -127,8 +141,11 @@ class StaysHiddenTest {
                         each -> each.derive() == null && each.id() != item.configuration.owner())
                     .toList());
         history.add(kind + " " + group.name());
-        apply(kind, group);
+        apply(kind, group, way);
         assertThat(item.isVisible()).as("seed %d after %s", seed, history).isFalse();
+if (way == Way.VERDICT && (kind == Kind.DELETE_AND_CREATION || kind == Kind.NEW_LIFE)) {
+ judgeTheSameCaptionsAgain();
+}
       }
       stateAllHarmlessBut(way);
       assertThat(item.isVisible()).as("seed %d, all else mended after %s", seed, history).isFalse();
@@ -138,17 +155,13 @@ class StaysHiddenTest {
     }
   }
 
-  /**
-   * A new item states its own content, which is judged. A time that was never read ends with its
-   * item.
-   */
-  private static List<Kind> kindsFor(Way way) {
-    return Stream.of(Kind.values())
-        .filter(kind ->
-            (way != Way.VERDICT && way != Way.UNREAD_BOUND)
-                || (kind != Kind.DELETE_AND_CREATION && kind != Kind.NEW_LIFE))
-        .toList();
-  }
+/** A new item has none of the content that was judged, and is hidden again as soon as it has. */
+private void judgeTheSameCaptionsAgain() {
+ item.settle();
+ assertThat(item.isVisible() && item.served("captions") != null).isFalse();
+ item.put("captions", "pills");
+ assertThat(item.isVisible()).isFalse();
+}
 
   private void startVisible(Way way) {
     item =
@@ -201,38 +214,40 @@ class StaysHiddenTest {
       case "rights" -> item.put(group, PAST, FUTURE, "a studio");
       case "licence" -> item.put(group, 1L);
       case "blocks" -> item.write(children(List.of(), Extent.ALL));
-      case "credits" -> item.put(group, "it", "director");
+      case "cast" -> item.write(Change.Children.some(ID, item.id(group), List.of(Child.live("1", item.nextVersion(), Fields.of(null, "it", "lead")))));
+case "credits" -> item.put(group, "it", "director");
       case "creator" -> item.put(group, false, null, "it");
-      case "network" -> item.put(group, false);
+      case "network", "actor" -> item.put(group, false);
       default -> {}
     }
   }
 
-  private void apply(Kind kind, GroupSpec group) {
+  private void apply(Kind kind, GroupSpec group, Way way) {
+Fields title = way == Way.VERDICT_ON_THE_OWNER ? way.value : Fields.of("title " + random.nextInt());
     Cell cell = item.stated(group.name());
     switch (kind) {
       case WITHDRAWAL -> item.withdraw(group.name());
       case TRUNCATION ->
           item.write(
               group.many()
-                  ? children(List.of(), Extent.ALL_FOUND)
+                  ? new Change.Children(ID, group.id(), item.nextVersion(), List.of(), Extent.ALL_FOUND, null)
                   : new Change.Withdraw(ID, group.id(), cell.version(), item.nextVersion()));
       case DELETE_OF_PARENT ->
           item.write(
               new Change.Remove(
-                  ID, item.id(oneOf(List.of("creator", "network"))), item.nextVersion()));
+                  ID, item.id(oneOf(List.of("creator", "network", "actor"))), item.nextVersion()));
       case DELETE_AND_CREATION -> {
         item.write(new Change.Delete(ID, 0, item.nextVersion()));
         if (random.nextBoolean()) {
           item.erase();
         }
-        item.write(new Change.Create(ID, 0, item.nextVersion(), Fields.of("again")));
+        item.write(new Change.Create(ID, 0, item.nextVersion(), title));
       }
       case NEW_LIFE -> {
         Version version = item.nextVersion();
         item.write(
             new Change.OfLife(
-                new Change.Put(ID, 0, version, Fields.of("anew")), new Life(version)));
+                new Change.Put(ID, 0, version, title), new Life(version)));
       }
       case ERASURE -> item.erase();
       case DEAD_LETTER -> {
@@ -240,7 +255,8 @@ class StaysHiddenTest {
           item.write(new Change.Withhold(ID, group.id(), cell.sourceVersion(), STAMP));
         }
       }
-      case EDIT -> item.put("catalog", "title " + random.nextInt());
+      case RENAMED_KEY -> item.configuration.groups().stream().filter(each -> each.derive() == null).forEach(this::sendWithARenamedKey);
+case EDIT -> item.write(new Change.Put(ID, 0, item.nextVersion(), title));
       case CONFIGURATION -> {
         List<String> edit = oneOf(EDITS);
         installWithoutYes(
@@ -263,7 +279,39 @@ class StaysHiddenTest {
     }
   }
 
-  private void installWithoutYes(Plan plan) {
+  /** The source sends what it has again, with one column under another name. */
+private void sendWithARenamedKey(GroupSpec group) {
+ Cell cell = item.stated(group.name());
+ if (!cell.hasRow() || cell.owed() != null) {
+  return;
+ }
+ Version version = item.nextVersion();
+ if (group.many()) {
+  for (Child child : ChildList.read(cell.fields())) {
+   readWithARenamedKey(group, child.fields()).map(read -> List.of(Child.live(child.key(), version, read))).ifPresent(read -> item.write(Change.Children.some(ID, group.id(), read)));
+  }
+ } else {
+  readWithARenamedKey(group, cell.fields()).ifPresent(read -> item.write(new Change.Put(ID, group.id(), version, read)));
+ }
+}
+
+private Optional<Fields> readWithARenamedKey(GroupSpec group, Fields value) {
+ FieldSpec renamed = oneOf(group.fields());
+ ObjectNode event = Json.MAPPER.createObjectNode();
+ ObjectNode fields = event.putObject("fields");
+ for (FieldSpec field : group.fields()) {
+  Object held = value.get(field.id()) instanceof List<?> list ? list.getFirst() : value.get(field.id());
+  fields.put(field.equals(renamed) ? "renamed" : field.name(), Objects.toString(held, null));
+ }
+ try {
+  return Optional.of(JsonMapping.read(PATHS, group, KeyDrift.guardedFields(item.configuration, group, () -> true)).fieldsOf(event));
+ } catch (InvalidInputException refusal) {
+  assertThat(refusal).hasMessageContaining("may be its new name");
+  return Optional.empty();
+ }
+}
+
+private void installWithoutYes(Plan plan) {
     if (!Reveals.needsYes(plan)) {
       item.install(plan);
     }

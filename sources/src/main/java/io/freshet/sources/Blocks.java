@@ -1,5 +1,6 @@
 package io.freshet.sources;
 
+import java.util.function.BooleanSupplier;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -26,16 +27,21 @@ final class Blocks {
    * @throws InvalidInputException naming the cause and the place
    */
   Blocks(Configuration configuration) {
+this(configuration, () -> true);
+}
+
+/** For blocks that read events, whose checks go by the cluster's level. */
+Blocks(Configuration configuration, BooleanSupplier isSince06) {
     Setting root = Setting.root(configuration.yaml());
     for (GroupSpec group : configuration.groups()) {
       boolean awaitsSwitch = configuration.group(group.name() + GroupSpec.NEXT) != null;
       Setting text = awaitsSwitch ? Setting.root(configuration.servedYaml()) : root;
       Setting spec = text.get("groups").get(group.givenName());
       if (group.lookup() != null) {
-        lookups.put(group.id(), new LookupSettings(spec.get("lookup"), group, configuration));
+        lookups.put(group.id(), new LookupSettings(spec.get("lookup"), group, configuration, isSince06));
       }
       if (group.derive() != null) {
-        derivations.put(group.id(), new DeriveSettings(spec.get("derive"), group, configuration));
+        derivations.put(group.id(), new DeriveSettings(spec.get("derive"), group, configuration, isSince06));
       }
     }
     Map<Integer, Source> writers = new HashMap<>();
@@ -47,7 +53,7 @@ final class Blocks {
       Source source =
           block.get("type").oneOf("type", List.of("postgres", "kafka")).equals("postgres")
               ? new PostgresSource(name, block, configuration)
-              : new KafkaSource(name, block, configuration);
+              : new KafkaSource(name, block, configuration, isSince06);
       for (GroupSpec group : source.groups()) {
         Source other = writers.put(group.id(), source);
         if (other != null

@@ -1,5 +1,8 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.sources.support.KeyDrift;
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
@@ -152,7 +155,7 @@ public final class KafkaSource implements Source {
   /**
    * @throws InvalidInputException naming the cause and the place
    */
-  public KafkaSource(String name, Setting block, Configuration ofItems) {
+  public KafkaSource(String name, Setting block, Configuration ofItems, BooleanSupplier isSince06) {
     this.name = name;
     block.allowOnly(
         "type",
@@ -185,7 +188,7 @@ public final class KafkaSource implements Source {
             == 1;
     closesForAGap = ofItems.decidesWhatIsServed(filled) && !Gap.isAcceptedBeforehand(ofItems, name);
     topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
-    reader = reader(block, group, configuration);
+    reader = reader(block, group, configuration, isSince06);
     framing = new Framing(block.get("schema_registry"));
     readers = Settings.integer(block.get("readers"), 1, 256, 8);
     tables = tables(block);
@@ -279,7 +282,7 @@ public final class KafkaSource implements Source {
     return name.text();
   }
 
-  private static EventReader reader(Setting block, GroupSpec group, Configuration configuration) {
+  private static EventReader reader(Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
     Setting named = block.get("format");
     EventReader.Format format =
         named.isGiven()
@@ -311,10 +314,11 @@ public final class KafkaSource implements Source {
     if (group.link() != null && paths.get("life").isGiven()) {
       throw paths.get("life").error("a parent has no life; only items have");
     }
-    JsonMapping mapping =
+    Supplier<Set<Integer>> hiding = KeyDrift.guardedFields(configuration, group, isSince06);
+JsonMapping mapping =
         debezium
-            ? JsonMapping.read(paths, group, configuration.hidingFields(group), "after", "after.id")
-            : JsonMapping.read(paths, group, configuration.hidingFields(group));
+            ? JsonMapping.read(paths, group, hiding, "after", "after.id")
+            : JsonMapping.read(paths, group, hiding);
     JsonPath idInKey = paths.get("key").isGiven() ? JsonPath.read(paths.get("key"), ".") : null;
     return new EventReader(configuration, format, mapping, new RecordKeys(idInKey));
   }

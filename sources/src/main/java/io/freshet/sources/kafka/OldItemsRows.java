@@ -44,8 +44,7 @@ final class OldItemsRows implements WriteStep {
         JsonNode owning = requireNonNull(configuration.sources().get(name));
         List<Integer> others = new ArrayList<>();
         for (GroupSpec group : configuration.groups()) {
-          if (group.id() != owner.id()
-              && endsWithItsItem(group)
+          if (hasOneRowPerItem(configuration, group)
               && configuration.sourcesOf(group).stream()
                   .map(other -> requireNonNull(configuration.sources().get(other)))
                   .anyMatch(other -> isDebezium(other) && !(hasLife(other) && hasLife(owning)))) {
@@ -59,8 +58,8 @@ final class OldItemsRows implements WriteStep {
       return null;
     }
 
-    static boolean endsWithItsItem(GroupSpec group) {
-      return group.link() == null && !group.many() && (!group.hasHideWhen() || group.required());
+    /** A connector's children belong to whichever item has their id. */
+static boolean hasOneRowPerItem(Configuration configuration, GroupSpec group) { return !group.many() && configuration.endsWithItsItem(group);
     }
 
     private static boolean isDebezium(JsonNode source) {

@@ -48,7 +48,7 @@ final class OtherWritersValues implements WriteStep {
     }
     return configuration.groups().stream()
         .filter(group -> group.id() != configuration.owner() && group.inputs().isEmpty())
-        .filter(OldItemsRows.Tables::endsWithItsItem)
+        .filter(group -> OldItemsRows.Tables.hasOneRowPerItem(configuration, group))
         .map(GroupSpec::id)
         .toList();
   }

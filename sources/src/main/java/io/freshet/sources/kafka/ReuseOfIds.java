@@ -35,10 +35,7 @@ final class ReuseOfIds {
 
   static boolean couldPassOnValues(Configuration configuration) {
     return configuration.groups().stream()
-        .anyMatch(other ->
-            other.id() != configuration.owner()
-                && other.inputs().isEmpty()
-                && !other.hasHideWhen());
+        .anyMatch(configuration::endsWithItsItem);
   }
 
   /** Whether it is the owner's source, and lacks a life or has another table that does. */
@@ -91,7 +88,7 @@ final class ReuseOfIds {
           configuration.groups().stream()
               .filter(group ->
                   group.id() == configuration.owner()
-                      || (group.inputs().isEmpty() && OldItemsRows.Tables.endsWithItsItem(group)))
+                      || OldItemsRows.Tables.hasOneRowPerItem(configuration, group))
               .map(group ->
                   lifeless(configuration, group, source.name)
                       .withAccepted(open.getFirst().accepted()))

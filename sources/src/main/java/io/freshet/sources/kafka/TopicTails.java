@@ -163,7 +163,7 @@ final class TopicTails implements AutoCloseable {
         source,
         name -> {
           Setting block = Setting.root(configuration.yaml()).get("sources").get(name);
-          return new TopicScan(new KafkaSource(name, block, configuration), secrets);
+          return new TopicScan(new KafkaSource(name, block, configuration, () -> true), secrets);
         });
   }
 

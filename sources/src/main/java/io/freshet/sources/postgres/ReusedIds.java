@@ -127,7 +127,8 @@ record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCre
   /** Null if the group needs nothing. */
   private @Nullable Change filling(Change.Versioned creation, Row row, int group) {
     Cell cell = row.cell(group);
-    if (requireNonNull(context.configuration().group(group)).many()) {
+    GroupSpec spec = requireNonNull(context.configuration().group(group));
+if (spec.many()) {
       // A tombstone keeps its children current, and is swept too.
       return null;
     }
@@ -140,7 +141,7 @@ record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCre
     }
     // A debt that the tombstone has kept may be a takedown, which no missing row may end.
     boolean isOwed =
-        cell.owed() != null && requireNonNull(context.configuration().group(group)).hasHideWhen();
+        cell.owed() != null && context.configuration().outlastsItsItem(spec);
     return isOwed
         ? null
         : new Change.Announce(creation.id(), group, askingAfter(creation.version()));

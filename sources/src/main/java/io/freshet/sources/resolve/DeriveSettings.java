@@ -1,5 +1,7 @@
 package io.freshet.sources.resolve;
 
+import io.freshet.sources.support.KeyDrift;
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Fields;
@@ -27,7 +29,7 @@ public final class DeriveSettings {
   /**
    * @throws InvalidInputException naming the cause and the place
    */
-  public DeriveSettings(Setting block, GroupSpec group, Configuration configuration) {
+  public DeriveSettings(Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
     this.group = group;
     derivation = requireNonNull(group.derive());
     List<Input> inputs = Input.allOf(derivation, configuration);
@@ -64,7 +66,7 @@ public final class DeriveSettings {
             derivation.model(),
             inputs,
             JsonPath.read(paths.get("items"), "items"),
-            JsonMapping.read(paths, group, configuration.hidingFields(group)));
+            JsonMapping.read(paths, group, KeyDrift.guardedFields(configuration, group, isSince06)));
     limits =
         new Endpoint.Limits(
             Settings.integer(block.get("batch_size"), 1, 10_000, 128),

@@ -1,5 +1,6 @@
 package io.freshet.sources.resolve;
 
+import io.freshet.sources.values.Takedowns;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.model.Change;
@@ -73,7 +74,7 @@ public final class Deriver implements Running {
     return endpoint
         .ask(debt, claim.priority(), PATIENCE)
         .thenApply(
-            fields -> new Change.Put(debt.id(), settings.group.id(), debt.version(), fields));
+            fields -> new Change.Put(debt.id(), settings.group.id(), debt.version(), Takedowns.spellLoosely(settings.group, fields)));
   }
 
   @Override

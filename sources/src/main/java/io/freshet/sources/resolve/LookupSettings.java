@@ -1,5 +1,9 @@
 package io.freshet.sources.resolve;
 
+import java.util.Set;
+import io.freshet.sources.support.KeyDrift;
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -49,7 +53,7 @@ public final class LookupSettings {
   /**
    * @throws InvalidInputException naming the cause and the place
    */
-  public LookupSettings(Setting block, GroupSpec group, Configuration configuration) {
+  public LookupSettings(Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
     this.group = group;
     boolean sql = block.get("query").isGiven();
     List<String> own =
@@ -72,7 +76,7 @@ public final class LookupSettings {
       throw budget.error("needs a primary_url");
     }
     Function<Setting, Copy> reader =
-        url -> sql ? sqlCopy(block, url, group) : httpCopy(block, url, group, configuration);
+        url -> sql ? sqlCopy(block, url, group) : httpCopy(block, url, group, KeyDrift.guardedFields(configuration, group, isSince06));
     replica = reader.apply(block.get("url"));
     primary = primaryUrl.isGiven() ? reader.apply(primaryUrl) : null;
     isSql = sql;
@@ -110,7 +114,7 @@ public final class LookupSettings {
   }
 
   private static Copy httpCopy(
-      Setting block, Setting url, GroupSpec group, Configuration configuration) {
+      Setting block, Setting url, GroupSpec group, Supplier<Set<Integer>> hiding) {
     if (url.text().matches("(jdbc:)?postgres.*")) {
       throw block.get("query").error("missing; a lookup in PostgreSQL needs a query");
     }
@@ -118,7 +122,7 @@ public final class LookupSettings {
     Setting paths =
         Settings.optionalBlock(
             block.get("paths"), "items", "id", "version", "life", "fields", "deleted", "ignore");
-    JsonMapping mapping = JsonMapping.read(paths, group, configuration.hidingFields(group));
+    JsonMapping mapping = JsonMapping.read(paths, group, hiding);
     boolean single = address.url().contains(HttpService.ID);
     if (!single && !block.get("batch_size").isGiven()) {
       throw url.error("needs {id} for a GET of one item, or batch_size for a POST of many");

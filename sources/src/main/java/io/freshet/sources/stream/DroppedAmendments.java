@@ -45,7 +45,7 @@ final class DroppedAmendments {
       Version stored = Version.max(cell.sourceVersion(), cell.marks().given());
       WriteResult answer = results.get(i);
       if (amend.version().isAfter(stored)
-          && (canHide(context, amend.group())
+          && (isKeptWhole(context, amend.group())
               || place.followsInLogOrTime(lastDelete(context, row)))) {
         String reason = "the group has no current value to keep unchanged fields from";
         judged.set(i, changed(answer, Outcome.CONFLICT, stored, reason));
@@ -70,7 +70,7 @@ final class DroppedAmendments {
     return row.cell(context.configuration().owner()).marks().lastDelete();
   }
 
-  private static boolean canHide(Context context, int group) {
-    return requireNonNull(context.configuration().group(group)).hasHideWhen();
+  private static boolean isKeptWhole(Context context, int group) {
+    return context.configuration().outlastsItsItem(requireNonNull(context.configuration().group(group)));
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.sources.support;
 
+import java.util.function.Supplier;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -64,13 +65,13 @@ public record JsonMapping(
    *
    * @param hiding the ids of the fields that can hide an item
    */
-  public static JsonMapping read(Setting paths, GroupSpec group, Set<Integer> hiding) {
+  public static JsonMapping read(Setting paths, GroupSpec group, Supplier<Set<Integer>> hiding) {
     return read(paths, group, hiding, "fields", "id");
   }
 
   /** The same, for documents that usually have their fields and their id elsewhere. */
   public static JsonMapping read(
-      Setting paths, GroupSpec group, Set<Integer> hiding, String usualContainer, String usualId) {
+      Setting paths, GroupSpec group, Supplier<Set<Integer>> hiding, String usualContainer, String usualId) {
     Setting fields = paths.get("fields");
     boolean byField = fields.json().isObject();
     if (byField) {

@@ -1,5 +1,8 @@
 package io.freshet.sources.support;
 
+import io.freshet.model.config.Configuration;
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
@@ -19,7 +22,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class KeyDrift {
   private final GroupSpec group;
-  private final Set<Integer> hiding;
+  private final Supplier<Set<Integer>> guarded;
   private final JsonPath container;
   private final Map<FieldSpec, JsonPath> places;
 
@@ -31,19 +34,23 @@ public final class KeyDrift {
    */
   KeyDrift(
       GroupSpec group,
-      Set<Integer> hiding,
-      JsonPath container,
+      Supplier<Set<Integer>> guarded, JsonPath container,
       Map<FieldSpec, JsonPath> places,
       List<JsonPath> others) {
     this.group = group;
-    this.hiding = hiding;
+    this.guarded = guarded;
     this.container = container;
     this.places = places;
     others.forEach(path -> know(path.pointer()));
     places.values().forEach(place -> know(container.pointer().append(place.pointer())));
   }
 
-  private void know(JsonPointer pointer) {
+  /** The fields that can hide an item. Until an upgrade is finished, it refuses no more than release 0.5.0 did. */
+public static Supplier<Set<Integer>> guardedFields(Configuration configuration, GroupSpec group, BooleanSupplier isSince06) {
+ return () -> isSince06.getAsBoolean() ? configuration.hidingFields(group) : group.hideWhen().keySet();
+}
+
+private void know(JsonPointer pointer) {
     for (JsonPointer step = pointer; step != null; step = step.head()) {
       known.add(step);
     }
@@ -53,6 +60,7 @@ public final class KeyDrift {
    * @throws InvalidInputException naming the field and the key
    */
   void check(JsonNode document) {
+Set<Integer> hiding = guarded.get();
     JsonNode object = document.at(container.pointer());
     boolean hasAny =
         places.values().stream().anyMatch(place -> !object.at(place.pointer()).isMissingNode());

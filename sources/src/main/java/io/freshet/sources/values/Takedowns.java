@@ -1,5 +1,6 @@
 package io.freshet.sources.values;
 
+import io.freshet.model.Fields;
 import io.freshet.model.CaseFolding;
 import io.freshet.model.LooseText;
 import io.freshet.model.config.FieldSpec;
@@ -64,7 +65,17 @@ public record Takedowns(Collection<?> listed) {
     return listed.contains(spelled) ? spelled : text;
   }
 
-  /** Whether the text is a listed value, as {@link #spellLoosely} compares them. */
+  /** The same for a whole value of a group. */
+public static Fields spellLoosely(GroupSpec group, Fields value) {
+ if (!group.hasHideWhen()) {
+  return value;
+ }
+ @Nullable Object[] values = value.toArray(group.fieldSlots());
+ group.fields().forEach(field -> values[field.id()] = of(group, field).spellLoosely(values[field.id()]));
+ return Fields.of(values);
+}
+
+/** Whether the text is a listed value, as {@link #spellLoosely} compares them. */
   public boolean include(String text) {
     return listed.contains(spellLoosely(text));
   }

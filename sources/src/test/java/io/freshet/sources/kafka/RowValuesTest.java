@@ -112,7 +112,7 @@ class RowValuesTest {
   private RowValues under(String paths) {
     return new RowValues(
         configuration,
-        JsonMapping.read(Setting.root(paths), group, configuration.hidingFields(group)));
+        JsonMapping.read(Setting.root(paths), group, () -> configuration.hidingFields(group)));
   }
 
   private Object get(Fields row, String field) {

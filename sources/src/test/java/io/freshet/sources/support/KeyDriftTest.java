@@ -28,7 +28,9 @@ class KeyDriftTest {
       {"id": 1, "fields": {"views": 3, "title": "rye", "creator_id": "ada", "publish_at": "2999-01-01T00:00:00Z"}}
       """;
 
-  @ParameterizedTest
+  private boolean isSince06 = true;
+
+@ParameterizedTest
   @ValueSource(strings = {"publish_at", "creator_id", "title"})
   void renamedBoundLinkOrInputIsRefused(String field) {
     assertThatThrownBy(() -> read(EVENT.replace(field, "renamed")))
@@ -40,9 +42,15 @@ class KeyDriftTest {
     assertThat(read(EVENT.replace("views", "renamed")).get(0)).isNull();
   }
 
-  private static Fields read(String event) {
+  @Test
+void theyAreEmptyAsBeforeUntilTheUpgradeIsFinished() {
+ isSince06 = false;
+ assertThat(read(EVENT.replace("title", "renamed")).get(1)).isNull();
+}
+
+private Fields read(String event) {
     GroupSpec group = CONFIGURATION.group("catalog");
-    return JsonMapping.read(Setting.root("{id: id}"), group, CONFIGURATION.hidingFields(group))
+    return JsonMapping.read(Setting.root("{id: id}"), group, KeyDrift.guardedFields(CONFIGURATION, group, () -> isSince06))
         .fieldsOf(Json.MAPPER.readTree(event));
   }
 }

@@ -31,10 +31,7 @@ record Tombstones(Step step) {
       return true;
     }
     return group != null
-        && step.configuration().indexes().stream()
-            .map(index -> index.group(group.id()))
-            .anyMatch(indexed -> indexed != null && indexed.hasHideWhen())
-        && isStated(group);
+        && step.configuration().outlastsItsItem(group);
   }
 
   /** Whether a tombstone takes the group's writes, for the sake of a takedown. */
