@@ -45,6 +45,6 @@ After `version_unit`, the old export and the resent event lost, and a later even
 
 - A group whose `paths.version` is changed to a column with lower values still drops its events as `superseded`, unless the units differ.
 - A copy of a takedown that an earlier item has lifted counts for the new item if it names no life. See [resent-approval-lifts-next-lifes-takedown](bugs/resent-approval-lifts-next-lifes-takedown.md).
-- [late-copy-undoes-correction](bugs/late-copy-undoes-correction.md) still remembers only the last replaced write.
+- [late-copy-undoes-correction](bugs/late-copy-undoes-correction.md) remembers only the writes that corrections replaced.
 
 `PlainPuts` is gone too: see [plain puts](plain-puts.md#removed).

@@ -20,10 +20,11 @@ After a stop the release is inherited, and `EarlyReleases` left inherited change
   A takedown in the same batch counts as one that is staged, and an inherited value in that batch does not spare its group the reading.
 - Before a batch that may lift a takedown, `Session.requireSameTables` compares the tables' oids and files with those of the last check, in one query on the watch's connection. If they differ, the whole check runs at once.
   If that fails, the session ends, and the next epoch inherits the release.
+- If the query gets no answer, the batch is staged, since a dying server's last takedowns and deletes may be in no other log. That served the old title in a test, so each release then announces its item's other groups.
 
 ## The test
 
-`PostgresSnapshotTest.releaseDoesNotShowTheTitleOfAnEarlierTable` and `inheritedReleaseShowsNoInheritedTitleAndBeatsNoLaterTakedown`. `vacuumBeforeAReleaseStartsNoEpoch` guards the other side.
+`PostgresSnapshotTest.releaseDoesNotShowTheTitleOfAnEarlierTable` and `inheritedReleaseShowsNoInheritedTitleAndBeatsNoLaterTakedown`. `releaseShowsNoEarlierTitleIfTheTablesCannotBeLookedAt` failed without the last part. `vacuumBeforeAReleaseStartsNoEpoch` guards the other side.
 
 ## The cost
 
@@ -31,5 +32,5 @@ In a source with several tables of items, a batch that changes a group with a sa
 
 ## What remains
 
-These were reasoned, not reproduced. If that query fails, the batch is staged unchecked, since a dying server's last takedowns and deletes may be in no other log.
+This was reasoned, not reproduced.
 If one transaction both replaces the table and lifts the takedown, the log may deliver it before the catalog shows it, above all behind a synchronous standby.

@@ -16,7 +16,7 @@ A correction lowers the version that writes must pass, and left no trace of what
 
 ## The fix
 
-The cell keeps a mark: the replaced version, a hash of its value, and its place in its stream. It lasts through later writes and a delete, until the source reaches that version. Only format 6 sets it.
+The cell keeps a mark: the replaced version, a hash of its value, and its place in its stream. It lasts through later writes and a delete, until the source reaches that version. Only format 6 sets it. A second correction used to drop the first one's mark, so the edition of 0.6.0 keeps the last eight (`aSecondCorrectionDoesNotLetTheFirstMistakeReturn`).
 `Corrections` judges a change at exactly that version. The same place proves a copy, which is `superseded`. The same content proves nothing, since the source may have come so far, so it is a `conflict`.
 A correction with a new fence, the replay of a dead letter, a lookup's reply, and a value whose version was announced again all get in.
 
@@ -29,7 +29,7 @@ A correction with a new fence, the replay of a dead letter, a lookup's reply, an
 
 ## What it does not cover
 
-- Only the last replaced write is remembered. If a source sent several mistyped versions, a copy of an earlier one cannot be told from its next write.
+- Each correction remembers only the write that it replaced. If a source sent several mistyped versions before one correction, a copy of an earlier one cannot be told from its next write, short of keeping every write.
 - A mistyped announcement has no content. Its copy makes the group pending again, which serves no wrong value.
 - Once the version is announced again, a copy gets in. A stream announces an event that was refused, so that event applies if it is read a second time.
 - The hash is of the stored bytes. After a field is filled or converted, or a restore gives fields other ids, only the place still matches.

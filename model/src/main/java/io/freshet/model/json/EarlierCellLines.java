@@ -1,5 +1,6 @@
 package io.freshet.model.json;
 
+import java.util.stream.Stream;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -108,7 +109,7 @@ final class EarlierCellLines {
             0,
             Marks.NONE.lineage(),
             inherited,
-            replaced(versions.get("replaced"), numbers),
+            Stream.ofNullable(replaced(versions.get("replaced"), numbers)).toList(),
             0,
             null,
             null,

@@ -102,9 +102,8 @@ public final class BlockReader {
     if (!marks.inherited().isEmpty()) {
       marks = marks.withInherited(renumber(marks.inherited()));
     }
-    Marks.Replaced replaced = marks.replaced();
-    if (replaced != null && !saved.hasTheIdsOf(group)) {
-      marks = marks.withReplaced(replaced.renumbered());
+    if ( !saved.hasTheIdsOf(group)) {
+      marks = marks.withReplaced(marks.replaced().stream().map(Marks.Replaced::renumbered).toList());
     }
     KnownFields known =
         old == null || value == null || group.many()

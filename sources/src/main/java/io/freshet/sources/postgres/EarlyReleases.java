@@ -75,11 +75,9 @@ record EarlyReleases(
   @Override
   public List<WriteResult> write(Origin origin, List<? extends Change> changes)
       throws InterruptedException {
-    if (session != null && !origin.bulk() && changes.stream().anyMatch(this::mayRelease)) {
-      session.requireSameTables();
-    }
-    if (epoch.number() == 1
-        || (session != null && session.hasSwept() && tables.stream().allMatch(Table::isFollowed))) {
+    boolean isUnchecked = session != null && !origin.bulk() && changes.stream().anyMatch(this::mayRelease) && !session.requireSameTables();
+boolean isCurrent = epoch.number() == 1 || (session != null && session.hasSwept() && tables.stream().allMatch(Table::isFollowed));
+if (isCurrent && !isUnchecked) {
       return Task.await(WriteStep.send(context, origin, changes));
     }
     List<Change.Versioned> releases =
@@ -89,7 +87,7 @@ record EarlyReleases(
     CompletableFuture<List<WriteResult>> others =
         WriteStep.send(
             context, origin, changes.stream().filter(one -> !ids.contains(one.id())).toList());
-    Map<ItemId, WriteResult> refusals = announce(origin, releases, changes);
+    Map<ItemId, WriteResult> refusals = announce(origin, releases, changes, isUnchecked);
     List<? extends Change> cleared =
         changes.stream()
             .filter(one -> ids.contains(one.id()) && !refusals.containsKey(one.id()))
@@ -124,14 +122,18 @@ record EarlyReleases(
   }
 
   /** Above what came before the release, and below the inherited changes that follow it. */
-  private Version askingFor(Change.Versioned release) {
+  private Version askingFor(Change.Versioned release, boolean isUnchecked) {
     return ReusedIds.askingAfter(
-        isInherited(release) ? release.version() : epoch.snapshotVersion());
+        (isUnchecked || isInherited(release)) ? release.version() : epoch.snapshotVersion());
   }
 
-  /** Gives the items whose changes must come again, since an announcement must. */
+  /**
+ * Gives the items whose changes must come again, since an announcement must.
+ *
+ * @param isUnchecked whether a table may have been replaced, so that any value may be outdated
+ */
   private Map<ItemId, WriteResult> announce(
-      Origin origin, List<Change.Versioned> releases, List<? extends Change> changes)
+      Origin origin, List<Change.Versioned> releases, List<? extends Change> changes, boolean isUnchecked)
       throws InterruptedException {
     Map<Target, Row> rows =
         Target.read(context, releases.stream().map(Target::of).toList(), this::onlyItsVerdict);
@@ -160,9 +162,9 @@ record EarlyReleases(
           // Any child may be missing, and a reading of them all lifts no takedown.
           if (table.group().many()
               || (other.group() != release.group()
-                  && mayBeOutdated(table, row, oldValues.contains(other))
+                  && mayBeOutdated(table, row, oldValues.contains(other)) && (isUnchecked || epoch.snapshotVersion().isAfter(row.cell(other.group()).latest()))
                   && coming.add(other))) {
-            announcements.add(new Change.Announce(other.id(), other.group(), askingFor(release)));
+            announcements.add(new Change.Announce(other.id(), other.group(), askingFor(release, isUnchecked)));
           }
         }
       }
@@ -188,7 +190,7 @@ record EarlyReleases(
     Cell cell = row.cell(table.group().id());
     boolean mayHaveRow = cell.hasRow() || (table.mapping().isJudged() && !table.mapping().owns());
     return (getsOldValue || (mayHaveRow && cell.owed() == null))
-        && epoch.snapshotVersion().isAfter(cell.latest())
+        
         && !hides(table, row);
   }
 

@@ -89,7 +89,7 @@ record ChildCorrections(Step step, GroupSpec group, Cell cell) {
     if (wrong != null && wrong.isAfter(highest)) {
       marks =
           marks.withReplaced(
-              new Marks.Replaced(wrong, digest(ChildList.read(stored), wrong), null));
+              new Corrections(step, cell).remembering(new Marks.Replaced(wrong, digest(ChildList.read(stored), wrong), null)));
     }
     return cell.withFields(value).withMarks(marks);
   }
@@ -109,15 +109,12 @@ record ChildCorrections(Step step, GroupSpec group, Cell cell) {
 
   /** The answer to what may be a copy of the replaced line; null for any other. */
   @Nullable Decision refusal(Change.Children line) {
-    Marks.Replaced replaced = cell.marks().replaced();
-    if (replaced == null
-        || !line.version().equals(replaced.version())
-        || digest(line.children(), line.version()) != replaced.digest()) {
+    if (cell.marks().replaced().stream().noneMatch(replaced -> line.version().equals(replaced.version()) && digest(line.children(), line.version()) == replaced.digest())) {
       return null;
     }
     String reason =
         "a correction replaced these very children at version %s; if they are right now, send them as a correction with a new fence"
-            .formatted(replaced.version());
+            .formatted(line.version());
     return new Decision(Outcome.CONFLICT, cell.sourceVersion(), null, List.of(), null, reason);
   }
 

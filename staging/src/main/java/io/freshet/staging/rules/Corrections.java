@@ -1,5 +1,7 @@
 package io.freshet.staging.rules;
 
+import java.util.stream.Stream;
+import java.util.List;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -17,18 +19,21 @@ import org.jspecify.annotations.Nullable;
  * change to be a copy. One that merely says the same may be its source's next, so it conflicts.
  */
 record Corrections(Step step, Cell cell) {
+private static final int MOST_REMEMBERED = 8;
+
   /** What the cell must remember once it is corrected to this version. */
-  Marks.@Nullable Replaced replacedBy(Version corrected) {
+  List<Marks.Replaced> replacedBy(Version corrected) {
     // An event's correction is a row made anew, whose versions will come up again.
-    if (!step.edition().remembersCorrections() || step.place() != null) {
-      return null;
+    if (!step.edition().remembersCorrections() || step.place() != null) { return List.of();
     }
     Version wrong = cell.sourceVersion();
     return (wrong != null && wrong.isAfter(corrected))
-        ? new Marks.Replaced(
-            wrong, digest(step.valueOf(cell), step.edition().isSince06()), cell.marks().valueAt())
-        : cell.marks().replaced();
-  }
+        ? remembering(new Marks.Replaced(wrong, digest(step.valueOf(cell), step.edition().isSince06()), cell.marks().valueAt())) : cell.marks().replaced();
+}
+
+List<Marks.Replaced> remembering(Marks.Replaced write) {
+ return Stream.concat(Stream.of(write), cell.marks().replaced().stream()).distinct().limit(step.edition().isSince06() ? MOST_REMEMBERED : 1).toList();
+}
 
   /** Whether the change is a correction of whatever the cell holds, and so of its life too. */
   boolean replacesAnything(Change change) {
@@ -39,11 +44,19 @@ record Corrections(Step step, Cell cell) {
         && (cell.bulk() || !step.bulk());
   }
 
-  /** The answer to what may be a copy of the replaced write; null for any other change. */
+  /** The answer to what may be a copy of a replaced write; null for any other change. */
   @Nullable Decision refusal(Change change) {
-    Marks.Replaced replaced = cell.marks().replaced();
-    if (replaced == null
-        || !(change instanceof Change.Versioned named)
+    for (Marks.Replaced replaced : cell.marks().replaced()) {
+ Decision refusal = refusal(change, replaced);
+ if (refusal != null) {
+  return refusal;
+ }
+}
+return null;
+}
+
+private @Nullable Decision refusal(Change change, Marks.Replaced replaced) {
+if ( !(change instanceof Change.Versioned named)
         || !named.version().equals(replaced.version())
         || !mayBeACopy(change)) {
       return null;

@@ -110,7 +110,7 @@ record Lives(Step step) {
     boolean mayBeACopy = change.deletes() ? line.equals(last) : !line.isAfter(last);
     if (mayBeACopy
         && line.isAfter(new SourceRules(step, owner()).bar())
-        && owner().marks().replaced() == null) {
+        && owner().marks().replaced().isEmpty()) {
       return Decision.invalid(
           "version %s was written without a life before this id was used again. If this write is for the new item, give it the item's \"life\""
               .formatted(last));

@@ -194,11 +194,11 @@ record SourceRules(Step step, Cell cell) {
       Marks marks) {
     Version served = servedVersion(version, owed);
     Version unread = cell.marks().passedOver();
-    Marks.Replaced replaced = marks.replaced();
+    
     Marks kept =
-        (replaced == null || replaced.version().isAfter(version))
+        marks.replaced().isEmpty()
             ? marks
-            : marks.withReplaced(null);
+            : marks.withReplaced(marks.replaced().stream().filter(old -> old.version().isAfter(version)).toList());
     return new Cell(
         cell.group(),
         step.sequence(),

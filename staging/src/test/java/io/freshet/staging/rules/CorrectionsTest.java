@@ -1,5 +1,6 @@
 package io.freshet.staging.rules;
 
+import java.util.List;
 import static io.freshet.staging.Fixtures.A;
 import static io.freshet.staging.Fixtures.CATALOG;
 import static io.freshet.staging.Fixtures.MODERATION;
@@ -53,12 +54,25 @@ class CorrectionsTest {
   }
 
   @Test
-  void aLateCopyOfAMistypedCorrectionConflictsButOneWithANewFenceApplies() {
+void aSecondCorrectionDoesNotLetTheFirstMistakeReturn() {
+ Change again = put(MODERATION, 806, "ok");
+ item.live(at(3, MISTYPED));
+ item.live(correct(MODERATION, 4, "ok"));
+ correctAndTakeDown(again);
+
+ for (Item each : List.of(item, item.restored())) {
+  assertThat(each.live(at(3, MISTYPED))).isEqualTo(Outcome.SUPERSEDED);
+  assertThat(each.live(MISTYPED)).isEqualTo(Outcome.CONFLICT);
+  assertThat(each.live(again)).isEqualTo(Outcome.CONFLICT);
+ }
+}
+
+@Test void aLateCopyOfAMistypedCorrectionConflictsButOneWithANewFenceApplies() {
     Change mistyped = correct(MODERATION, 905, "ok");
     correctAndTakeDown(mistyped);
     assertThat(item.live(mistyped)).isEqualTo(Outcome.CONFLICT);
     assertThat(item.live(correct(MODERATION, 905, "ok"))).isEqualTo(Outcome.APPLIED);
-    assertThat(item.cell(MODERATION).marks().replaced()).isNull();
+    assertThat(item.cell(MODERATION).marks().replaced()).isEmpty();
   }
 
   @Test
@@ -124,7 +138,7 @@ class CorrectionsTest {
       Marks marks = item.cell(MODERATION).marks();
       ByteWriter out = new ByteWriter(32);
       marks.writeTo(out);
-      assertThat(marks.replaced()).isNotNull();
+      assertThat(marks.replaced()).isNotEmpty();
       assertThat(Marks.readFrom(new ByteReader(out.toByteArray()))).isEqualTo(marks);
     }
   }
