@@ -16,28 +16,30 @@ import tools.jackson.databind.JsonNode;
  * @param header what the file calls it; empty if the file is known to lack it
  * @param type null for a version
  * @param hiding its keywords under {@code hide_when}
+ * @param canHide whether an item may be revealed if it is emptied
  */
 public record Column(
-    String name, String header, @Nullable FieldType type, boolean required, List<String> hiding) {
+    String name, String header, @Nullable FieldType type, boolean required, List<String> hiding, boolean canHide) {
   /** The name of the column of item ids. */
   public static final String ID = "id";
 
   private static final Pattern DECORATION = Pattern.compile("[^\\p{L}\\p{N}]");
 
   public static Column id(FileOptions options) {
-    return new Column(ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true, List.of());
+    return new Column(ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true, List.of(), false);
   }
 
   public static Column field(String name, FieldType type, FileOptions options) {
-    return new Column(name, options.columns.getOrDefault(name, name), type, false, List.of());
+    return new Column(name, options.columns.getOrDefault(name, name), type, false, List.of(), false);
   }
 
   public static Column version(String header) {
-    return new Column(header, header, null, true, List.of());
+    return new Column(header, header, null, true, List.of(), false);
   }
 
-  public Column hidingAt(List<String> keywords) {
-    return new Column(name, header, type, required, keywords);
+  /** The column of a field that can hide an item, by these keywords or otherwise. */
+public Column hidingAt(List<String> keywords) {
+    return new Column(name, header, type, required, keywords, true);
   }
 
   /** A file does not say how its source compared text, so a takedown counts in any spelling. */

@@ -34,6 +34,7 @@ public final class TypedRows implements Closeable {
   private int[] places = {};
   private List<int[]> spellings = List.of();
   private int headersSeen;
+private final List<RenamedKeys> guards;
 
   /** Keys such as {@code _score} that a row has had beside {@code score}, and so are not it. */
   private final Set<Integer> otherColumns = new HashSet<>();
@@ -44,6 +45,7 @@ public final class TypedRows implements Closeable {
     this.table = table;
     this.columns = columns;
     cells = new Cells(table, options);
+guards = columns.stream().filter(column -> table.namesColumnsByRow() && column.canHide() && !options.columns.containsKey(column.name())).map(column -> new RenamedKeys(file, options, table, columns, column)).toList();
   }
 
   /**
@@ -87,7 +89,13 @@ public final class TypedRows implements Closeable {
     if (raw == null) {
       return null;
     }
-    return isSumAtEnd(raw)
+    for (RenamedKeys guard : guards) {
+ String problem = guard.problemOf(raw);
+ if (problem != null) {
+  return Row.bad(raw.line(), problem);
+ }
+}
+return isSumAtEnd(raw)
         ? Row.bad(
             raw.line(),
             "the last row looks like a spreadsheet's totals; if it is an item, move it up")
@@ -112,6 +120,7 @@ public final class TypedRows implements Closeable {
     }
     checkColumns();
     for (Row row : sample) {
+guards.forEach(guard -> guard.study(row));
       for (int column = 0; column < columns.size(); column++) {
         try {
           convert(row, column);

@@ -23,12 +23,13 @@ public final class TimeVersions {
 
   /** Call it before any event is read for its version. */
   void settle(Context context, GroupSpec group) throws InterruptedException {
-    if (countMicroseconds || !context.isSince06()) {
+    if (countMicroseconds) {
       return;
     }
     Boolean chosen = choice(context, group).get();
     if (chosen == null) {
-      boolean isNew = !wasRead(context, group);
+      // During an upgrade too: the next start may be under another name. Release 0.5.0 ignores the choice.
+boolean isNew = context.isSince06() && !wasRead(context, group);
       chosen = choice(context, group).update(meanwhile -> meanwhile != null ? meanwhile : isNew);
     }
     countMicroseconds = chosen;

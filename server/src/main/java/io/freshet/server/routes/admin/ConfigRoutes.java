@@ -366,12 +366,13 @@ public final class ConfigRoutes {
       out.writeObjectPropertyStart("groups");
       configuration.groups().stream()
           .filter(group -> !group.isNextModel())
-          .forEach(group -> writeGroup(out, group, configuration.connectorOf(group)));
+          .forEach(group -> writeGroup(out, group, configuration));
       out.writeEndObject();
     });
   }
 
-  private static void writeGroup(JsonGenerator out, GroupSpec group, @Nullable String connector) {
+  private static void writeGroup(JsonGenerator out, GroupSpec group, Configuration configuration) {
+String connector = configuration.connectorOf(group);
     out.writeObjectPropertyStart(group.name());
     out.writeStringProperty("versions", group.numberedByStaging() ? "staging" : "source");
     if (connector != null) {
@@ -382,7 +383,10 @@ public final class ConfigRoutes {
       out.writeStringProperty(field.name(), field.type().name().toLowerCase(Locale.ROOT));
     }
     out.writeEndObject();
-    if (!group.hideWhen().isEmpty()) {
+    if (configuration.valueCanHide(group)) {
+ out.writePOJOProperty("can_hide", group.fields().stream().filter(field -> configuration.hidingFields(group).contains(field.id())).map(FieldSpec::name).toList());
+}
+if (!group.hideWhen().isEmpty()) {
       out.writeObjectPropertyStart("hide_when");
       for (FieldSpec field : group.fields()) {
         if (group.hideWhen().containsKey(field.id())) {
