@@ -36,5 +36,5 @@ Such a change builds an index. Items are hidden from the switch until their verd
 ## What remains
 
 A group with `serve_stale` opts out of hiding what it has not judged. So after its rollback, the items that it hid are served until they are derived again.
-Waiting for that would need the deriver to run for an index that is still being built.
+Those items were visible before the rollback, by the yes that the removal needed, so it reveals nothing. Waiting for their verdicts would need the deriver to run for an index that is still being built.
 A run on real processes showed just that, as the docs say: the group's removal had needed a yes, the rollback left the item served with the group pending, and its verdict hid it again.

@@ -1,15 +1,5 @@
 package io.freshet.assembly;
 
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Optional;
-import java.util.Objects;
-import io.freshet.sources.support.KeyDrift;
-import io.freshet.sources.support.JsonMapping;
-import io.freshet.model.json.Json;
-import io.freshet.model.config.Setting;
-import io.freshet.model.config.FieldSpec;
-import io.freshet.model.InvalidInputException;
-import io.freshet.model.ChildList;
 import static io.freshet.assembly.JudgedItem.ID;
 import static io.freshet.assembly.JudgedItem.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,18 +8,27 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Child;
+import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.Life;
 import io.freshet.model.Version;
+import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Plan;
+import io.freshet.model.config.Setting;
+import io.freshet.model.json.Json;
+import io.freshet.sources.support.JsonMapping;
+import io.freshet.sources.support.KeyDrift;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Only a value that a source states, the clock, or an operator's yes makes a hidden item visible.
@@ -39,7 +38,7 @@ class StaysHiddenTest {
   private static final int SEEDS = 150;
   private static final int STEPS = 25;
   private static final Setting PATHS = Setting.root("{id: id}");
-private static final long STAMP = 5000;
+  private static final long STAMP = 5000;
   private static final Instant PAST = NOW.minusSeconds(60);
   private static final Instant FUTURE = NOW.plusSeconds(60);
   private static final String YAML =
@@ -92,8 +91,8 @@ private static final long STAMP = 5000;
     BAN_OVER_TWO_HOPS("network", true),
     EXPIRY_OVER_TWO_HOPS("network", false, PAST),
     BAN_OF_A_CHILDS_PARENT("actor", true),
-VERDICT("captions", "pills"),
-VERDICT_ON_THE_OWNER("catalog", "pills");
+    VERDICT("captions", "pills"),
+    VERDICT_ON_THE_OWNER("catalog", "pills");
 
     final String group;
 
@@ -113,7 +112,9 @@ VERDICT_ON_THE_OWNER("catalog", "pills");
     DELETE_AND_CREATION,
     NEW_LIFE,
     ERASURE,
-    DEAD_LETTER, RENAMED_KEY, EDIT,
+    DEAD_LETTER,
+    RENAMED_KEY,
+    EDIT,
     CONFIGURATION,
     ROLLBACK,
     SWITCH_OF_MODEL,
@@ -143,9 +144,9 @@ VERDICT_ON_THE_OWNER("catalog", "pills");
         history.add(kind + " " + group.name());
         apply(kind, group, way);
         assertThat(item.isVisible()).as("seed %d after %s", seed, history).isFalse();
-if (way == Way.VERDICT && (kind == Kind.DELETE_AND_CREATION || kind == Kind.NEW_LIFE)) {
- judgeTheSameCaptionsAgain();
-}
+        if (way == Way.VERDICT && (kind == Kind.DELETE_AND_CREATION || kind == Kind.NEW_LIFE)) {
+          judgeTheSameCaptionsAgain();
+        }
       }
       stateAllHarmlessBut(way);
       assertThat(item.isVisible()).as("seed %d, all else mended after %s", seed, history).isFalse();
@@ -155,13 +156,13 @@ if (way == Way.VERDICT && (kind == Kind.DELETE_AND_CREATION || kind == Kind.NEW_
     }
   }
 
-/** A new item has none of the content that was judged, and is hidden again as soon as it has. */
-private void judgeTheSameCaptionsAgain() {
- item.settle();
- assertThat(item.isVisible() && item.served("captions") != null).isFalse();
- item.put("captions", "pills");
- assertThat(item.isVisible()).isFalse();
-}
+  /** A new item has none of the content that was judged, and is hidden again as soon as it has. */
+  private void judgeTheSameCaptionsAgain() {
+    item.settle();
+    assertThat(item.isVisible() && item.served("captions") != null).isFalse();
+    item.put("captions", "pills");
+    assertThat(item.isVisible()).isFalse();
+  }
 
   private void startVisible(Way way) {
     item =
@@ -214,8 +215,13 @@ private void judgeTheSameCaptionsAgain() {
       case "rights" -> item.put(group, PAST, FUTURE, "a studio");
       case "licence" -> item.put(group, 1L);
       case "blocks" -> item.write(children(List.of(), Extent.ALL));
-      case "cast" -> item.write(Change.Children.some(ID, item.id(group), List.of(Child.live("1", item.nextVersion(), Fields.of(null, "it", "lead")))));
-case "credits" -> item.put(group, "it", "director");
+      case "cast" ->
+          item.write(
+              Change.Children.some(
+                  ID,
+                  item.id(group),
+                  List.of(Child.live("1", item.nextVersion(), Fields.of(null, "it", "lead")))));
+      case "credits" -> item.put(group, "it", "director");
       case "creator" -> item.put(group, false, null, "it");
       case "network", "actor" -> item.put(group, false);
       default -> {}
@@ -223,14 +229,16 @@ case "credits" -> item.put(group, "it", "director");
   }
 
   private void apply(Kind kind, GroupSpec group, Way way) {
-Fields title = way == Way.VERDICT_ON_THE_OWNER ? way.value : Fields.of("title " + random.nextInt());
+    Fields title =
+        way == Way.VERDICT_ON_THE_OWNER ? way.value : Fields.of("title " + random.nextInt());
     Cell cell = item.stated(group.name());
     switch (kind) {
       case WITHDRAWAL -> item.withdraw(group.name());
       case TRUNCATION ->
           item.write(
               group.many()
-                  ? new Change.Children(ID, group.id(), item.nextVersion(), List.of(), Extent.ALL_FOUND, null)
+                  ? new Change.Children(
+                      ID, group.id(), item.nextVersion(), List.of(), Extent.ALL_FOUND, null)
                   : new Change.Withdraw(ID, group.id(), cell.version(), item.nextVersion()));
       case DELETE_OF_PARENT ->
           item.write(
@@ -245,9 +253,7 @@ Fields title = way == Way.VERDICT_ON_THE_OWNER ? way.value : Fields.of("title " 
       }
       case NEW_LIFE -> {
         Version version = item.nextVersion();
-        item.write(
-            new Change.OfLife(
-                new Change.Put(ID, 0, version, title), new Life(version)));
+        item.write(new Change.OfLife(new Change.Put(ID, 0, version, title), new Life(version)));
       }
       case ERASURE -> item.erase();
       case DEAD_LETTER -> {
@@ -255,8 +261,11 @@ Fields title = way == Way.VERDICT_ON_THE_OWNER ? way.value : Fields.of("title " 
           item.write(new Change.Withhold(ID, group.id(), cell.sourceVersion(), STAMP));
         }
       }
-      case RENAMED_KEY -> item.configuration.groups().stream().filter(each -> each.derive() == null).forEach(this::sendWithARenamedKey);
-case EDIT -> item.write(new Change.Put(ID, 0, item.nextVersion(), title));
+      case RENAMED_KEY ->
+          item.configuration.groups().stream()
+              .filter(each -> each.derive() == null)
+              .forEach(this::sendWithARenamedKey);
+      case EDIT -> item.write(new Change.Put(ID, 0, item.nextVersion(), title));
       case CONFIGURATION -> {
         List<String> edit = oneOf(EDITS);
         installWithoutYes(
@@ -280,38 +289,45 @@ case EDIT -> item.write(new Change.Put(ID, 0, item.nextVersion(), title));
   }
 
   /** The source sends what it has again, with one column under another name. */
-private void sendWithARenamedKey(GroupSpec group) {
- Cell cell = item.stated(group.name());
- if (!cell.hasRow() || cell.owed() != null) {
-  return;
- }
- Version version = item.nextVersion();
- if (group.many()) {
-  for (Child child : ChildList.read(cell.fields())) {
-   readWithARenamedKey(group, child.fields()).map(read -> List.of(Child.live(child.key(), version, read))).ifPresent(read -> item.write(Change.Children.some(ID, group.id(), read)));
+  private void sendWithARenamedKey(GroupSpec group) {
+    Cell cell = item.stated(group.name());
+    if (!cell.hasRow() || cell.owed() != null) {
+      return;
+    }
+    Version version = item.nextVersion();
+    if (group.many()) {
+      for (Child child : ChildList.read(cell.fields())) {
+        readWithARenamedKey(group, child.fields())
+            .map(read -> List.of(Child.live(child.key(), version, read)))
+            .ifPresent(read -> item.write(Change.Children.some(ID, group.id(), read)));
+      }
+    } else {
+      readWithARenamedKey(group, cell.fields())
+          .ifPresent(read -> item.write(new Change.Put(ID, group.id(), version, read)));
+    }
   }
- } else {
-  readWithARenamedKey(group, cell.fields()).ifPresent(read -> item.write(new Change.Put(ID, group.id(), version, read)));
- }
-}
 
-private Optional<Fields> readWithARenamedKey(GroupSpec group, Fields value) {
- FieldSpec renamed = oneOf(group.fields());
- ObjectNode event = Json.MAPPER.createObjectNode();
- ObjectNode fields = event.putObject("fields");
- for (FieldSpec field : group.fields()) {
-  Object held = value.get(field.id()) instanceof List<?> list ? list.getFirst() : value.get(field.id());
-  fields.put(field.equals(renamed) ? "renamed" : field.name(), Objects.toString(held, null));
- }
- try {
-  return Optional.of(JsonMapping.read(PATHS, group, KeyDrift.guardedFields(item.configuration, group, () -> true)).fieldsOf(event));
- } catch (InvalidInputException refusal) {
-  assertThat(refusal).hasMessageContaining("may be its new name");
-  return Optional.empty();
- }
-}
+  private Optional<Fields> readWithARenamedKey(GroupSpec group, Fields value) {
+    FieldSpec renamed = oneOf(group.fields());
+    ObjectNode event = Json.MAPPER.createObjectNode();
+    ObjectNode fields = event.putObject("fields");
+    for (FieldSpec field : group.fields()) {
+      Object held =
+          value.get(field.id()) instanceof List<?> list ? list.getFirst() : value.get(field.id());
+      fields.put(field.equals(renamed) ? "renamed" : field.name(), Objects.toString(held, null));
+    }
+    try {
+      return Optional.of(
+          JsonMapping.read(
+                  PATHS, group, KeyDrift.guardedFields(item.configuration, group, () -> true))
+              .fieldsOf(event));
+    } catch (InvalidInputException refusal) {
+      assertThat(refusal).hasMessageContaining("may be its new name");
+      return Optional.empty();
+    }
+  }
 
-private void installWithoutYes(Plan plan) {
+  private void installWithoutYes(Plan plan) {
     if (!Reveals.needsYes(plan)) {
       item.install(plan);
     }

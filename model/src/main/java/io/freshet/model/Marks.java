@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     since, the sequence of its last change in the old shard; else 0
  * @param inherited in an owner's cell whose value may be ahead of its stream, what other groups
  *     held before that value came
- * @param replaced the writes that corrections to lower versions replaced, newest first, each until the source reaches its version
+ * @param replaced the writes that corrections to lower versions replaced, newest first, each until
+ *     the source reaches its version
  * @param seenAt the sequence at which a reload last found the row and left the value; else 0
  * @param remnantOf if the value is only what could hide of a deleted item's, its source's version
  * @param floorOfLeftDebt if the debt is a deleted item's, the floor that the next item must pass
@@ -53,7 +54,8 @@ public record Marks(
     long unsettledAt,
     Lineage lineage,
     List<Inherited> inherited,
-    List<Replaced> replaced, long seenAt,
+    List<Replaced> replaced,
+    long seenAt,
     @Nullable Version remnantOf,
     @Nullable Version floorOfLeftDebt,
     @Nullable Version passedOver) {
@@ -68,27 +70,28 @@ public record Marks(
    * @param digest a hash of its value. It is negative if it goes by the fields' names, and else
    *     goes by their ids, as before release 0.6.0
    * @param place where it stood in its stream
- */
-public record Replaced(Version version, int digest, @Nullable Place place) {
+   */
+  public record Replaced(Version version, int digest, @Nullable Place place) {
     /** The digest that any value may have had. */
     public static final int UNKNOWN = 0;
 
     /** As it is once the group's fields may have other ids. */
     public Replaced renumbered() {
       return digest < 0 ? this : new Replaced(version, UNKNOWN, place);
-}
+    }
 
-private void writeTo(ByteWriter out) {
- version.writeTo(out);
- out.varint(Integer.toUnsignedLong(digest));
- if (place != null) {
-  place.writeTo(out);
- }
-}
+    private void writeTo(ByteWriter out) {
+      version.writeTo(out);
+      out.varint(Integer.toUnsignedLong(digest));
+      if (place != null) {
+        place.writeTo(out);
+      }
+    }
 
-private static Replaced readFrom(ByteReader in, boolean hasPlace) {
- return new Replaced(Version.readFrom(in), (int) in.varint(), hasPlace ? Place.readFrom(in) : null);
-}
+    private static Replaced readFrom(ByteReader in, boolean hasPlace) {
+      return new Replaced(
+          Version.readFrom(in), (int) in.varint(), hasPlace ? Place.readFrom(in) : null);
+    }
   }
 
   public static final Marks NONE = new Draft().build();
@@ -117,7 +120,7 @@ private static Replaced readFrom(ByteReader in, boolean hasPlace) {
   private static final int HAS_LEFT_DEBT = 2097152;
   private static final int HAS_PASSED_OVER = 4194304;
   private static final int HAS_MORE_REPLACED = 8388608;
-private static final int KNOWN_FLAGS = 24;
+  private static final int KNOWN_FLAGS = 24;
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     if (Objects.equals(newGiven, given) && Objects.equals(newShown, shown)) {
@@ -186,7 +189,8 @@ private static final int KNOWN_FLAGS = 24;
     return with(draft -> draft.inherited = values);
   }
 
-  public Marks withReplaced(List<Replaced> writes) { return writes.equals(replaced) ? this : with(draft -> draft.replaced = writes);
+  public Marks withReplaced(List<Replaced> writes) {
+    return writes.equals(replaced) ? this : with(draft -> draft.replaced = writes);
   }
 
   public Marks withSeenAt(long sequence) {
@@ -237,7 +241,9 @@ private static final int KNOWN_FLAGS = 24;
         | (unsettledAt != 0 ? HAS_UNSETTLED_AT : 0)
         | (lineage.isEmpty() ? 0 : HAS_LINEAGE)
         | (inherited.isEmpty() ? 0 : HAS_INHERITED)
-        | (replaced.isEmpty() ? 0 : HAS_REPLACED) | (replaced.size() > 1 ? HAS_MORE_REPLACED : 0) | (!replaced.isEmpty() && replaced.getFirst().place() != null ? HAS_REPLACED_AT : 0)
+        | (replaced.isEmpty() ? 0 : HAS_REPLACED)
+        | (replaced.size() > 1 ? HAS_MORE_REPLACED : 0)
+        | (!replaced.isEmpty() && replaced.getFirst().place() != null ? HAS_REPLACED_AT : 0)
         | (seenAt != 0 ? HAS_SEEN_AT : 0)
         | (remnantOf != null ? HAS_REMNANT_OF : 0)
         | (floorOfLeftDebt != null ? HAS_LEFT_DEBT : 0)
@@ -286,12 +292,14 @@ private static final int KNOWN_FLAGS = 24;
       }
     }
     if (!replaced.isEmpty()) {
- replaced.getFirst().writeTo(out);
-}
-if (replaced.size() > 1) {
- out.varint(replaced.size() - 1);
- replaced.stream().skip(1).forEach(write -> write.writeTo(out.varint(write.place() == null ? 0 : 1)));
-}
+      replaced.getFirst().writeTo(out);
+    }
+    if (replaced.size() > 1) {
+      out.varint(replaced.size() - 1);
+      replaced.stream()
+          .skip(1)
+          .forEach(write -> write.writeTo(out.varint(write.place() == null ? 0 : 1)));
+    }
     if (seenAt != 0) {
       out.varint(seenAt);
     }
@@ -338,8 +346,12 @@ if (replaced.size() > 1) {
     }
     if ((flags & HAS_REPLACED) != 0) {
       Replaced last = Replaced.readFrom(in, (flags & HAS_REPLACED_AT) != 0);
-int more = (flags & HAS_MORE_REPLACED) != 0 ? in.varint32() : 0;
-read.replaced = Stream.concat(Stream.of(last), Stream.generate(() -> Replaced.readFrom(in, in.varint() != 0)).limit(more)).toList();
+      int more = (flags & HAS_MORE_REPLACED) != 0 ? in.varint32() : 0;
+      read.replaced =
+          Stream.concat(
+                  Stream.of(last),
+                  Stream.generate(() -> Replaced.readFrom(in, in.varint() != 0)).limit(more))
+              .toList();
     }
     read.seenAt = (flags & HAS_SEEN_AT) != 0 ? in.varint() : 0;
     read.known = new KnownFields(width, gaps);

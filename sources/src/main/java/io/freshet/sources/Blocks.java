@@ -1,6 +1,5 @@
 package io.freshet.sources;
 
-import java.util.function.BooleanSupplier;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** The blocks of a configuration that this module reads, checked. */
 final class Blocks {
@@ -27,21 +27,23 @@ final class Blocks {
    * @throws InvalidInputException naming the cause and the place
    */
   Blocks(Configuration configuration) {
-this(configuration, () -> true);
-}
+    this(configuration, () -> true);
+  }
 
-/** For blocks that read events, whose checks go by the cluster's level. */
-Blocks(Configuration configuration, BooleanSupplier isSince06) {
+  /** For blocks that read events, whose checks go by the cluster's level. */
+  Blocks(Configuration configuration, BooleanSupplier isSince06) {
     Setting root = Setting.root(configuration.yaml());
     for (GroupSpec group : configuration.groups()) {
       boolean awaitsSwitch = configuration.group(group.name() + GroupSpec.NEXT) != null;
       Setting text = awaitsSwitch ? Setting.root(configuration.servedYaml()) : root;
       Setting spec = text.get("groups").get(group.givenName());
       if (group.lookup() != null) {
-        lookups.put(group.id(), new LookupSettings(spec.get("lookup"), group, configuration, isSince06));
+        lookups.put(
+            group.id(), new LookupSettings(spec.get("lookup"), group, configuration, isSince06));
       }
       if (group.derive() != null) {
-        derivations.put(group.id(), new DeriveSettings(spec.get("derive"), group, configuration, isSince06));
+        derivations.put(
+            group.id(), new DeriveSettings(spec.get("derive"), group, configuration, isSince06));
       }
     }
     Map<Integer, Source> writers = new HashMap<>();

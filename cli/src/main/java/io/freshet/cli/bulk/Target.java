@@ -62,12 +62,16 @@ record Target(
     if (lifeColumn != null) {
       columns.add(Column.version(lifeColumn));
     }
-List<String> canHide = texts(spec.path("can_hide"));
-spec.path("fields").forEachEntry((name, type) -> {
- Column column = Column.field(name, FieldType.valueOf(type.asString().toUpperCase(Locale.ROOT)), options);
- List<String> listed = texts(spec.path("hide_when").path(name));
- columns.add((canHide.contains(name) || !listed.isEmpty()) ? column.hidingAt(listed) : column);
-});
+    List<String> canHide = texts(spec.path("can_hide"));
+    spec.path("fields")
+        .forEachEntry((name, type) -> {
+          Column column =
+              Column.field(
+                  name, FieldType.valueOf(type.asString().toUpperCase(Locale.ROOT)), options);
+          List<String> listed = texts(spec.path("hide_when").path(name));
+          columns.add(
+              (canHide.contains(name) || !listed.isEmpty()) ? column.hidingAt(listed) : column);
+        });
     return new Target(group, columns, version, versionColumn != null, lifeColumn != null, asOf);
   }
 
@@ -109,7 +113,7 @@ spec.path("fields").forEachEntry((name, type) -> {
     return Json.MAPPER.writeValueAsBytes(line);
   }
 
-private static List<String> texts(JsonNode list) {
-return list.valueStream().map(JsonNode::asString).toList();
-}
+  private static List<String> texts(JsonNode list) {
+    return list.valueStream().map(JsonNode::asString).toList();
+  }
 }

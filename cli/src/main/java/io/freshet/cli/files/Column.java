@@ -19,18 +19,25 @@ import tools.jackson.databind.JsonNode;
  * @param canHide whether an item may be revealed if it is emptied
  */
 public record Column(
-    String name, String header, @Nullable FieldType type, boolean required, List<String> hiding, boolean canHide) {
+    String name,
+    String header,
+    @Nullable FieldType type,
+    boolean required,
+    List<String> hiding,
+    boolean canHide) {
   /** The name of the column of item ids. */
   public static final String ID = "id";
 
   private static final Pattern DECORATION = Pattern.compile("[^\\p{L}\\p{N}]");
 
   public static Column id(FileOptions options) {
-    return new Column(ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true, List.of(), false);
+    return new Column(
+        ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true, List.of(), false);
   }
 
   public static Column field(String name, FieldType type, FileOptions options) {
-    return new Column(name, options.columns.getOrDefault(name, name), type, false, List.of(), false);
+    return new Column(
+        name, options.columns.getOrDefault(name, name), type, false, List.of(), false);
   }
 
   public static Column version(String header) {
@@ -38,7 +45,7 @@ public record Column(
   }
 
   /** The column of a field that can hide an item, by these keywords or otherwise. */
-public Column hidingAt(List<String> keywords) {
+  public Column hidingAt(List<String> keywords) {
     return new Column(name, header, type, required, keywords, true);
   }
 

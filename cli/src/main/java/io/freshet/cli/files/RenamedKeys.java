@@ -1,6 +1,7 @@
 package io.freshet.cli.files;
 
 import io.freshet.model.config.Names;
+import io.freshet.storage.Location;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -10,8 +11,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a JSON line that leaves out a field which can hide its item from one that has it under a new
- * name. An unknown key is no such name if any line has it beside the field.
+ * Tells a JSON line that leaves out a field which can hide its item from one that has it under a
+ * new name. An unknown key is no such name if any line has it beside the field.
  */
 final class RenamedKeys {
   private final Location file;
@@ -22,7 +23,8 @@ final class RenamedKeys {
   private final Keys keys;
   private boolean hasReadAhead;
 
-  RenamedKeys(Location file, FileOptions options, Table table, List<Column> columns, Column guarded) {
+  RenamedKeys(
+      Location file, FileOptions options, Table table, List<Column> columns, Column guarded) {
     this.file = file;
     this.options = options;
     this.columns = columns;
@@ -73,14 +75,21 @@ final class RenamedKeys {
       for (; sorted < table.header().size(); sorted++) {
         String key = table.header().get(sorted);
         ofField.set(sorted, guarded.isCalled(key));
-        unknown.set(sorted, columns.stream().noneMatch(column -> column.isCalled(key) || column.name().equals(key)));
+        unknown.set(
+            sorted,
+            columns.stream()
+                .noneMatch(column -> column.isCalled(key) || column.name().equals(key)));
       }
       IntStream others = unknown.stream().filter(raw::names);
       if (ofField.stream().anyMatch(raw::names)) {
         others.forEach(place -> seenBeside.add(table.header().get(place)));
         return null;
       }
-      return others.mapToObj(table.header()::get).filter(key -> !seenBeside.contains(key)).findFirst().orElse(null);
+      return others
+          .mapToObj(table.header()::get)
+          .filter(key -> !seenBeside.contains(key))
+          .findFirst()
+          .orElse(null);
     }
   }
 }

@@ -34,7 +34,7 @@ public final class TypedRows implements Closeable {
   private int[] places = {};
   private List<int[]> spellings = List.of();
   private int headersSeen;
-private final List<RenamedKeys> guards;
+  private final List<RenamedKeys> guards;
 
   /** Keys such as {@code _score} that a row has had beside {@code score}, and so are not it. */
   private final Set<Integer> otherColumns = new HashSet<>();
@@ -45,7 +45,14 @@ private final List<RenamedKeys> guards;
     this.table = table;
     this.columns = columns;
     cells = new Cells(table, options);
-guards = columns.stream().filter(column -> table.namesColumnsByRow() && column.canHide() && !options.columns.containsKey(column.name())).map(column -> new RenamedKeys(file, options, table, columns, column)).toList();
+    guards =
+        columns.stream()
+            .filter(column ->
+                table.namesColumnsByRow()
+                    && column.canHide()
+                    && !options.columns.containsKey(column.name()))
+            .map(column -> new RenamedKeys(file, options, table, columns, column))
+            .toList();
   }
 
   /**
@@ -90,12 +97,12 @@ guards = columns.stream().filter(column -> table.namesColumnsByRow() && column.c
       return null;
     }
     for (RenamedKeys guard : guards) {
- String problem = guard.problemOf(raw);
- if (problem != null) {
-  return Row.bad(raw.line(), problem);
- }
-}
-return isSumAtEnd(raw)
+      String problem = guard.problemOf(raw);
+      if (problem != null) {
+        return Row.bad(raw.line(), problem);
+      }
+    }
+    return isSumAtEnd(raw)
         ? Row.bad(
             raw.line(),
             "the last row looks like a spreadsheet's totals; if it is an item, move it up")
@@ -120,7 +127,7 @@ return isSumAtEnd(raw)
     }
     checkColumns();
     for (Row row : sample) {
-guards.forEach(guard -> guard.study(row));
+      guards.forEach(guard -> guard.study(row));
       for (int column = 0; column < columns.size(); column++) {
         try {
           convert(row, column);

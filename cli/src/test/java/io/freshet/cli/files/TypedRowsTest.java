@@ -866,20 +866,26 @@ class TypedRowsTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {1, 1500})
-void lineWhoseHidingKeyMayBeRenamedIsBadUnlessAnyLineHasBoth(int before) throws IOException {
- String lines = "{'id':'a','status':'ok'}\n".repeat(before) + "{'id':'b'}\n{'id':'c','state':'removed'}\n";
- Path renamed = write("a.jsonl", lines.replace('\'', '"'));
- Path sparse = write("b.jsonl", (lines + "{'id':'d','status':null,'state':'x'}").replace('\'', '"'));
+  @ValueSource(ints = {1, 1500})
+  void lineWhoseHidingKeyMayBeRenamedIsBadUnlessAnyLineHasBoth(int before) throws IOException {
+    String lines =
+        "{'id':'a','status':'ok'}\n".repeat(before) + "{'id':'b'}\n{'id':'c','state':'removed'}\n";
+    Path renamed = write("a.jsonl", lines.replace('\'', '"'));
+    Path sparse =
+        write("b.jsonl", (lines + "{'id':'d','status':null,'state':'x'}").replace('\'', '"'));
 
- assertThat(read(renamed, "status:keyword:removed")).filteredOn(row -> row.startsWith("line")).singleElement().asString().contains("'state' may be its new name");
- assertThat(read(sparse, "status:keyword:removed")).contains("[\"c\", null]");
- assertThat(read(renamed, "status:keyword")).contains("[\"c\", null]");
- new CommandLine(options).parseArgs("--column", "status=status");
- assertThat(read(renamed, "status:keyword:removed")).contains("[\"c\", null]");
-}
+    assertThat(read(renamed, "status:keyword:removed"))
+        .filteredOn(row -> row.startsWith("line"))
+        .singleElement()
+        .asString()
+        .contains("'state' may be its new name");
+    assertThat(read(sparse, "status:keyword:removed")).contains("[\"c\", null]");
+    assertThat(read(renamed, "status:keyword")).contains("[\"c\", null]");
+    new CommandLine(options).parseArgs("--column", "status=status");
+    assertThat(read(renamed, "status:keyword:removed")).contains("[\"c\", null]");
+  }
 
-private Path write(String name, String text) throws IOException {
+  private Path write(String name, String text) throws IOException {
     return Files.writeString(folder.resolve(name), text);
   }
 
@@ -887,13 +893,17 @@ private Path write(String name, String text) throws IOException {
     return Path.of(TypedRowsTest.class.getResource(name).toURI());
   }
 
-  /** Each row's cells, or its problem. Fields are given as {@code name:type}, or {@code name:type:takedown}. */
+  /**
+   * Each row's cells, or its problem. Fields are given as {@code name:type}, or {@code
+   * name:type:takedown}.
+   */
   private List<String> read(Path file, String... fields) throws IOException {
     List<Column> columns = new ArrayList<>(List.of(Column.id(options)));
     for (String field : fields) {
       String[] parts = field.split(":");
-      Column column = Column.field(parts[0], FieldType.valueOf(parts[1].toUpperCase(Locale.ROOT)), options);
-columns.add(parts.length > 2 ? column.hidingAt(List.of(parts[2])) : column);
+      Column column =
+          Column.field(parts[0], FieldType.valueOf(parts[1].toUpperCase(Locale.ROOT)), options);
+      columns.add(parts.length > 2 ? column.hidingAt(List.of(parts[2])) : column);
     }
     List<String> rows = new ArrayList<>();
     try (TypedRows in = TypedRows.open(Location.of(file), columns, options)) {

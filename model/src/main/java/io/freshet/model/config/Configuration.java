@@ -166,19 +166,27 @@ public record Configuration(
   }
 
   /**
- * Whether a delete leaves the group's whole value for the id's next item, since it may be a takedown in some index. Any other group
- * leaves at most its {@link #hidingFields}.
- */
-public boolean outlastsItsItem(GroupSpec group) {
- return group.id() != owner && group.inputs().isEmpty() && indexes().stream().map(index -> index.group(group.id())).anyMatch(indexed -> indexed != null && indexed.hasHideWhen());
-}
+   * Whether a delete leaves the group's whole value for the id's next item, since it may be a
+   * takedown in some index. Any other group leaves at most its {@link #hidingFields}.
+   */
+  public boolean outlastsItsItem(GroupSpec group) {
+    return group.id() != owner
+        && group.inputs().isEmpty()
+        && indexes().stream()
+            .map(index -> index.group(group.id()))
+            .anyMatch(indexed -> indexed != null && indexed.hasHideWhen());
+  }
 
-/** Whether a value that its source has stated may be one that the id's next item must not have. */
-public boolean endsWithItsItem(GroupSpec group) {
- return group.id() != owner && group.inputs().isEmpty() && (group.required() || !outlastsItsItem(group));
-}
+  /**
+   * Whether a value that its source has stated may be one that the id's next item must not have.
+   */
+  public boolean endsWithItsItem(GroupSpec group) {
+    return group.id() != owner
+        && group.inputs().isEmpty()
+        && (group.required() || !outlastsItsItem(group));
+  }
 
-/** Whether a parent's value that hides its items stands when the parent's row is deleted. */
+  /** Whether a parent's value that hides its items stands when the parent's row is deleted. */
   public boolean keepsBans(GroupSpec group) {
     return group.link() != null && !group.deletePardons() && isJudged(group);
   }

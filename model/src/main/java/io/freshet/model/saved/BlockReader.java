@@ -102,8 +102,9 @@ public final class BlockReader {
     if (!marks.inherited().isEmpty()) {
       marks = marks.withInherited(renumber(marks.inherited()));
     }
-    if ( !saved.hasTheIdsOf(group)) {
-      marks = marks.withReplaced(marks.replaced().stream().map(Marks.Replaced::renumbered).toList());
+    if (!saved.hasTheIdsOf(group)) {
+      marks =
+          marks.withReplaced(marks.replaced().stream().map(Marks.Replaced::renumbered).toList());
     }
     KnownFields known =
         old == null || value == null || group.many()

@@ -1,8 +1,5 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.support.KeyDrift;
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
@@ -28,6 +25,7 @@ import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
+import io.freshet.sources.support.KeyDrift;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
@@ -45,6 +43,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -282,7 +282,8 @@ public final class KafkaSource implements Source {
     return name.text();
   }
 
-  private static EventReader reader(Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
+  private static EventReader reader(
+      Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
     Setting named = block.get("format");
     EventReader.Format format =
         named.isGiven()
@@ -315,7 +316,7 @@ public final class KafkaSource implements Source {
       throw paths.get("life").error("a parent has no life; only items have");
     }
     Supplier<Set<Integer>> hiding = KeyDrift.guardedFields(configuration, group, isSince06);
-JsonMapping mapping =
+    JsonMapping mapping =
         debezium
             ? JsonMapping.read(paths, group, hiding, "after", "after.id")
             : JsonMapping.read(paths, group, hiding);

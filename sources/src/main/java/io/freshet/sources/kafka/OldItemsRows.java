@@ -59,7 +59,8 @@ final class OldItemsRows implements WriteStep {
     }
 
     /** A connector's children belong to whichever item has their id. */
-static boolean hasOneRowPerItem(Configuration configuration, GroupSpec group) { return !group.many() && configuration.endsWithItsItem(group);
+    static boolean hasOneRowPerItem(Configuration configuration, GroupSpec group) {
+      return !group.many() && configuration.endsWithItsItem(group);
     }
 
     private static boolean isDebezium(JsonNode source) {

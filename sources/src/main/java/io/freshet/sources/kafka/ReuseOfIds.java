@@ -34,8 +34,7 @@ final class ReuseOfIds {
   }
 
   static boolean couldPassOnValues(Configuration configuration) {
-    return configuration.groups().stream()
-        .anyMatch(configuration::endsWithItsItem);
+    return configuration.groups().stream().anyMatch(configuration::endsWithItsItem);
   }
 
   /** Whether it is the owner's source, and lacks a life or has another table that does. */

@@ -28,8 +28,9 @@ public final class TimeVersions {
     }
     Boolean chosen = choice(context, group).get();
     if (chosen == null) {
-      // During an upgrade too: the next start may be under another name. Release 0.5.0 ignores the choice.
-boolean isNew = context.isSince06() && !wasRead(context, group);
+      // During an upgrade too: the next start may be under another name. Release 0.5.0 ignores the
+      // choice.
+      boolean isNew = context.isSince06() && !wasRead(context, group);
       chosen = choice(context, group).update(meanwhile -> meanwhile != null ? meanwhile : isNew);
     }
     countMicroseconds = chosen;

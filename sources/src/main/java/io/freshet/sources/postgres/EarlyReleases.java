@@ -75,9 +75,17 @@ record EarlyReleases(
   @Override
   public List<WriteResult> write(Origin origin, List<? extends Change> changes)
       throws InterruptedException {
-    boolean isUnchecked = session != null && !origin.bulk() && changes.stream().anyMatch(this::mayRelease) && !session.requireSameTables();
-boolean isCurrent = epoch.number() == 1 || (session != null && session.hasSwept() && tables.stream().allMatch(Table::isFollowed));
-if (isCurrent && !isUnchecked) {
+    boolean isUnchecked =
+        session != null
+            && !origin.bulk()
+            && changes.stream().anyMatch(this::mayRelease)
+            && !session.requireSameTables();
+    boolean isCurrent =
+        epoch.number() == 1
+            || (session != null
+                && session.hasSwept()
+                && tables.stream().allMatch(Table::isFollowed));
+    if (isCurrent && !isUnchecked) {
       return Task.await(WriteStep.send(context, origin, changes));
     }
     List<Change.Versioned> releases =
@@ -128,12 +136,15 @@ if (isCurrent && !isUnchecked) {
   }
 
   /**
- * Gives the items whose changes must come again, since an announcement must.
- *
- * @param isUnchecked whether a table may have been replaced, so that any value may be outdated
- */
+   * Gives the items whose changes must come again, since an announcement must.
+   *
+   * @param isUnchecked whether a table may have been replaced, so that any value may be outdated
+   */
   private Map<ItemId, WriteResult> announce(
-      Origin origin, List<Change.Versioned> releases, List<? extends Change> changes, boolean isUnchecked)
+      Origin origin,
+      List<Change.Versioned> releases,
+      List<? extends Change> changes,
+      boolean isUnchecked)
       throws InterruptedException {
     Map<Target, Row> rows =
         Target.read(context, releases.stream().map(Target::of).toList(), this::onlyItsVerdict);
@@ -162,9 +173,12 @@ if (isCurrent && !isUnchecked) {
           // Any child may be missing, and a reading of them all lifts no takedown.
           if (table.group().many()
               || (other.group() != release.group()
-                  && mayBeOutdated(table, row, oldValues.contains(other)) && (isUnchecked || epoch.snapshotVersion().isAfter(row.cell(other.group()).latest()))
+                  && mayBeOutdated(table, row, oldValues.contains(other))
+                  && (isUnchecked
+                      || epoch.snapshotVersion().isAfter(row.cell(other.group()).latest()))
                   && coming.add(other))) {
-            announcements.add(new Change.Announce(other.id(), other.group(), askingFor(release, isUnchecked)));
+            announcements.add(
+                new Change.Announce(other.id(), other.group(), askingFor(release, isUnchecked)));
           }
         }
       }
@@ -189,9 +203,7 @@ if (isCurrent && !isUnchecked) {
   private boolean mayBeOutdated(Table table, Row row, boolean getsOldValue) {
     Cell cell = row.cell(table.group().id());
     boolean mayHaveRow = cell.hasRow() || (table.mapping().isJudged() && !table.mapping().owns());
-    return (getsOldValue || (mayHaveRow && cell.owed() == null))
-        
-        && !hides(table, row);
+    return (getsOldValue || (mayHaveRow && cell.owed() == null)) && !hides(table, row);
   }
 
   private Cell onlyItsVerdict(Cell cell) {

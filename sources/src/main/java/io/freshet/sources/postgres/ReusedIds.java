@@ -128,7 +128,7 @@ record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCre
   private @Nullable Change filling(Change.Versioned creation, Row row, int group) {
     Cell cell = row.cell(group);
     GroupSpec spec = requireNonNull(context.configuration().group(group));
-if (spec.many()) {
+    if (spec.many()) {
       // A tombstone keeps its children current, and is swept too.
       return null;
     }
@@ -140,8 +140,7 @@ if (spec.many()) {
       return null;
     }
     // A debt that the tombstone has kept may be a takedown, which no missing row may end.
-    boolean isOwed =
-        cell.owed() != null && context.configuration().outlastsItsItem(spec);
+    boolean isOwed = cell.owed() != null && context.configuration().outlastsItsItem(spec);
     return isOwed
         ? null
         : new Change.Announce(creation.id(), group, askingAfter(creation.version()));

@@ -160,22 +160,24 @@ final class Session {
   /**
    * Ends the session if a table has been replaced or rewritten, of which the log says nothing. One
    * look serves all who asked before it began.
- *
- * @return false if the server gave no answer
- */
-boolean requireSameTables() throws InterruptedException {
+   *
+   * @return false if the server gave no answer
+   */
+  boolean requireSameTables() throws InterruptedException {
     Lookout look = requireNonNull(lookout);
     long asked = System.nanoTime();
     synchronized (looking) {
       long began = System.nanoTime();
-      if (lookedAt - asked > 0) { return true; }
-boolean hasSameFiles;
-try {
- hasSameFiles = lastSound.hasSameFiles(look.connection());
-} catch (SQLException e) {
- // The watch ends the session. What a dying server has sent may be in no other log.
- return false;
-}
+      if (lookedAt - asked > 0) {
+        return true;
+      }
+      boolean hasSameFiles;
+      try {
+        hasSameFiles = lastSound.hasSameFiles(look.connection());
+      } catch (SQLException e) {
+        // The watch ends the session. What a dying server has sent may be in no other log.
+        return false;
+      }
       try {
         if (!hasSameFiles && !isSound(look)) {
           outdated = true;
@@ -185,10 +187,9 @@ try {
         throw new Ended("cannot look at the tables: " + Activity.describe(e));
       }
       lookedAt = began;
-return true;
+      return true;
     }
   }
-
 
   /** Gives the epoch up if it has met a {@linkplain Rivals rival}. */
   void outbid() throws InterruptedException {

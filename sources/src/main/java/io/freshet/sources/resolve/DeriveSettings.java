@@ -1,7 +1,5 @@
 package io.freshet.sources.resolve;
 
-import io.freshet.sources.support.KeyDrift;
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Fields;
@@ -12,11 +10,13 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
+import io.freshet.sources.support.KeyDrift;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** A group's {@code derive} block. */
@@ -29,7 +29,8 @@ public final class DeriveSettings {
   /**
    * @throws InvalidInputException naming the cause and the place
    */
-  public DeriveSettings(Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
+  public DeriveSettings(
+      Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
     this.group = group;
     derivation = requireNonNull(group.derive());
     List<Input> inputs = Input.allOf(derivation, configuration);
@@ -66,7 +67,8 @@ public final class DeriveSettings {
             derivation.model(),
             inputs,
             JsonPath.read(paths.get("items"), "items"),
-            JsonMapping.read(paths, group, KeyDrift.guardedFields(configuration, group, isSince06)));
+            JsonMapping.read(
+                paths, group, KeyDrift.guardedFields(configuration, group, isSince06)));
     limits =
         new Endpoint.Limits(
             Settings.integer(block.get("batch_size"), 1, 10_000, 128),

@@ -1,6 +1,5 @@
 package io.freshet.sources.resolve;
 
-import io.freshet.sources.values.Takedowns;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.model.Change;
@@ -8,6 +7,7 @@ import io.freshet.model.Fields;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Running;
+import io.freshet.sources.values.Takedowns;
 import io.freshet.staging.Staging;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -73,8 +73,12 @@ public final class Deriver implements Running {
     }
     return endpoint
         .ask(debt, claim.priority(), PATIENCE)
-        .thenApply(
-            fields -> new Change.Put(debt.id(), settings.group.id(), debt.version(), Takedowns.spellLoosely(settings.group, fields)));
+        .thenApply(fields ->
+            new Change.Put(
+                debt.id(),
+                settings.group.id(),
+                debt.version(),
+                Takedowns.spellLoosely(settings.group, fields)));
   }
 
   @Override

@@ -116,9 +116,15 @@ public final class Lookup implements Payer, Running {
         .thenApply(answer -> inPlaceOf(announcement, answer));
   }
 
-  /** A withdrawal may lose a race, and only a debt would then remember the version. */
+  /**
+   * A withdrawal may lose a race, and only a debt would then remember the version. Staging must
+   * also hear of a version that its row's delete has overtaken, since that may be a ban.
+   */
   private static Change inPlaceOf(Change announcement, Change answer) {
-    return answer.lifeless() instanceof Change.Valued value
+    boolean skipsAValue =
+        answer.lifeless() instanceof Change.Remove removal
+            && removal.version().isAfter(((Change.Announce) announcement.unplaced()).version());
+    return (!skipsAValue && answer.lifeless() instanceof Change.Valued value)
         ? announcement.around(value).in(answer.life())
         : announcement;
   }
@@ -353,8 +359,7 @@ public final class Lookup implements Payer, Running {
     return context
         .read(id, group)
         .thenApply(row -> {
-          Version owed = row.cell(group).owed();
-          if ((owed != null && version.isAfter(owed))
+          if (row.cell(group).owesBelow(version)
               || context.hides(
                   spec, Objects.requireNonNullElse(row.cell(group).fields(), Fields.EMPTY))) {
             activity.problem(Context.banStands(spec, id));

@@ -1,9 +1,5 @@
 package io.freshet.sources.resolve;
 
-import java.util.Set;
-import io.freshet.sources.support.KeyDrift;
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -12,11 +8,15 @@ import io.freshet.sources.sql.Database;
 import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
+import io.freshet.sources.support.KeyDrift;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -53,7 +53,8 @@ public final class LookupSettings {
   /**
    * @throws InvalidInputException naming the cause and the place
    */
-  public LookupSettings(Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
+  public LookupSettings(
+      Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
     this.group = group;
     boolean sql = block.get("query").isGiven();
     List<String> own =
@@ -76,7 +77,11 @@ public final class LookupSettings {
       throw budget.error("needs a primary_url");
     }
     Function<Setting, Copy> reader =
-        url -> sql ? sqlCopy(block, url, group) : httpCopy(block, url, group, KeyDrift.guardedFields(configuration, group, isSince06));
+        url ->
+            sql
+                ? sqlCopy(block, url, group)
+                : httpCopy(
+                    block, url, group, KeyDrift.guardedFields(configuration, group, isSince06));
     replica = reader.apply(block.get("url"));
     primary = primaryUrl.isGiven() ? reader.apply(primaryUrl) : null;
     isSql = sql;

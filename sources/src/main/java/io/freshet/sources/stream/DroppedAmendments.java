@@ -71,6 +71,8 @@ final class DroppedAmendments {
   }
 
   private static boolean isKeptWhole(Context context, int group) {
-    return context.configuration().outlastsItsItem(requireNonNull(context.configuration().group(group)));
+    return context
+        .configuration()
+        .outlastsItsItem(requireNonNull(context.configuration().group(group)));
   }
 }

@@ -1,6 +1,5 @@
 package io.freshet.sources.support;
 
-import java.util.function.Supplier;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
@@ -71,7 +71,11 @@ public record JsonMapping(
 
   /** The same, for documents that usually have their fields and their id elsewhere. */
   public static JsonMapping read(
-      Setting paths, GroupSpec group, Supplier<Set<Integer>> hiding, String usualContainer, String usualId) {
+      Setting paths,
+      GroupSpec group,
+      Supplier<Set<Integer>> hiding,
+      String usualContainer,
+      String usualId) {
     Setting fields = paths.get("fields");
     boolean byField = fields.json().isObject();
     if (byField) {

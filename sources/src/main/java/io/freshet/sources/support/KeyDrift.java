@@ -1,9 +1,7 @@
 package io.freshet.sources.support;
 
-import io.freshet.model.config.Configuration;
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
@@ -11,6 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
@@ -34,7 +34,8 @@ public final class KeyDrift {
    */
   KeyDrift(
       GroupSpec group,
-      Supplier<Set<Integer>> guarded, JsonPath container,
+      Supplier<Set<Integer>> guarded,
+      JsonPath container,
       Map<FieldSpec, JsonPath> places,
       List<JsonPath> others) {
     this.group = group;
@@ -45,12 +46,17 @@ public final class KeyDrift {
     places.values().forEach(place -> know(container.pointer().append(place.pointer())));
   }
 
-  /** The fields that can hide an item. Until an upgrade is finished, it refuses no more than release 0.5.0 did. */
-public static Supplier<Set<Integer>> guardedFields(Configuration configuration, GroupSpec group, BooleanSupplier isSince06) {
- return () -> isSince06.getAsBoolean() ? configuration.hidingFields(group) : group.hideWhen().keySet();
-}
+  /**
+   * The fields that can hide an item. Until an upgrade is finished, it refuses no more than release
+   * 0.5.0 did.
+   */
+  public static Supplier<Set<Integer>> guardedFields(
+      Configuration configuration, GroupSpec group, BooleanSupplier isSince06) {
+    return () ->
+        isSince06.getAsBoolean() ? configuration.hidingFields(group) : group.hideWhen().keySet();
+  }
 
-private void know(JsonPointer pointer) {
+  private void know(JsonPointer pointer) {
     for (JsonPointer step = pointer; step != null; step = step.head()) {
       known.add(step);
     }
@@ -60,7 +66,7 @@ private void know(JsonPointer pointer) {
    * @throws InvalidInputException naming the field and the key
    */
   void check(JsonNode document) {
-Set<Integer> hiding = guarded.get();
+    Set<Integer> hiding = guarded.get();
     JsonNode object = document.at(container.pointer());
     boolean hasAny =
         places.values().stream().anyMatch(place -> !object.at(place.pointer()).isMissingNode());

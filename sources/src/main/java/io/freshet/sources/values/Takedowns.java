@@ -1,7 +1,7 @@
 package io.freshet.sources.values;
 
-import io.freshet.model.Fields;
 import io.freshet.model.CaseFolding;
+import io.freshet.model.Fields;
 import io.freshet.model.LooseText;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
@@ -66,16 +66,18 @@ public record Takedowns(Collection<?> listed) {
   }
 
   /** The same for a whole value of a group. */
-public static Fields spellLoosely(GroupSpec group, Fields value) {
- if (!group.hasHideWhen()) {
-  return value;
- }
- @Nullable Object[] values = value.toArray(group.fieldSlots());
- group.fields().forEach(field -> values[field.id()] = of(group, field).spellLoosely(values[field.id()]));
- return Fields.of(values);
-}
+  public static Fields spellLoosely(GroupSpec group, Fields value) {
+    if (!group.hasHideWhen()) {
+      return value;
+    }
+    @Nullable Object[] values = value.toArray(group.fieldSlots());
+    group
+        .fields()
+        .forEach(field -> values[field.id()] = of(group, field).spellLoosely(values[field.id()]));
+    return Fields.of(values);
+  }
 
-/** Whether the text is a listed value, as {@link #spellLoosely} compares them. */
+  /** Whether the text is a listed value, as {@link #spellLoosely} compares them. */
   public boolean include(String text) {
     return listed.contains(spellLoosely(text));
   }

@@ -30,7 +30,7 @@ class KeyDriftTest {
 
   private boolean isSince06 = true;
 
-@ParameterizedTest
+  @ParameterizedTest
   @ValueSource(strings = {"publish_at", "creator_id", "title"})
   void renamedBoundLinkOrInputIsRefused(String field) {
     assertThatThrownBy(() -> read(EVENT.replace(field, "renamed")))
@@ -43,14 +43,17 @@ class KeyDriftTest {
   }
 
   @Test
-void theyAreEmptyAsBeforeUntilTheUpgradeIsFinished() {
- isSince06 = false;
- assertThat(read(EVENT.replace("title", "renamed")).get(1)).isNull();
-}
+  void theyAreEmptyAsBeforeUntilTheUpgradeIsFinished() {
+    isSince06 = false;
+    assertThat(read(EVENT.replace("title", "renamed")).get(1)).isNull();
+  }
 
-private Fields read(String event) {
+  private Fields read(String event) {
     GroupSpec group = CONFIGURATION.group("catalog");
-    return JsonMapping.read(Setting.root("{id: id}"), group, KeyDrift.guardedFields(CONFIGURATION, group, () -> isSince06))
+    return JsonMapping.read(
+            Setting.root("{id: id}"),
+            group,
+            KeyDrift.guardedFields(CONFIGURATION, group, () -> isSince06))
         .fieldsOf(Json.MAPPER.readTree(event));
   }
 }

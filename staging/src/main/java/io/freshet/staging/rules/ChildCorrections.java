@@ -89,7 +89,9 @@ record ChildCorrections(Step step, GroupSpec group, Cell cell) {
     if (wrong != null && wrong.isAfter(highest)) {
       marks =
           marks.withReplaced(
-              new Corrections(step, cell).remembering(new Marks.Replaced(wrong, digest(ChildList.read(stored), wrong), null)));
+              new Corrections(step, cell)
+                  .remembering(
+                      new Marks.Replaced(wrong, digest(ChildList.read(stored), wrong), null)));
     }
     return cell.withFields(value).withMarks(marks);
   }
@@ -109,7 +111,10 @@ record ChildCorrections(Step step, GroupSpec group, Cell cell) {
 
   /** The answer to what may be a copy of the replaced line; null for any other. */
   @Nullable Decision refusal(Change.Children line) {
-    if (cell.marks().replaced().stream().noneMatch(replaced -> line.version().equals(replaced.version()) && digest(line.children(), line.version()) == replaced.digest())) {
+    if (cell.marks().replaced().stream()
+        .noneMatch(replaced ->
+            line.version().equals(replaced.version())
+                && digest(line.children(), line.version()) == replaced.digest())) {
       return null;
     }
     String reason =

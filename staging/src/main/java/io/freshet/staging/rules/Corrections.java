@@ -1,7 +1,5 @@
 package io.freshet.staging.rules;
 
-import java.util.stream.Stream;
-import java.util.List;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -12,6 +10,8 @@ import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,21 +19,30 @@ import org.jspecify.annotations.Nullable;
  * change to be a copy. One that merely says the same may be its source's next, so it conflicts.
  */
 record Corrections(Step step, Cell cell) {
-private static final int MOST_REMEMBERED = 8;
+  private static final int MOST_REMEMBERED = 8;
 
   /** What the cell must remember once it is corrected to this version. */
   List<Marks.Replaced> replacedBy(Version corrected) {
     // An event's correction is a row made anew, whose versions will come up again.
-    if (!step.edition().remembersCorrections() || step.place() != null) { return List.of();
+    if (!step.edition().remembersCorrections() || step.place() != null) {
+      return List.of();
     }
     Version wrong = cell.sourceVersion();
     return (wrong != null && wrong.isAfter(corrected))
-        ? remembering(new Marks.Replaced(wrong, digest(step.valueOf(cell), step.edition().isSince06()), cell.marks().valueAt())) : cell.marks().replaced();
-}
+        ? remembering(
+            new Marks.Replaced(
+                wrong,
+                digest(step.valueOf(cell), step.edition().isSince06()),
+                cell.marks().valueAt()))
+        : cell.marks().replaced();
+  }
 
-List<Marks.Replaced> remembering(Marks.Replaced write) {
- return Stream.concat(Stream.of(write), cell.marks().replaced().stream()).distinct().limit(step.edition().isSince06() ? MOST_REMEMBERED : 1).toList();
-}
+  List<Marks.Replaced> remembering(Marks.Replaced write) {
+    return Stream.concat(Stream.of(write), cell.marks().replaced().stream())
+        .distinct()
+        .limit(step.edition().isSince06() ? MOST_REMEMBERED : 1)
+        .toList();
+  }
 
   /** Whether the change is a correction of whatever the cell holds, and so of its life too. */
   boolean replacesAnything(Change change) {
@@ -47,16 +56,16 @@ List<Marks.Replaced> remembering(Marks.Replaced write) {
   /** The answer to what may be a copy of a replaced write; null for any other change. */
   @Nullable Decision refusal(Change change) {
     for (Marks.Replaced replaced : cell.marks().replaced()) {
- Decision refusal = refusal(change, replaced);
- if (refusal != null) {
-  return refusal;
- }
-}
-return null;
-}
+      Decision refusal = refusal(change, replaced);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    return null;
+  }
 
-private @Nullable Decision refusal(Change change, Marks.Replaced replaced) {
-if ( !(change instanceof Change.Versioned named)
+  private @Nullable Decision refusal(Change change, Marks.Replaced replaced) {
+    if (!(change instanceof Change.Versioned named)
         || !named.version().equals(replaced.version())
         || !mayBeACopy(change)) {
       return null;

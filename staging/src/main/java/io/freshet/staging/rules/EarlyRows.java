@@ -54,7 +54,9 @@ public record EarlyRows(Step step, Sent deleteSent) {
     if (cell.changedAt() == 0
         || cell.latest() != null
         || spec == null
-        || (change == null && configuration.isJudged(spec)) || (configuration.outlastsItsItem(spec) && !(change instanceof Change.Valued value && approves(spec, value.fields())))
+        || (change == null && configuration.isJudged(spec))
+        || (configuration.outlastsItsItem(spec)
+            && !(change instanceof Change.Valued value && approves(spec, value.fields())))
         || group == configuration.owner()) {
       return false;
     }

@@ -55,7 +55,7 @@ record Recount(Step step, GroupSpec group, UnaryOperator<Version> counting) {
     Version stated = counted(cell.statedVersion());
     Version owed = cell.owed();
     boolean debtFalls = owed != null && owed.isAfter(counting.apply(owed));
-    
+
     Lineage lineage = marks.lineage();
     List<LastWrite> ended =
         lineage.ended().stream()
@@ -73,7 +73,10 @@ record Recount(Step step, GroupSpec group, UnaryOperator<Version> counting) {
         .withStreamed(counted(marks.streamed()), marks.streamedDelete())
         .withdrawn(marks.withdrawnAt(), counted(marks.absentAt()))
         .withReplaced(
-            marks.replaced().stream().map(old -> new Marks.Replaced(counting.apply(old.version()), old.digest(), old.place())).toList())
+            marks.replaced().stream()
+                .map(old ->
+                    new Marks.Replaced(counting.apply(old.version()), old.digest(), old.place()))
+                .toList())
         .withInherited(
             marks.inherited().stream()
                 .map(held ->

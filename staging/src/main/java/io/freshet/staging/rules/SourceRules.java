@@ -194,11 +194,12 @@ record SourceRules(Step step, Cell cell) {
       Marks marks) {
     Version served = servedVersion(version, owed);
     Version unread = cell.marks().passedOver();
-    
+
     Marks kept =
         marks.replaced().isEmpty()
             ? marks
-            : marks.withReplaced(marks.replaced().stream().filter(old -> old.version().isAfter(version)).toList());
+            : marks.withReplaced(
+                marks.replaced().stream().filter(old -> old.version().isAfter(version)).toList());
     return new Cell(
         cell.group(),
         step.sequence(),

@@ -30,8 +30,7 @@ record Tombstones(Step step) {
     if (group != null && group.many() && step.configuration().connectorOf(group) != null) {
       return true;
     }
-    return group != null
-        && step.configuration().outlastsItsItem(group);
+    return group != null && step.configuration().outlastsItsItem(group);
   }
 
   /** Whether a tombstone takes the group's writes, for the sake of a takedown. */

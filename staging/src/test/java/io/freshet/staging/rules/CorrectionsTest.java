@@ -1,6 +1,5 @@
 package io.freshet.staging.rules;
 
-import java.util.List;
 import static io.freshet.staging.Fixtures.A;
 import static io.freshet.staging.Fixtures.CATALOG;
 import static io.freshet.staging.Fixtures.MODERATION;
@@ -17,6 +16,7 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.saved.BlockReader;
 import io.freshet.model.saved.BlockWriter;
+import java.util.List;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,20 +54,21 @@ class CorrectionsTest {
   }
 
   @Test
-void aSecondCorrectionDoesNotLetTheFirstMistakeReturn() {
- Change again = put(MODERATION, 806, "ok");
- item.live(at(3, MISTYPED));
- item.live(correct(MODERATION, 4, "ok"));
- correctAndTakeDown(again);
+  void aSecondCorrectionDoesNotLetTheFirstMistakeReturn() {
+    Change again = put(MODERATION, 806, "ok");
+    item.live(at(3, MISTYPED));
+    item.live(correct(MODERATION, 4, "ok"));
+    correctAndTakeDown(again);
 
- for (Item each : List.of(item, item.restored())) {
-  assertThat(each.live(at(3, MISTYPED))).isEqualTo(Outcome.SUPERSEDED);
-  assertThat(each.live(MISTYPED)).isEqualTo(Outcome.CONFLICT);
-  assertThat(each.live(again)).isEqualTo(Outcome.CONFLICT);
- }
-}
+    for (Item each : List.of(item, item.restored())) {
+      assertThat(each.live(at(3, MISTYPED))).isEqualTo(Outcome.SUPERSEDED);
+      assertThat(each.live(MISTYPED)).isEqualTo(Outcome.CONFLICT);
+      assertThat(each.live(again)).isEqualTo(Outcome.CONFLICT);
+    }
+  }
 
-@Test void aLateCopyOfAMistypedCorrectionConflictsButOneWithANewFenceApplies() {
+  @Test
+  void aLateCopyOfAMistypedCorrectionConflictsButOneWithANewFenceApplies() {
     Change mistyped = correct(MODERATION, 905, "ok");
     correctAndTakeDown(mistyped);
     assertThat(item.live(mistyped)).isEqualTo(Outcome.CONFLICT);

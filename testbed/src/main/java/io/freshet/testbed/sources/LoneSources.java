@@ -61,6 +61,10 @@ public final class LoneSources implements ClusterView, AutoCloseable {
 
   /** Starts one more copy of the sources, which takes itself for the only one. */
   public Sources start(Staging staging) {
+    return start(staging, Release.THIS.newestLevel());
+  }
+
+  public Sources start(Staging staging, int level) {
     Sources.validate(configuration);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     SystemRuntime runtime =
@@ -71,7 +75,7 @@ public final class LoneSources implements ClusterView, AutoCloseable {
             failure ->
                 LoggerFactory.getLogger(LoneSources.class).error("the loop failed", failure));
     runtimes.add(runtime);
-    runtime.environment().level().reach(Release.THIS.newestLevel());
+    runtime.environment().level().reach(level);
     Sources sources = new Sources(runtime.environment(), staging, metadata, this);
     copies.add(sources);
     sources.start();

@@ -62,15 +62,17 @@ class DerivationTest {
   }
 
   @Test
-void verdictHidesItsItemInAnyCase() {
- String verdict = "  spam: {derive: {from: [catalog.title], builtin: tokens}, fields: {words: keyword}, hide_when: {words: [PILLS]}}";
- rig = new Rig(CATALOG + verdict, folder).start();
- rig.write(title("a", 1, "Cheap pills"));
- rig.expect("a", "spam", "{'words':['cheap','PILLS']}");
- assertThat(rig.isServed("a")).isFalse();
-}
+  void verdictHidesItsItemInAnyCase() {
+    String verdict =
+        "  spam: {derive: {from: [catalog.title], builtin: tokens}, fields: {words: keyword}, hide_when: {words: [PILLS]}}";
+    rig = new Rig(CATALOG + verdict, folder).start();
+    rig.write(title("a", 1, "Cheap pills"));
+    rig.expect("a", "spam", "{'words':['cheap','PILLS']}");
+    assertThat(rig.isServed("a")).isFalse();
+  }
 
-@Test void slowResultForAnOldInputLoses() throws InterruptedException {
+  @Test
+  void slowResultForAnOldInputLoses() throws InterruptedException {
     rig = new Rig(byService(0), folder).start();
     rig.write(title("a", 1, "slow"));
     slowAsked.await();

@@ -103,17 +103,18 @@ class LookupLivesTest {
   }
 
   @Test
-void quickLookupLeavesAnAnnouncementThatADeleteHasOvertaken() {
- for (int item = 0; item < 20; item++) {
-  String id = "item" + item;
-  replies.put("/replica/verdict/" + id, new Reply(200, Map.of("version", 3, "deleted", true)));
-  announce(id, "verdict", null, 2);
-  expectOncePaid(id, "verdict", "{}");
-  assertThat(rig.appliedTo(id)).hasAtLeastOneElementOfType(Change.Announce.class);
- }
-}
+  void quickLookupLeavesAnAnnouncementThatADeleteHasOvertaken() {
+    for (int item = 0; item < 20; item++) {
+      String id = "item" + item;
+      replies.put("/replica/verdict/" + id, new Reply(200, Map.of("version", 3, "deleted", true)));
+      announce(id, "verdict", null, 2);
+      expectOncePaid(id, "verdict", "{}");
+      assertThat(rig.appliedTo(id)).hasAtLeastOneElementOfType(Change.Announce.class);
+    }
+  }
 
-@Test void announcementThatNamesNoLifeIsOfItsItems() {
+  @Test
+  void announcementThatNamesNoLifeIsOfItsItems() {
     replies.put("/replica/verdict/a", row(1, 8, "down"));
     replies.put("/primary/verdict/a", row(2, 1, "new"));
     put("a", "catalog", 2, 1, "new");

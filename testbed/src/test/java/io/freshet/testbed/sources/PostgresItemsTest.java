@@ -1,13 +1,13 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.model.Outcome;
-import io.freshet.model.Life;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
+import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.support.Stored;
@@ -66,38 +66,45 @@ class PostgresItemsTest extends PostgresFixture {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {true, false})
-void otherWritersLivesAreComparedWithThoseOfTheTable(boolean isOneTransaction) {
- String others = "  note: {fields: {text: text}}\n  verdict: {fields: {state: keyword}, hide_when: {state: [down]}}\n";
- sql("insert into videos values ('a', 'old', null, 1)");
- startWithoutAudit(yaml().replace("sources:", others + "sources:").replace("body: text", "body: text, views: long").replace("columns:", "life: views, columns:"));
- rig.expect("a", "catalog", "{'title':'old','views':1}");
- putInLife(1, "note", 8, "old");
- putInLife(1, "verdict", 5, "down");
- assertThat(putInLife(2, "note", 1, "early")).isEqualTo(Outcome.APPLIED);
- assertThat(rig.shown("a", "note")).isEqualTo("pending");
+  @ValueSource(booleans = {true, false})
+  void otherWritersLivesAreComparedWithThoseOfTheTable(boolean isOneTransaction) {
+    String others =
+        "  note: {fields: {text: text}}\n  verdict: {fields: {state: keyword}, hide_when: {state: [down]}}\n";
+    sql("insert into videos values ('a', 'old', null, 1)");
+    startWithoutAudit(
+        yaml()
+            .replace("sources:", others + "sources:")
+            .replace("body: text", "body: text, views: long")
+            .replace("columns:", "life: views, columns:"));
+    rig.expect("a", "catalog", "{'title':'old','views':1}");
+    putInLife(1, "note", 8, "old");
+    putInLife(1, "verdict", 5, "down");
+    assertThat(putInLife(2, "note", 1, "early")).isEqualTo(Outcome.APPLIED);
+    assertThat(rig.shown("a", "note")).isEqualTo("pending");
 
- if (!isOneTransaction) {
-  sql("delete from videos");
- }
- sql("delete from videos; insert into videos values ('a', 'new', null, 2)");
- rig.expect("a", "catalog", "{'title':'new','views':2}");
- assertThat(putInLife(1, "note", 9, "late")).isEqualTo(Outcome.SUPERSEDED);
- assertThat(rig.shown("a", "note")).isEqualTo("{'text':'early'}");
+    if (!isOneTransaction) {
+      sql("delete from videos");
+    }
+    sql("delete from videos; insert into videos values ('a', 'new', null, 2)");
+    rig.expect("a", "catalog", "{'title':'new','views':2}");
+    assertThat(putInLife(1, "note", 9, "late")).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(rig.shown("a", "note")).isEqualTo("{'text':'early'}");
 
- assertThat(rig.shown("a", "verdict")).isEqualTo("{'state':'down'}");
- putInLife(2, "verdict", 1, "ok");
- assertThat(rig.cell("a", "verdict").marks().lineage().hasTakedown()).isTrue();
- putInLife(2, "verdict", 6, "ok");
- assertThat(rig.cell("a", "verdict").marks().lineage().hasTakedown()).isFalse();
-}
+    assertThat(rig.shown("a", "verdict")).isEqualTo("{'state':'down'}");
+    putInLife(2, "verdict", 1, "ok");
+    assertThat(rig.cell("a", "verdict").marks().lineage().hasTakedown()).isTrue();
+    putInLife(2, "verdict", 6, "ok");
+    assertThat(rig.cell("a", "verdict").marks().lineage().hasTakedown()).isFalse();
+  }
 
-private Outcome putInLife(long life, String group, long version, String value) {
- Change put = new Change.Put(ItemId.of("a"), rig.group(group), Version.of(version), Fields.of(value));
- return rig.write(put.in(new Life(Version.of(life)))).outcome();
-}
+  private Outcome putInLife(long life, String group, long version, String value) {
+    Change put =
+        new Change.Put(ItemId.of("a"), rig.group(group), Version.of(version), Fields.of(value));
+    return rig.write(put.in(new Life(Version.of(life)))).outcome();
+  }
 
-@Test void rowUnderADeletedIdFillsTheGroupsThatAreListedBeforeTheOwner() {
+  @Test
+  void rowUnderADeletedIdFillsTheGroupsThatAreListedBeforeTheOwner() {
     rig.close();
     String yaml =
         yaml().replace("groups:", "groups:\n  stats: {fields: {views: long}}")

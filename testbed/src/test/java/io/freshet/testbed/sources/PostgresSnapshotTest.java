@@ -151,20 +151,24 @@ class PostgresSnapshotTest extends PostgresFixture {
   }
 
   @Test
-void releaseShowsNoEarlierTitleIfTheTablesCannotBeLookedAt() {
- String yaml = yamlWithVerdicts();
- sql("insert into videos values ('a', 'slur'); insert into verdicts values ('a', 'banned')");
- startWithoutAudit(yaml);
- rig.throttle = Origin::bulk;
- sql(MEND_BY_A_COPY + "; update verdicts set state = 'fine'; select pg_terminate_backend(pid) from pg_stat_activity" + " where datname = current_database() and backend_type = 'client backend' and pid <> pg_backend_pid()");
+  void releaseShowsNoEarlierTitleIfTheTablesCannotBeLookedAt() {
+    String yaml = yamlWithVerdicts();
+    sql("insert into videos values ('a', 'slur'); insert into verdicts values ('a', 'banned')");
+    startWithoutAudit(yaml);
+    rig.throttle = Origin::bulk;
+    sql(
+        MEND_BY_A_COPY
+            + "; update verdicts set state = 'fine'; select pg_terminate_backend(pid) from pg_stat_activity"
+            + " where datname = current_database() and backend_type = 'client backend' and pid <> pg_backend_pid()");
 
- rig.expect("a", "verdict", "{'state':'fine'}");
- assertThat(rig.shown("a", "catalog")).doesNotContain("slur");
- releaseSnapshot();
- expectTitle("a", "mended");
-}
+    rig.expect("a", "verdict", "{'state':'fine'}");
+    assertThat(rig.shown("a", "catalog")).doesNotContain("slur");
+    releaseSnapshot();
+    expectTitle("a", "mended");
+  }
 
-@Test void inheritedReleaseShowsNoInheritedTitleAndBeatsNoLaterTakedown() {
+  @Test
+  void inheritedReleaseShowsNoInheritedTitleAndBeatsNoLaterTakedown() {
     String yaml = yamlWithVerdicts();
     sql("insert into videos values ('a', 'old'), ('b', 'old')");
     sql("insert into verdicts values ('b', 'banned')");

@@ -1,11 +1,10 @@
 package io.freshet.testbed.sources;
 
-import java.time.Instant;
-import io.freshet.model.Fields;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
 import io.freshet.model.Version;
@@ -22,6 +21,7 @@ import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -93,31 +93,35 @@ class SqlLookupTest extends PostgresFixture {
   }
 
   @ParameterizedTest
-@CsvSource({"false, true", "false, false", "true, true"})
-void rowOfAnEarlierLifePaysNoDebtAndOneOfALaterLifePaysAny(boolean isDeleted, boolean namesLife) {
- start("create table verdicts as select 'a' id, 8 as version, 'ok' state, 1 born, %s deleted".formatted(isDeleted), url() + ", life: born, audit_per_second: 0");
- ItemId id = ItemId.of("a");
- Life second = new Life(Version.of(2));
- Change owner = new Change.Put(id, rig.group("catalog"), Version.of(1), Fields.of("new"));
- rig.write(owner.in(second));
- rig.write(new Change.Announce(id, rig.group("verdict"), Version.of(2)).in(namesLife ? second : null));
- rig.expectState("verdict", "retrying", "owes version");
- assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
+  @CsvSource({"false, true", "false, false", "true, true"})
+  void rowOfAnEarlierLifePaysNoDebtAndOneOfALaterLifePaysAny(boolean isDeleted, boolean namesLife) {
+    start(
+        "create table verdicts as select 'a' id, 8 as version, 'ok' state, 1 born, %s deleted"
+            .formatted(isDeleted),
+        url() + ", life: born, audit_per_second: 0");
+    ItemId id = ItemId.of("a");
+    Life second = new Life(Version.of(2));
+    Change owner = new Change.Put(id, rig.group("catalog"), Version.of(1), Fields.of("new"));
+    rig.write(owner.in(second));
+    rig.write(
+        new Change.Announce(id, rig.group("verdict"), Version.of(2)).in(namesLife ? second : null));
+    rig.expectState("verdict", "retrying", "owes version");
+    assertThat(rig.shown("a", "verdict")).isEqualTo("pending");
 
- sql("update verdicts set version = 2, state = 'fine', born = 2, deleted = false");
- rig.expect("a", "verdict", "{'state':'fine'}");
+    sql("update verdicts set version = 2, state = 'fine', born = 2, deleted = false");
+    rig.expect("a", "verdict", "{'state':'fine'}");
 
- sql("update verdicts set version = 1, state = 'banned', born = 3");
- rig.write(new Change.Announce(id, rig.group("verdict"), Version.of(3)).in(second));
- rig.write(owner.in(new Life(Version.of(3))));
- rig.expect("a", "verdict", "{'state':'banned'}");
- assertThat(rig.isServed("a")).isFalse();
-}
+    sql("update verdicts set version = 1, state = 'banned', born = 3");
+    rig.write(new Change.Announce(id, rig.group("verdict"), Version.of(3)).in(second));
+    rig.write(owner.in(new Life(Version.of(3))));
+    rig.expect("a", "verdict", "{'state':'banned'}");
+    assertThat(rig.isServed("a")).isFalse();
+  }
 
-@Test
-void timeThatADeletedItemOwedIsFetchedForTheNextItem() {
- sql("create table rights (id text, version int, starts timestamptz, holder text)");
- rig.node.apply(
+  @Test
+  void timeThatADeletedItemOwedIsFetchedForTheNextItem() {
+    sql("create table rights (id text, version int, starts timestamptz, holder text)");
+    rig.node.apply(
         """
         owner: catalog
         serve: {from: rights.starts}
@@ -126,20 +130,23 @@ void timeThatADeletedItemOwedIsFetchedForTheNextItem() {
           rights:
             fields: {starts: timestamp, holder: text}
             lookup: {query: 'select * from rights where id = any(?)', %s}
-        """.formatted(url()));
- rig.start();
- ItemId id = ItemId.of("a");
- rig.write(new Change.Announce(id, rig.group("rights"), Version.of(2)));
- rig.write(new Change.Delete(id, rig.group("catalog"), Version.of(1)));
- rig.write(new Change.Create(id, rig.group("catalog"), Version.of(2), Fields.of("new")));
- assertThat(rig.cell("a", "rights").hasLeftDebt()).isTrue();
+        """
+            .formatted(url()));
+    rig.start();
+    ItemId id = ItemId.of("a");
+    rig.write(new Change.Announce(id, rig.group("rights"), Version.of(2)));
+    rig.write(new Change.Delete(id, rig.group("catalog"), Version.of(1)));
+    rig.write(new Change.Create(id, rig.group("catalog"), Version.of(2), Fields.of("new")));
+    assertThat(rig.cell("a", "rights").hasLeftDebt()).isTrue();
 
- sql("insert into rights values ('a', 2, '2090-01-01Z', 'the old holder')");
- Rig.eventually(() -> assertThat(rig.cell("a", "rights").owed()).isNull());
- assertThat(rig.cell("a", "rights").fields()).isEqualTo(Fields.of(Instant.parse("2090-01-01T00:00:00Z")));
-}
+    sql("insert into rights values ('a', 2, '2090-01-01Z', 'the old holder')");
+    Rig.eventually(() -> assertThat(rig.cell("a", "rights").owed()).isNull());
+    assertThat(rig.cell("a", "rights").fields())
+        .isEqualTo(Fields.of(Instant.parse("2090-01-01T00:00:00Z")));
+  }
 
-@Test void queryThatTimesOutEndsOnTheServer() throws SQLException {
+  @Test
+  void queryThatTimesOutEndsOnTheServer() throws SQLException {
     start(
         "create table verdicts (id text, version int, state text); insert into verdicts values ('a', 1, 'fine')",
         url() + ", timeout_ms: 300");

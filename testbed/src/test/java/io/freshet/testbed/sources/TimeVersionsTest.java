@@ -7,6 +7,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
+import io.freshet.runtime.level.Release;
 import io.freshet.sources.DeadLetter;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,18 @@ class TimeVersionsTest extends KafkaFixture {
     Rig.eventually(() -> assertThat(rig.checkpoint("events")).isNotEmpty());
     restart(yaml(SETTINGS));
     sendAt(MILLIS + 2, "a", "later");
+    rig.expect("a", "verdict", "{'state':'later'}");
+  }
+
+  @Test
+  void sourceThatIsRenamedAfterTheUpgradeKeepsItsUnit() {
+    rig = new Rig(yaml(SETTINGS), folder);
+    rig.sources = rig.node.start(rig.staging, Release.LEVEL_06 - 1);
+    sendAt(MILLIS, "a", "stored");
+    rig.expect("a", "verdict", "{'state':'stored'}");
+
+    restart(yaml(SETTINGS).replace("events:", "renamed:"));
+    sendAt(MILLIS + 1, "a", "later");
     rig.expect("a", "verdict", "{'state':'later'}");
   }
 

@@ -372,7 +372,7 @@ public final class ConfigRoutes {
   }
 
   private static void writeGroup(JsonGenerator out, GroupSpec group, Configuration configuration) {
-String connector = configuration.connectorOf(group);
+    String connector = configuration.connectorOf(group);
     out.writeObjectPropertyStart(group.name());
     out.writeStringProperty("versions", group.numberedByStaging() ? "staging" : "source");
     if (connector != null) {
@@ -384,9 +384,14 @@ String connector = configuration.connectorOf(group);
     }
     out.writeEndObject();
     if (configuration.valueCanHide(group)) {
- out.writePOJOProperty("can_hide", group.fields().stream().filter(field -> configuration.hidingFields(group).contains(field.id())).map(FieldSpec::name).toList());
-}
-if (!group.hideWhen().isEmpty()) {
+      out.writePOJOProperty(
+          "can_hide",
+          group.fields().stream()
+              .filter(field -> configuration.hidingFields(group).contains(field.id()))
+              .map(FieldSpec::name)
+              .toList());
+    }
+    if (!group.hideWhen().isEmpty()) {
       out.writeObjectPropertyStart("hide_when");
       for (FieldSpec field : group.fields()) {
         if (group.hideWhen().containsKey(field.id())) {
