@@ -13,6 +13,8 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.audit.Place;
 import io.freshet.sources.support.Activity;
@@ -50,6 +52,7 @@ public final class LookupCheck implements Check {
   private final Duration longestLag;
   private final Cache<Map.Entry<ItemId, Life>, Long> firstDoubted =
       CacheBuilder.newBuilder().maximumSize(10_000).build();
+  private final LagWindow lag;
   private final Secrets secrets = new Secrets();
   private final Endpoint<ItemId, Found> replica;
 
@@ -58,6 +61,7 @@ public final class LookupCheck implements Check {
     group = settings.group;
     perSecond = settings.auditPerSecond;
     longestLag = settings.longestLag;
+    lag = new LagWindow(context.staging(), longestLag);
     Endpoint.Limits limits = settings.replica.limits();
     replica =
         new Endpoint<>(
@@ -78,15 +82,24 @@ public final class LookupCheck implements Check {
   public Page page(Place place, int rows, Mode mode) throws InterruptedException {
     Place.Cells cells = place.scan(context, group, rows);
     Map<ItemId, CompletableFuture<Found>> answers = new LinkedHashMap<>();
+    long askedAt = System.nanoTime();
     cells.byId().keySet().forEach(id -> answers.put(id, ask(id)));
     List<Change> newer = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     for (Map.Entry<ItemId, Row> held : cells.rows().entrySet()) {
       try {
         Found found = Task.await(requireNonNull(answers.get(held.getKey())));
-        repair(held.getKey(), held.getValue(), found)
-            .filter(_ -> !mayBeOfEarlierItem(held.getKey(), held.getValue(), found))
-            .ifPresent(newer::add);
+        Optional<Change> repair =
+            repair(held.getKey(), held.getValue(), found)
+                .filter(_ -> !mayBeOfEarlierItem(held.getKey(), held.getValue(), found));
+        if (repair.isPresent()
+            && lag.mayPredate(askedAt, place.shard(), held.getValue().cell(group.id()))) {
+          problems.add(
+              "%s may have been withdrawn or corrected after the lookup's reply was true; audit again once lag_ms has passed"
+                  .formatted(Names.quote(held.getKey().toString())));
+        } else {
+          repair.ifPresent(newer::add);
+        }
       } catch (RuntimeException e) {
         problems.add(describe(e));
       }
@@ -114,6 +127,10 @@ public final class LookupCheck implements Check {
     Life life = cell.lifeBeside(row.cell(context.configuration().owner()));
     LifeVersion known = reached == null ? null : new LifeVersion(life, group.counted(reached));
     LifeVersion reply = found.at(group);
+    if (reply == null && found.fields() != null) {
+      throw new UnavailableException(
+          "the lookup's value for " + Names.quote(id.toString()) + " names no version");
+    }
     if (reply != null && known != null) {
       ReplyFence.requireOneUnit(reply, known);
     }

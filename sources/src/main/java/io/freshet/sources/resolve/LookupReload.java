@@ -104,8 +104,19 @@ public final class LookupReload implements AutoCloseable {
           (canHide && group.serveStale())
               ? asking.live
               : context.fetchingInBulk(asking.live.source());
-      context.scan(
-          items -> reload.markSeen(asking.repair(asking.rowsOf(items), TRIES, origin), activity));
+      for (int shard = 0; context.hasShard(shard); shard++) {
+        long begun = context.staging().sequenceOf(reload.fence(), shard);
+        context.scan(
+            shard,
+            items -> {
+              // What was withdrawn or corrected since is newer than the copy is known to be.
+              Map<ItemId, Row> rows =
+                  Maps.filterValues(
+                      asking.rowsOf(items),
+                      row -> !LagWindow.isSetBackAfter(begun, row.cell(group.id())));
+              reload.markSeen(asking.repair(rows, TRIES, origin), activity);
+            });
+      }
       return reload;
     }
   }

@@ -5,14 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.freshet.model.CaseFolding;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
+import io.freshet.model.LifeVersion;
 import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.Names;
 import io.freshet.model.json.FieldsReader;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.VersionJson;
@@ -33,9 +37,7 @@ import java.sql.Types;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -173,22 +175,40 @@ final class SqlLookup implements Endpoint.Transport<ItemId, Found> {
     }
   }
 
-  private static List<Supplier<Found>> inOrder(List<ItemId> ids, List<Answer> answers) {
-    Map<String, Supplier<Found>> exact = HashMap.newHashMap(answers.size());
-    Map<String, Supplier<Found>> equal = HashMap.newHashMap(answers.size());
-    for (Answer answer : answers) {
-      exact.put(answer.id(), answer.found());
-      equal.put(answer.column().key(answer.id()), answer.found());
-    }
+  private List<Supplier<Found>> inOrder(List<ItemId> ids, List<Answer> answers) {
+    ListMultimap<String, Answer> exact = Multimaps.index(answers, Answer::id);
+    ListMultimap<String, Answer> equal =
+        Multimaps.index(answers, answer -> answer.column().key(answer.id()));
     return ids.stream()
         .map(ItemId::toString)
         .map(id ->
-            exact.getOrDefault(
-                id,
-                equal.getOrDefault(
-                    answers.isEmpty() ? id : answers.getFirst().column().key(id),
-                    () -> Found.NOTHING)))
+            (exact.containsKey(id) || answers.isEmpty())
+                ? exact.get(id)
+                : equal.get(answers.getFirst().column().key(id)))
+        .<Supplier<Found>>map(rows -> () -> newestOf(rows))
         .toList();
+  }
+
+  /** A query may give an id's history, in any order. */
+  private Found newestOf(List<Answer> rows) {
+    List<Found> all = rows.stream().map(row -> row.found().get()).distinct().toList();
+    Found newest =
+        all.stream()
+            .reduce((one, other) -> isAfter(other, one) ? other : one)
+            .orElse(Found.NOTHING);
+    if (!all.stream().allMatch(other -> other.equals(newest) || isAfter(newest, other))) {
+      throw new InvalidInputException(
+          "the query gives several rows for "
+              + Names.quote(rows.getFirst().id())
+              + ", and their versions do not say which is the last");
+    }
+    return newest;
+  }
+
+  private boolean isAfter(Found one, Found other) {
+    LifeVersion own = one.at(query.group());
+    LifeVersion others = other.at(query.group());
+    return own != null && others != null && own.isAfter(others);
   }
 
   private Answer read(Link link, ResultSet row) throws SQLException {

@@ -172,13 +172,18 @@ public record Context(
   /** Visits the rows of all shards, parents' included. A row that a split moves may come twice. */
   public void scan(PageVisitor visitor) throws InterruptedException {
     for (int shard = 0; hasShard(shard); shard++) {
-      ItemId from = null;
-      do {
-        Staging.Page page = Task.await(staging.scanWithParents(shard, 0, from, 1000));
-        visitor.visit(page.items());
-        from = page.next();
-      } while (from != null);
+      scan(shard, visitor);
     }
+  }
+
+  /** The same for one shard. */
+  public void scan(int shard, PageVisitor visitor) throws InterruptedException {
+    ItemId from = null;
+    do {
+      Staging.Page page = Task.await(staging.scanWithParents(shard, 0, from, 1000));
+      visitor.visit(page.items());
+      from = page.next();
+    } while (from != null);
   }
 
   /** Sends the changes once. One that its item has no room for is invalid, as waiting is no use. */

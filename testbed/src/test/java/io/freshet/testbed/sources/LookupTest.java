@@ -3,6 +3,7 @@ package io.freshet.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
@@ -146,6 +147,33 @@ class LookupTest {
       assertThat(rig.status("moderation").detail()).contains("'slow': the lookup has");
     });
     rig.expect("slow", "moderation", "{'state':'taken_down'}");
+  }
+
+  @Test
+  void auditEndsAWithdrawalOnlyOnceTheReplicaMustHaveHeardOfIt() {
+    start(REPLICA + ", lag_ms: 500, audit_per_second: 0");
+    int group = rig.group("moderation");
+    for (int version : List.of(6, 7)) {
+      ItemId id = ItemId.of("at" + version);
+      rig.write(new Change.Put(id, group, Version.of(version), Fields.of("ok")));
+      rig.write(new Change.Withdraw(id, group, Version.of(version), null));
+    }
+
+    audit();
+    assertThat(List.of("at6", "at7")).allMatch(id -> rig.cell(id, "moderation").isWithdrawn());
+    assertThat(rig.cell("at6", "moderation").owed()).isNull();
+
+    Rig.eventually(() -> {
+      audit();
+      assertThat(List.of("at6", "at7")).allMatch(id -> rig.cell(id, "moderation").hasRow());
+    });
+  }
+
+  private void audit() {
+    String cursor = null;
+    do {
+      cursor = rig.sources.audit(cursor).join().cursor();
+    } while (cursor != null);
   }
 
   @Test

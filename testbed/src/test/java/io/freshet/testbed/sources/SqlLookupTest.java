@@ -265,6 +265,25 @@ class SqlLookupTest extends PostgresFixture {
   }
 
   @Test
+  void ofSeveralRowsTheNewestCountsAndTheAuditOwnsUpToWhatItCannotCompare() {
+    start(
+        """
+        create table verdicts (id text, version int, state text);
+        insert into verdicts values
+          ('history', 2, 'banned'), ('history', 1, 'ok'), ('tie', 2, 'banned'), ('tie', 2, 'ok'), ('bare', null, 'banned')
+        """,
+        url() + ", audit_per_second: 0");
+    announce("history");
+    rig.expect("history", "verdict", "{'state':'banned'}");
+    for (String id : List.of("tie", "bare")) {
+      rig.write(
+          new Change.Put(ItemId.of(id), rig.group("verdict"), Version.of(1), Fields.of("ok")));
+    }
+
+    assertThat(rig.sources.audit(null).join().unchecked()).isEqualTo(2);
+  }
+
+  @Test
   void citextOfAPlainLocaleTellsAccentedCapitalsApart() {
     server.execute("postgres", "drop database " + database + " with (force)");
     server.execute("postgres", "create database " + database + " template template0 locale 'C'");
