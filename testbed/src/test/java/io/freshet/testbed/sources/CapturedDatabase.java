@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -28,6 +29,9 @@ interface CapturedDatabase extends AutoCloseable {
 
   /** Raises the positions of later changes. */
   void beginNextLogFile();
+
+  /** Stops this server, and gives a replica that has all its transactions and takes writes. */
+  CapturedDatabase promoteReplica() throws IOException;
 
   /** Runs statements that are parted by semicolons. */
   default void execute(String sql) {

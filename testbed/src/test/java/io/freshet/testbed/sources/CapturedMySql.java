@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
@@ -28,10 +30,14 @@ final class CapturedMySql implements CapturedDatabase {
 
   private final ServerProcess process = new ServerProcess("mysql");
   private final int port = ServerProcess.freePort();
-  private final String password = UUID.randomUUID().toString();
+  private final String password = UUID.randomUUID().toString().replace("-", "");
   private final boolean isMariaDb;
 
   CapturedMySql() throws IOException {
+    this("OFF");
+  }
+
+  private CapturedMySql(String gtidMode) throws IOException {
     String server = find("mysqld");
     byte[] version =
         new ProcessBuilder(server, "--version").start().getInputStream().readAllBytes();
@@ -44,6 +50,7 @@ final class CapturedMySql implements CapturedDatabase {
         Files.writeString(
             process.folder.resolve("set-up.sql"),
             """
+            set sql_log_bin = 0;
             create database %s character set utf8mb4;
             create user %s identified by '%s';
             grant all on *.* to %2$s;
@@ -60,8 +67,36 @@ final class CapturedMySql implements CapturedDatabase {
             "--server-id=" + SERVER_IDS.incrementAndGet(),
             "--log-bin=binlog",
             "--binlog-format=ROW",
+            "--log-slave-updates",
+            "--loose-gtid-mode=" + gtidMode,
+            "--loose-enforce-gtid-consistency=" + gtidMode,
             "--default-time-zone=+00:00"),
         this::answers);
+  }
+
+  /** MariaDB always has them. */
+  static CapturedMySql withGtids() throws IOException {
+    return new CapturedMySql("ON");
+  }
+
+  @Override
+  public CapturedDatabase promoteReplica() throws IOException {
+    CapturedMySql replica = withGtids();
+    String follow =
+        isMariaDb
+            ? "change master to master_use_gtid = slave_pos"
+            : "change replication source to source_auto_position = 1, get_source_public_key = 1";
+    replica.execute(
+        "%s, %s_host = '127.0.0.1', %2$s_port = %d, %2$s_user = '%s', %2$s_password = '%s'; start replica"
+            .formatted(follow, isMariaDb ? "master" : "source", port, USER, password));
+    execute("create table last_of_%d (id int primary key)".formatted(port));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .untilAsserted(() -> replica.execute("select * from last_of_" + port));
+    close();
+    replica.execute("stop replica");
+    return replica;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.net.URI;
 import java.sql.Connection;
@@ -50,6 +51,14 @@ record CapturedPostgres(PostgresServer server) implements CapturedDatabase {
   public void beginNextLogFile() {
     // A file that holds nothing is not left.
     execute("select pg_logical_emit_message(false, 'filler', ''); select pg_switch_wal()");
+  }
+
+  @Override
+  public CapturedDatabase promoteReplica() throws IOException {
+    CapturedPostgres replica = new CapturedPostgres(server.startReplica(Duration.ZERO));
+    close();
+    replica.execute("select pg_promote()");
+    return replica;
   }
 
   @Override

@@ -11,9 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -25,19 +23,39 @@ final class JudgedReads {
   /** In place of a stamp. No row has it. */
   static final long PENDING = -1;
 
+  /**
+   * Some changes of a row may wait behind a snapshot.
+   *
+   * @param newestStamp the highest of theirs and of the snapshot's row
+   */
+  record Doubt(long newestStamp, boolean hasDelete) {
+    Doubt and(Doubt other) {
+      return new Doubt(Math.max(newestStamp, other.newestStamp), hasDelete || other.hasDelete);
+    }
+  }
+
+  /** What the topics show. The product is never asked. */
+  interface Doubts {
+    Optional<Doubt> of(String table, String id);
+
+    /** Returns once it knows all that any reader can have read. */
+    default void catchUp() {}
+  }
+
   private record RowKey(String table, String id) {}
 
   private final RowHistories histories;
   private final boolean namesLives;
+  private final Doubts doubts;
 
   /** The earliest state of each row that a read may still show. */
   private final Map<RowKey, Integer> reached = new HashMap<>();
 
   private final Map<String, Map<String, Long>> lastReads = new HashMap<>();
   private final Map<String, String> firstWrongReads = new TreeMap<>();
-  private final Set<String> showedOldStats = new TreeSet<>();
 
-  JudgedReads(RowHistories histories, boolean namesLives) {
+  JudgedReads(RowHistories histories, boolean namesLives, Doubts doubts) {
+    this.doubts = doubts;
     this.namesLives = namesLives;
     this.histories = histories;
   }
@@ -46,23 +64,29 @@ final class JudgedReads {
    * @param stamps of each group that has a value; none if the item is not served
    */
   synchronized void add(String id, Map<String, Long> stamps) {
-    add(id, stamps, Set.of());
-  }
-
-  /**
-   * @param inDoubt the tables whose rows may be withheld. An item's or a verdict's may hide the
-   *     item
-   */
-  synchronized void add(String id, Map<String, Long> stamps, Set<String> inDoubt) {
-    lastReads.put(id, stamps);
-    boolean mayBeHidden = inDoubt.contains(ITEMS) || inDoubt.contains(VERDICTS);
-    if (!(stamps.isEmpty() ? (mayBeHidden || mayBeAbsent(id)) : mayBeServed(id, stamps, inDoubt))) {
+    boolean isNews = !stamps.equals(lastReads.put(id, stamps));
+    if (isNews && (stamps.isEmpty() || stamps.containsValue(PENDING))) {
+      doubts.catchUp();
+    }
+    if (!(stamps.isEmpty() ? (mayBeWithheld(id) || mayBeAbsent(id)) : mayBeServed(id, stamps))) {
       firstWrongReads.computeIfAbsent(id, this::describe);
     }
-    long itemBorn = bornOf(ITEMS, id, stamps).orElse(0L);
-    if (bornOf(STATS, id, stamps).filter(born -> born < itemBorn).isPresent()) {
-      showedOldStats.add(id);
-    }
+  }
+
+  /** Only an item's delete hides it while it waits, or any change of its verdict. */
+  private boolean mayBeWithheld(String id) {
+    return doubtOn(ITEMS, id).filter(Doubt::hasDelete).isPresent() || doubtOn(VERDICTS, id).isPresent();
+  }
+
+  /** A doubt is over once this reader has seen a later state of the row. */
+  private Optional<Doubt> doubtOn(String table, String id) {
+    return doubts
+        .of(table, id)
+        .filter(doubt ->
+            histories.of(table, id).stream()
+                .limit(reached.getOrDefault(new RowKey(table, id), 0) + 1L)
+                .flatMap(Optional::stream)
+                .allMatch(seen -> seen.stamp() <= doubt.newestStamp()));
   }
 
   private Optional<Long> bornOf(String table, String id, Map<String, Long> stamps) {
@@ -73,9 +97,11 @@ final class JudgedReads {
         .findFirst();
   }
 
-  /** The ids whose item was served with the stats of an earlier one. */
-  synchronized Set<String> idsThatShowedOldStats() {
-    return Set.copyOf(showedOldStats);
+  /** Whether its last read had the stats of an earlier item. */
+  synchronized boolean showsOldStats(String id) {
+    Map<String, Long> stamps = lastReads.get(id);
+    long itemBorn = bornOf(ITEMS, id, stamps).orElse(0L);
+    return bornOf(STATS, id, stamps).filter(born -> born < itemBorn).isPresent();
   }
 
   synchronized Map<String, String> wrongById() {
@@ -94,35 +120,42 @@ final class JudgedReads {
         : TABLES.stream().allMatch(table -> shows(stamps, table, histories.latest(table, id)));
   }
 
-  private boolean mayBeServed(String id, Map<String, Long> stamps, Set<String> inDoubt) {
-    long life = bornOf(ITEMS, id, stamps).orElse(0L);
+  /** A pending owner does not say which item is served, but all rows must fit one. */
+  private boolean mayBeServed(String id, Map<String, Long> stamps) {
+    boolean isPending = stamps.getOrDefault(ITEMS, 0L) == PENDING;
+    List<Map<String, Integer>> fits =
+        histories.of(ITEMS, id).stream()
+            .skip(reached.getOrDefault(new RowKey(ITEMS, id), 0))
+            .flatMap(Optional::stream)
+            .filter(item -> isPending || shows(stamps, ITEMS, Optional.of(item)))
+            .map(item -> statesShown(id, stamps, item.born()))
+            .filter(shown -> !shown.containsValue(-1))
+            .toList();
+    Map<RowKey, Integer> earliest = new HashMap<>();
+    fits.forEach(fit -> fit.forEach((table, state) -> earliest.merge(new RowKey(table, id), state, Math::min)));
+    reached.putAll(earliest);
+    return !fits.isEmpty();
+  }
+
+  /** For each row that is not withheld, the first state that explains the read, or -1. */
+  private Map<String, Integer> statesShown(String id, Map<String, Long> stamps, long life) {
+    Map<String, Integer> shown = new HashMap<>();
     for (String table : TABLES) {
       Long stamp = stamps.get(table);
-      boolean isPending = stamp != null && stamp == PENDING;
-      if (isPending && inDoubt.contains(table) && !table.equals(VERDICTS)) {
-        continue;
+      boolean isWithheld = stamp != null && stamp == PENDING && !table.equals(VERDICTS) && doubtOn(table, id).isPresent();
+      if (!isWithheld) {
+        shown.put(
+            table,
+            next(
+                table,
+                id,
+                state ->
+                    (namesLives && state.isPresent() && state.get().born() != life)
+                        ? (!table.equals(ITEMS) && standsFor(stamp, state.get(), life))
+                        : (shows(stamps, table, state) && !hides(state))));
       }
-      // A pending owner does not say of which life the other rows must be.
-      boolean isOfAnyLife = !table.equals(ITEMS) && stamps.getOrDefault(ITEMS, 0L) == PENDING;
-      int shown =
-          next(
-              table,
-              id,
-              state ->
-                  isOfAnyLife
-                      ? (!hides(state)
-                          && (shows(stamps, table, state)
-                              || (state.isPresent() && (stamp == null || isPending))))
-                      : (namesLives && state.isPresent() && state.get().born() != life)
-                          ? (!table.equals(ITEMS)
-                              && standsFor(stamps.get(table), state.get(), life))
-                          : (shows(stamps, table, state) && !hides(state)));
-      if (shown < 0) {
-        return false;
-      }
-      reached.put(new RowKey(table, id), shown);
     }
-    return true;
+    return shown;
   }
 
   /** A later item's row shows as pending. An earlier item's shows as none, unless it hides. */

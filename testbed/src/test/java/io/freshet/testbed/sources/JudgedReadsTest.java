@@ -35,7 +35,7 @@ class JudgedReadsTest {
     histories.add(ITEMS, "a", Optional.empty());
     histories.add(ITEMS, "a", Optional.of(new State(4, 4, false)));
     histories.add(STATS, "a", Optional.of(new State(4, 5, false)));
-    JudgedReads judged = new JudgedReads(histories, true);
+    JudgedReads judged = new JudgedReads(histories, true, (_, _) -> Optional.empty());
 
     for (String read : reads.split(" ", -1)) {
       String[] shown = read.split("/", -1);
@@ -46,5 +46,40 @@ class JudgedReadsTest {
     }
 
     assertThat(judged.wrongById().isEmpty()).isEqualTo(areRight);
+  }
+
+  /** Each row has the stamps 1 and 2, and the reader has seen all at one of them. */
+  @ParameterizedTest
+  @CsvSource({
+    "items, true, 1, absent, true",
+    "items, false, 1, absent, false",
+    "items, false, 1, items, true",
+    "items, false, 1, stats, false",
+    "items, false, 1, items stats, false",
+    "stats, true, 1, absent, false",
+    "stats, false, 1, stats, true",
+    "stats, false, 2, stats, false",
+    "verdicts, false, 1, absent, true",
+    "verdicts, false, 2, absent, false",
+    "verdicts, false, 1, verdicts, false"
+  })
+  void doubtExcusesOnlyItsOwnRowUntilALaterStateIsSeen(
+      String doubted, boolean hasDelete, long seen, String pending, boolean isRight) {
+    RowHistories histories = new RowHistories();
+    Map<String, Long> stamps = new HashMap<>();
+    for (String table : RowHistories.TABLES) {
+      histories.add(table, "a", Optional.of(new State(1, 1, false)));
+      histories.add(table, "a", Optional.of(new State(1, 2, false)));
+      stamps.put(table, seen);
+    }
+    JudgedReads.Doubt doubt = new JudgedReads.Doubt(1, hasDelete);
+    JudgedReads judged =
+        new JudgedReads(histories, true, (table, _) -> Optional.of(doubt).filter(_ -> table.equals(doubted)));
+    judged.add("a", Map.copyOf(stamps));
+
+    stamps.replaceAll((table, stamp) -> pending.contains(table) ? JudgedReads.PENDING : stamp);
+    judged.add("a", pending.equals("absent") ? Map.of() : stamps);
+
+    assertThat(judged.wrongById().isEmpty()).isEqualTo(isRight);
   }
 }

@@ -122,6 +122,12 @@ final class KafkaConnect implements AutoCloseable {
     connectors.forEach(this::submit);
   }
 
+  /** As {@link #restart}, with a connector that goes on from its offsets on another server. */
+  void restartWith(String name, CapturedDatabase server) throws IOException {
+    connectors.get(name).putAll(server.connectorSettings(name, broker));
+    restart();
+  }
+
   /** Kills the worker, starts it again, and returns once the connector streams. */
   void crash(String name) throws IOException {
     kill();

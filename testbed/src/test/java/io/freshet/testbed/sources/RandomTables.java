@@ -34,30 +34,29 @@ final class RandomTables implements AutoCloseable {
 
   private final Random random;
   private final RowHistories histories;
+  private final RandomChildren children;
+  private final boolean reusesIds;
   private final List<Session> sessions = new ArrayList<>();
+  private final List<List<String>> idsOfSessions = List.of(ids("a"), ids("b"));
   private long stamp;
 
-  RandomTables(long seed, RowHistories histories) {
+  RandomTables(long seed, RowHistories histories, RandomChildren children, boolean reusesIds) {
+    this.children = children;
+    this.reusesIds = reusesIds;
     random = new Random(seed);
     this.histories = histories;
   }
 
   /** Goes on in this database, after giving it the rows as a dump and a restore would. */
   void moveTo(CapturedDatabase database) throws SQLException {
-    close();
     for (String table : TABLES) {
       database.execute(
           "create table %s (id varchar(20) primary key, born bigint, stamp bigint, state text)"
               .formatted(table));
     }
-    for (String prefix : List.of("a", "b")) {
-      Connection connection = database.connect();
-      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-      connection.setAutoCommit(false);
-      Session session =
-          new Session(
-              connection, IntStream.range(0, IDS_IN_A_SESSION).mapToObj(i -> prefix + i).toList());
-      sessions.add(session);
+    database.execute(children.dump());
+    goOnIn(database);
+    for (Session session : sessions) {
       for (String table : TABLES) {
         for (String id : session.ids()) {
           histories.latest(table, id).ifPresent(row -> session.execute(insert(table, id, row)));
@@ -65,6 +64,21 @@ final class RandomTables implements AutoCloseable {
       }
     }
     commit();
+  }
+
+  /** Goes on in a database that has the rows. */
+  void goOnIn(CapturedDatabase database) throws SQLException {
+    close();
+    for (List<String> ids : idsOfSessions) {
+      Connection connection = database.connect();
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      connection.setAutoCommit(false);
+      sessions.add(new Session(connection, ids));
+    }
+  }
+
+  private static List<String> ids(String prefix) {
+    return new ArrayList<>(IntStream.range(0, IDS_IN_A_SESSION).mapToObj(i -> prefix + i).toList());
   }
 
   /** Changes one item, and may leave the transaction open. */
@@ -106,7 +120,12 @@ final class RandomTables implements AutoCloseable {
 
   /** Some ids change all the time, and others so seldom that a wrong value would stay. */
   private String pick(Session session) {
-    return session.ids().get((int) (IDS_IN_A_SESSION * Math.pow(random.nextDouble(), 3)));
+    int place = (int) (IDS_IN_A_SESSION * Math.pow(random.nextDouble(), 3));
+    String id = session.ids().get(place);
+    if (!reusesIds && histories.latest(ITEMS, id).isEmpty() && histories.of(ITEMS, id).size() > 1) {
+      session.ids().set(place, "n" + ++stamp);
+    }
+    return session.ids().get(place);
   }
 
   private void change(Session session, String id) {
@@ -117,10 +136,7 @@ final class RandomTables implements AutoCloseable {
       long born = item.get().born();
       switch (random.nextInt(14)) {
         case 0 -> inEitherOrder().forEach(table -> delete(session, table, id));
-        case 1 -> {
-          inEitherOrder().forEach(table -> delete(session, table, id));
-          create(session, id);
-        }
+        case 1 -> replace(session, id, born);
         case 2 -> changeKey(session, id, pick(session));
         case 3 -> delete(session, STATS, id);
         case 4 -> delete(session, VERDICTS, id);
@@ -129,8 +145,25 @@ final class RandomTables implements AutoCloseable {
         default -> write(session, ITEMS, id, born);
       }
     }
+    if (session.equals(sessions.getFirst())) {
+      session.execute(children.change());
+    }
     if (random.nextBoolean()) {
       session.execute("commit");
+    }
+  }
+
+  /** If no id is used again, a delete and an insert in one transaction are an update. */
+  private void replace(Session session, String id, long born) {
+    if (reusesIds) {
+      inEitherOrder().forEach(table -> delete(session, table, id));
+      create(session, id);
+    } else {
+      Optional<State> old = histories.latest(ITEMS, id);
+      delete(session, ITEMS, id);
+      // The item may be hidden meanwhile, but its row was never gone.
+      histories.add(ITEMS, id, old);
+      write(session, ITEMS, id, born);
     }
   }
 

@@ -40,6 +40,16 @@ final class RowHistories {
     return of(table, id).getLast();
   }
 
+  /** That of the newest row which the tables have now. */
+  long newestStamp() {
+    return byId.values().stream()
+        .flatMap(tables -> tables.values().stream())
+        .flatMap(states -> states.getLast().stream())
+        .mapToLong(State::stamp)
+        .max()
+        .orElse(0);
+  }
+
   Set<String> ids() {
     return byId.keySet();
   }
