@@ -17,10 +17,11 @@ A row's insert under its new key came before the delete of the row that had that
 
 `SharedKeys` keeps back an insert of a changed key that finds its key taken, and stages it just after that delete, which so loses with all its copies. Both must be changes of keys.
 Suspected: a row that passes through a key twice in one transaction is kept there, if staging still has a truncated row under that key. See [Debezium's rows](../debezium-rows.md).
+The insert waits until the topic shows a later change, or for five minutes, since a stall of two seconds had still lost the child.
 
 ## The test
 
-`DebeziumKeysTest.renumberingUnderADeferrableKeyLosesNoChildNorDoesItsCopy`
+`DebeziumKeysTest.insertUnderATakenKeyWaitsThroughAStall` and `DebeziumKeysTest.renumberingUnderADeferrableKeyLosesNoChildNorDoesItsCopy`
 
 ## The cost
 

@@ -72,7 +72,7 @@ public enum Doubt {
   private Rule rule() {
     return switch (this) {
       case LOSS -> new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD);
-      case FAILOVER -> new Rule(Closes.NONE, Proof.WHOLE_READ, Proof.OPERATORS_WORD);
+      case FAILOVER -> new Rule(Closes.NONE, Proof.WHOLE_READ, Proof.RELOAD, Proof.OPERATORS_WORD);
       // A reload under the same settings would lose the same.
       case LOSSY_SETTINGS ->
           new Rule(Closes.THOSE_THAT_DECIDE, Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);

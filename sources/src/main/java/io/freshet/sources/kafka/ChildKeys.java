@@ -1,5 +1,10 @@
 package io.freshet.sources.kafka;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -46,6 +51,9 @@ final class ChildKeys {
   /** Those of all the group's sources. */
   private final List<String> topics = new ArrayList<>();
 
+  /** The topics whose stored rows have keys that no event shows any more. */
+  private final Set<String> forgotten = new HashSet<>();
+
   private ChildTables known = ChildTables.NONE;
 
   private ChildKeys(KafkaSource source, Context context, Secrets secrets) {
@@ -61,6 +69,48 @@ final class ChildKeys {
   /** Null unless the source reads a child table. */
   static @Nullable ChildKeys of(KafkaSource source, Context context, Secrets secrets) {
     return source.reader.children == null ? null : new ChildKeys(source, context, secrets);
+  }
+
+  /**
+   * Release 0.5.0 noted no tables. So the last events that were read show which columns the stored
+   * keys are made of, before the next event can pass off a new key for those.
+   */
+  void recall(Map<TopicPartition, OffsetAndMetadata> starts) throws InterruptedException {
+    Map<TopicPartition, Long> read = new HashMap<>();
+    starts.forEach((partition, start) -> {
+      if (start.offset() > 0 && Bookmark.parse(start.metadata()).trail().eventAt() > 0) {
+        read.put(partition, start.offset());
+      }
+    });
+    if (read.isEmpty() || ChildTables.stored(context, source.group.id()).get() != null) {
+      return;
+    }
+    Map<String, ReadEvent> newest = new TreeMap<>();
+    try (TopicScan scan = new TopicScan(source, secrets)) {
+      Map<TopicPartition, Long> oldest = scan.oldest(read.keySet());
+      for (Map.Entry<TopicPartition, Long> end : read.entrySet()) {
+        long from = Math.max(requireNonNull(oldest.get(end.getKey())), end.getValue() - TAIL);
+        AtomicBoolean wasRead = new AtomicBoolean(true);
+        scan.readWhile(
+            Map.of(end.getKey(), from),
+            wasRead::get,
+            event -> {
+              wasRead.set(event.offset() < end.getValue());
+              Reading reading = source.reader.read(event);
+              if (wasRead.get() && reading.target() != null) {
+                newest.merge(
+                    event.topic(),
+                    (ReadEvent) reading.event(),
+                    (one, other) -> one.event().sentAt() > other.event().sentAt() ? one : other);
+              }
+            });
+      }
+    }
+    read.keySet().forEach(partition -> forgotten.add(partition.topic()));
+    forgotten.removeAll(newest.keySet());
+    for (ReadEvent event : newest.values()) {
+      var _ = indexOf(event);
+    }
   }
 
   /** Whether each names its own row already. Until an upgrade is finished, all do. */
@@ -141,9 +191,11 @@ final class ChildKeys {
     if (known.indexOf(own) < 0) {
       known =
           ChildTables.stored(context, source.group.id())
-              .update(now ->
-                  requireNonNullElse(now, ChildTables.NONE)
-                      .with(own, topics.size() == 1 && table == 0));
+              .update(now -> {
+                ChildTables all =
+                    requireNonNullElse(now, ChildTables.NONE).with(own, topics.size() == 1 && table == 0);
+                return forgotten.contains(event.topic()) ? all.withUnknownKeyOf(own.name()) : all;
+              });
     }
     return known.indexOf(own);
   }
@@ -156,6 +208,7 @@ final class ChildKeys {
     for (int i = 0; i < known.tables().size(); i++) {
       ChildTables.Table other = known.tables().get(i);
       if (i != index
+          && !other.columns().isEmpty()
           && (i == 0 || hasAPast(event) || isRetired(other) || other.name().equals(own.name()))) {
         ItemId key =
             other.columns().equals(own.columns())

@@ -55,6 +55,11 @@ record ChildTables(List<Table> tables) {
         tables, each -> each.name().equals(table.name()) && each.columns().equals(table.columns()));
   }
 
+  /** The table may have had another key, so a change that finds no row may be of one under that. */
+  ChildTables withUnknownKeyOf(Name name) {
+    return with(new Table(name, List.of(), 0), true);
+  }
+
   /**
    * @param isAlone whether no other table fills the group
    */

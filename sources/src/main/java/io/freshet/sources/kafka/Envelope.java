@@ -173,8 +173,7 @@ final class Envelope {
     return LogPosition.count(payload, "ts_ms");
   }
 
-  /** MariaDB never puts two statements into one entry of its log. */
-  boolean isNumberedInEntry() {
+  boolean isOfMariaDb() {
     return text(payload.path("source").path("connector")).equals("mariadb");
   }
 

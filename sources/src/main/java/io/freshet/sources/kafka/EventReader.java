@@ -327,7 +327,7 @@ final class EventReader {
           envelope.lacksOldRow() && keys.idInKey() == null && hasIdOutsideKey(event));
       noteIf(Trait.CREATION, changesId);
 
-      noteIf(Trait.NUMBERED_IN_ENTRY, envelope.isNumberedInEntry());
+      noteIf(Trait.OF_MARIADB, envelope.isOfMariaDb());
       noteIf(Trait.TRUNCATION, envelope.is("t"));
       traits.addAll(SnapshotLog.traitsOf(envelope));
       noteIf(Trait.PRECEDES_TOMBSTONE, envelope.is("d"));

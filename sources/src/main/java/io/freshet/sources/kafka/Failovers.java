@@ -79,15 +79,25 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
               source.group.id(),
               proof.text(),
               "Debezium reads another server, and nothing shows yet that this has every transaction of the last. "
-                  + (source.connectCheck != null
-                      ? "That ends when Kafka Connect commits its offset"
-                      : "Give the source `connect`. Or, if Debezium went on from its offsets, run `freshet sources resume "
-                          + source.name
-                          + "`"));
+                  + remedyFor(proof));
     }
     if (isLower) {
       epochs.beginAt(change.sourceMillis());
     }
+  }
+
+  private String remedyFor(Gtids proof) {
+    String resume = "run `freshet sources resume " + source.name + "`";
+    if (isBeyondProof(proof)) {
+      return "MariaDB's GTIDs cannot show it. Have Debezium take a snapshot or, if the failover lost nothing, " + resume;
+    }
+    return source.connectCheck != null
+        ? "That ends when Kafka Connect commits its offset"
+        : "Give the source `connect`. Or, if Debezium went on from its offsets, " + resume;
+  }
+
+  private static boolean isBeyondProof(Gtids needed) {
+    return needed.newest().stream().anyMatch(old -> old.mayBeRenumberedBy(needed.newest().getFirst()));
   }
 
   /**
@@ -101,6 +111,8 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
         if (sets.stream()
             .noneMatch(set -> needed.newest().stream().skip(1).allMatch(gtid -> gtid.isIn(set)))) {
           reportLoss(needed.millis());
+        } else if (isBeyondProof(needed)) {
+          continue;
         }
         context.gaps().end(Proof.WHOLE_READ, doubt.group(), List.of(doubt));
       }

@@ -59,7 +59,7 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
     if (strangers.isEmpty() && !mayTakeAFreedId && !mayHaveHalfOfAnUpdate(readings)) {
       return readings;
     }
-    Map<String, ItemId> ids = find(open);
+    Map<String, ItemId> ids = find(open, new HashSet<>());
     for (Reading stranger : strangers) {
       if (!ids.containsKey(stranger.event().position())) {
         noteUnknown(stranger, requireNonNull(rows.get(stranger.target())), topics, sweeper);
@@ -166,8 +166,12 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
                 .formatted(event.position(), REMEDY));
   }
 
-  /** By the events' positions. It costs one reading of their topics. */
-  Map<String, ItemId> find(List<Reading> readings) throws InterruptedException {
+  /**
+   * By the events' positions. It costs one reading of their topics.
+   *
+   * @param whole takes the positions of those whose rows the topic shows from their start
+   */
+  Map<String, ItemId> find(List<Reading> readings, Set<String> whole) throws InterruptedException {
     Map<ByteBuffer, List<ReadEvent>> byKey = new HashMap<>();
     Set<String> names = new HashSet<>();
     for (Reading reading : readings) {
@@ -185,6 +189,11 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
             List<ReadEvent> asking = byKey.getOrDefault(keyOf(event), List.of());
             Reading found = asking.isEmpty() ? null : source.reader.read(event);
             for (ReadEvent later : asking) {
+              if (found != null
+                  && (has(found, Trait.CREATION) || has(found, Trait.OF_SNAPSHOT))
+                  && precedes(found.event(), later)) {
+                whole.add(later.position());
+              }
               if (found != null && found.target() != null && precedes(found.event(), later)) {
                 last.merge(
                     later.position(),

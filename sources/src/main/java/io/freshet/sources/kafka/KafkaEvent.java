@@ -230,6 +230,10 @@ record KafkaEvent(
         flaw);
   }
 
+  KafkaEvent withoutOtherKey() {
+    return new KafkaEvent(topic, partition, offset, epoch, sentAt, past, key, versionHeader, body, schema, null, fromDebezium, canBeReadAgain, flaw);
+  }
+
   boolean followsAHole() {
     return past.holeAt() != Past.NO_HOLE;
   }

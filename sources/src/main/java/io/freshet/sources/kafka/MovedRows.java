@@ -39,6 +39,9 @@ final class MovedRows {
   /** The insert has so long to reach its topic, from the last sign of its transaction. */
   static final Duration GRACE = Duration.ofSeconds(2);
 
+  /** How much longer it has, if nothing shows that Debezium has come past the transaction. */
+  static final Duration LONGEST_STALL = Duration.ofMinutes(5);
+
   /** So many transactions may have deletes that wait in the topic. */
   static final int MOST_OVERFLOWN = 100;
 
@@ -47,8 +50,9 @@ final class MovedRows {
 
   /**
    * @param life that of the item which it would end
+   * @param mayBeAMove whether it ends an item whose table may be partitioned by another column
    */
-  private record Waiting(Reading delete, @Nullable Life life) {
+  private record Waiting(Reading delete, @Nullable Life life, boolean mayBeAMove) {
     ReadEvent event() {
       return (ReadEvent) delete.event();
     }
@@ -174,7 +178,7 @@ final class MovedRows {
       } else {
         deletes.put(
             target,
-            new Waiting(reading, lives.containsKey(target) ? lives.get(target) : cell.life()));
+            new Waiting(reading, lives.containsKey(target) ? lives.get(target) : cell.life(), mayBeAMove(reading)));
         heardAt.put(commitOf(event), nowNanos);
         beganAt.putIfAbsent(commitOf(event), nowNanos);
         bytes += event.bytes();
@@ -201,6 +205,14 @@ final class MovedRows {
     return event.gtid() != null
         ? event.transaction()
         : event.transaction() + "@" + event.inStream().sourceMillis();
+  }
+
+  /** The key of PostgreSQL's partitioned table has the columns that choose a row's partition. */
+  private static boolean mayBeAMove(Reading delete) {
+    ReadEvent event = (ReadEvent) delete.event();
+    return requireNonNull(delete.change()).deletes()
+        && requireNonNull(event.log()).images() == null
+        && RecordKeys.columns(event.event().key()).size() > 1;
   }
 
   private boolean mayHide(Fields value) {
@@ -269,7 +281,11 @@ final class MovedRows {
       // A backlog of small transactions must not wait for its end.
       boolean makesRoom =
           bytes > maxBytes / 2 && newestMillis - event.inStream().sourceMillis() > PASSED_MILLIS;
-      if (makesRoom || isOver(commitOf(event), readUpToNanos)) {
+      // Until a later change shows, silence may as well be a stall between the two halves.
+      boolean mayHaveStalled =
+          delete.getValue().mayBeAMove() && newestMillis <= event.inStream().sourceMillis();
+      long patience = mayHaveStalled ? LONGEST_STALL.toNanos() : 0;
+      if (makesRoom || isOver(commitOf(event), readUpToNanos - patience)) {
         overdue.add(delete.getKey());
       }
     }

@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.freshet.model.ItemId;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
@@ -27,7 +29,8 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity) {
         page = letters.startingWith(Letter.NAMELESS_DELETE, PAGE)) {
       List<Reading> deletes = source.reread(context, page);
       FormerIds formerIds = new FormerIds(source, context, activity);
-      Map<String, ItemId> ids = formerIds.find(deletes);
+      Set<String> whole = new HashSet<>();
+      Map<String, ItemId> ids = formerIds.find(deletes, whole);
       Sink sink = new Sink(context, Origin.live(activity.name()), activity);
       for (Reading delete : deletes) {
         ItemId id = ids.get(delete.event().position());
@@ -35,7 +38,7 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity) {
           sink.take(source.reader.read(read.event(), id));
         } else if (delete.change() != null) {
           sink.take(delete);
-        } else if (delete.event() instanceof ReadEvent read) {
+        } else if (delete.event() instanceof ReadEvent read && !whole.contains(read.position())) {
           formerIds.reportLoss(read.event());
         }
       }

@@ -53,8 +53,8 @@ record ReadEvent(
     MAY_CHANGE_ID,
     /** It is a letter's, whose row has ended since. */
     ROW_IS_GONE,
-    /** Its row's number orders it among all changes of its position. */
-    NUMBERED_IN_ENTRY,
+    /** MariaDB never puts two statements into one entry, so a row's number orders its changes. */
+    OF_MARIADB,
     TRUNCATION,
 
     /** A row of a snapshot that reads its table in one go. */

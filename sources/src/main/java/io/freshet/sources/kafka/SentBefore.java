@@ -30,7 +30,7 @@ final class SentBefore {
         last != null
             && last.place.liesBefore(place)
             && (last.place.wasMadeAfter(place)
-                || (event.is(Trait.NUMBERED_IN_ENTRY)
+                || (event.is(Trait.OF_MARIADB)
                     && last.place.isCopyOf(place)
                     && log.images().row() <= last.row));
     if (!isPassed) {

@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -25,6 +26,7 @@ final class SharedKeys {
   private record Waiting(Reading insert, long sinceNanos) {}
 
   private final Map<Target, Waiting> inserts = new LinkedHashMap<>();
+  private long newestMillis;
 
   private static boolean takesAKey(Reading reading) {
     return reading.change() != null
@@ -54,6 +56,7 @@ final class SharedKeys {
     for (Reading reading : readings) {
       Target target = reading.target();
       ReadEvent event = (ReadEvent) reading.event();
+      newestMillis = Math.max(newestMillis, event.inStream().sourceMillis());
       if (target == null) {
         passed.add(reading);
         continue;
@@ -104,10 +107,18 @@ final class SharedKeys {
   List<Reading> overdue(long readUpToNanos) {
     List<Waiting> overdue =
         inserts.values().stream()
-            .filter(each -> readUpToNanos - each.sinceNanos() >= MovedRows.GRACE.toNanos())
+            .filter(each -> readUpToNanos - each.sinceNanos() >= patienceFor(each).toNanos())
             .toList();
     overdue.forEach(each -> inserts.remove(each.insert().target()));
     return overdue.stream().map(Waiting::insert).toList();
+  }
+
+  /** The delete must come, unless it was lost. Only a later change shows that. */
+  private Duration patienceFor(Waiting waiting) {
+    ReadEvent insert = (ReadEvent) waiting.insert().event();
+    return newestMillis > insert.inStream().sourceMillis() || insert.event().followsAHole()
+        ? MovedRows.GRACE
+        : MovedRows.LONGEST_STALL;
   }
 
   boolean hasWaiting(Target row) {

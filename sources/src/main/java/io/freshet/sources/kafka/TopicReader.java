@@ -68,6 +68,7 @@ final class TopicReader {
   private final BehindSnapshot behindSnapshot;
   private final ConnectOutages outages;
   private final MovedRows movedRows;
+  private final HistoryRows historyRows;
   private final SharedKeys sharedKeys = new SharedKeys();
   private final @Nullable ChildKeys childKeys;
   private final WithheldRows withheld;
@@ -107,6 +108,7 @@ final class TopicReader {
     sink = new Sink(context, Origin.live(activity.name()), activity);
     childKeys = ChildKeys.of(source, context, activity.secrets());
     outages = new ConnectOutages(source, activity.secrets());
+    historyRows = new HistoryRows(source, context);
     movedRows = new MovedRows(source, MAX_WAITING_BYTES);
     withheld = new WithheldRows(context, activity, sink);
     behindSnapshot = new BehindSnapshot(source.reader, MAX_WAITING_BYTES, withheld::mayHide);
@@ -157,6 +159,7 @@ final class TopicReader {
             sink,
             behindSnapshot.isEmpty()
                 && safeOffsets.holdsNoneBack()
+                && !historyRows.hasMetAny()
                 && !sweeper.mayHaveNamelessDeletes());
         if (skippedFrom.isEmpty()) {
           commits.passOnNowAndThen(staged, this::offsets);
@@ -187,6 +190,9 @@ final class TopicReader {
       consumer.seek(partition, start);
       progress.put(partition, new Progress(partition, start, clockLead));
     });
+    if (childKeys != null) {
+      childKeys.recall(starts);
+    }
     if (source.tables.size() <= 1) {
       progress.forEach((partition, at) -> partitionsOf(partition.topic()).forEach(at::beginBeside));
     }
@@ -332,12 +338,16 @@ final class TopicReader {
 
   private void read(Decoder.Decoded decoded, long sentAt, Progress at, List<Reading> readings)
       throws InterruptedException {
-    KafkaEvent event = decoded.event();
+    Reading living = historyRows.ofLivingRows(decoded.reading());
+    if (living == null) {
+      return;
+    }
+    KafkaEvent event = ((ReadEvent) living.event()).event();
     boolean followsADelete = source.reader.followsADelete(event);
     if (followsADelete && (at.hasJustDeleted(event.key()) || source.reader.keepsItsId(event))) {
       return;
     }
-    Reading reading = sentBefore.marked(decoded.reading());
+    Reading reading = sentBefore.marked(living);
     ReadEvent change = (ReadEvent) reading.event();
     Gtids.Gtid gtid = change.gtid();
     if (gtid != null) {

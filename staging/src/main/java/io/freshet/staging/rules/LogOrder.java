@@ -293,8 +293,8 @@ public final class LogOrder {
    * item's, even if the insert was not read, or a column starts again. Without a time that would be
    * a guess, since positions start again too.
    */
-  Change.Versioned asStaged(Change.Versioned stated) {
-    Change.Versioned staged = stated.at(versionFor(stated.version()));
+  Change.Versioned asStaged(Change.Versioned stated, Edition edition) {
+    Change.Versioned staged = stated.at(versionFor(stated.version(), edition.isSince06()));
     boolean isDated = millis != 0 && (event.position() != 0 || event.isOfSnapshot());
     return deletedAt != null && followsDelete() && (isDated || !isByColumn())
         ? staged.asCreation(deletedAt)
@@ -307,13 +307,23 @@ public final class LogOrder {
    * own.
    */
   public Version versionFor(Version named) {
+    return versionFor(named, true);
+  }
+
+  private Version versionFor(Version named, boolean isSince06) {
     boolean isDelete = event.kind() == Kind.DELETE;
     Version passed = passed();
     if (passed == null || (isByColumn() && !isDelete)) {
       return named;
     }
     if (verdict == Verdict.SAME) {
-      Version staged = Version.max(bar(), Holds.announcedIn(cell));
+      // A debt is the event's own only if the row has had no change since.
+      boolean owesALaterChange =
+          last.position() > event.position()
+              && last.millis() >= millis
+              && (event.isOfSnapshot() || event.commit() <= last.position());
+      Version staged =
+          isSince06 && owesALaterChange ? bar() : Version.max(bar(), Holds.announcedIn(cell));
       return staged == null || (isDelete && named.isAfter(staged)) ? named : staged;
     }
     if (named.isAfter(passed) || !beatsCell()) {

@@ -115,7 +115,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     Decision decision =
         keepingEarlyRows(
             change.stated() instanceof Change.Versioned event
-                ? change.around(order.asStaged(event))
+                ? change.around(order.asStaged(event, step.edition()))
                 : change);
     Lineage.Logged reached = order.advanced(decision.row() != null);
     // An event that becomes a dead letter comes again, as a hold or a replay.

@@ -127,6 +127,22 @@ class CompressedTransactionTest extends KafkaFixture {
   }
 
   @Test
+  void replayedCopyPaysNoLaterLettersDebt() throws Exception {
+    logged(0, 50, 0, null, "1");
+    logged(0, 100, 0, "1", "earlier");
+    logged(0, 100, 0, "1", "earlier");
+    logged(0, 200, 0, "earlier", "later");
+    rig = new Rig(yaml(CATALOG).replace("title: text", "title: long"), folder).start();
+    settle();
+    assertThat(rig.letters("events")).hasSize(3);
+
+    restart(yaml(CATALOG));
+    rig.sources.replay("events", new DeadLetter.Selection(null, "", 100), false).join();
+
+    expect("later");
+  }
+
+  @Test
   void deleteOfAChangedKeyMayComeAfterItsInsert() throws Exception {
     logged(1, 100, 0, null, "new key");
     start(CATALOG);

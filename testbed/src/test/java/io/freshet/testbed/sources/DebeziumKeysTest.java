@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import org.awaitility.core.ThrowingRunnable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -37,6 +38,7 @@ class DebeziumKeysTest extends KafkaFixture {
   private long lsn = 100;
   private long transaction = 1;
   private String into = topic;
+  private String connector = "postgresql";
   private String table = "videos";
 
   @Test
@@ -165,12 +167,7 @@ class DebeziumKeysTest extends KafkaFixture {
     start(BY_SLUG);
     post(event(0, "c", "{'pk':1}", "'slug':'a','title':'one'"));
     settle();
-    try (Admin admin = broker.admin()) {
-      admin
-          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
-          .all()
-          .get();
-    }
+    dropFirstEvent();
     post(event(0, op, "{'pk':1}", "'title':'one','slug':'" + slug + "'"));
 
     Rig.eventually(
@@ -238,6 +235,95 @@ class DebeziumKeysTest extends KafkaFixture {
 
     post(event(1, "d", "{'id':3}", "'id':3,'video':'','land':''"));
     Rig.eventually(() -> assertThat(rig.gaps()).anyMatch(gap -> gap.reason().contains("new key")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyOfChildrenThatAnEarlierReleaseStoredIsFoundOrIsAGap(boolean hasExpired) throws Exception {
+    start(CHILDREN);
+    post(event(0, "c", "{'land':'de'}", "'video':'a','land':'de','tags':'de'"));
+    settle();
+    rig.stop();
+    for (var tables : rig.node.metadata().list("sources/child-tables/", "", 10).join()) {
+      rig.node.metadata().delete(tables.key()).join();
+    }
+    if (hasExpired) {
+      dropFirstEvent();
+    }
+
+    post(event(1, "d", "{'id':1}", "'id':1,'video':'a','land':'de','tags':'de'"));
+    rig.start();
+    settle();
+
+    assertThat(rig.shown("a", "tags")).isEqualTo(hasExpired ? "{'tags':['de']}" : "{}");
+    assertThat(rig.gaps().stream().anyMatch(gap -> gap.kind() == Doubt.LOSS)).isEqualTo(hasExpired);
+  }
+
+  @Test
+  void historyOfAVersionedTableIsNoChangeOfItsRows() {
+    String living = "{'id':'%s','end':'2038-01-19T03:14:07.999999Z'}";
+    String ended = "{'id':'%s','end':'2026-01-01T10:00:00.5Z'}";
+    connector = "mariadb";
+    start(OWNER);
+    post(event(0, "c", living.formatted("a"), "'id':'a','title':'old'"));
+    post(event(0, "c", living.formatted("b"), "'id':'b','title':'old'"));
+    post(event(0, "u", living.formatted("a"), "'id':'a','title':'new'"));
+    settle();
+    restart(yaml(OWNER));
+
+    post(event(1, "c", ended.formatted("a"), "'id':'a','title':'old'"));
+    post(event(1, "d", ended.formatted("a"), "'id':'a','title':'old'"));
+    settle();
+    keyChange(0, 1, living.formatted("b"), ended.formatted("b"), "'id':'b'", "'id':'b','title':'old'")
+        .forEach(this::post);
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
+    assertThat(rig.shown("b", "catalog")).isEqualTo("deleted");
+  }
+
+  @Test
+  void halvesOfAMoveWaitThroughAStall() {
+    start(OWNER + ", reuses_ids: false");
+    post(event(0, "c", "{'part':1,'id':'a'}", "'id':'a','title':'old'"));
+    post(event(0, "c", "{'part':1,'id':'b'}", "'id':'b','title':'old'"));
+    tag("a");
+
+    post(event(0, "d", "{'part':1,'id':'b'}", "'id':'b'"));
+    post(event(0, "d", "{'part':1,'id':'a'}", "'id':'a'"));
+    stall(() -> assertThat(rig.shown("a", "tags")).isEqualTo(KEPT));
+    post(event(1, "c", "{'part':2,'id':'a'}", "'id':'a','title':'new'"));
+    transaction++;
+    post(event(1, "c", "{'part':2,'id':'c'}", "'id':'c','title':'later'"));
+
+    rig.expect("b", "catalog", "deleted");
+    assertThat(rig.shown("a", "catalog") + rig.shown("a", "tags")).isEqualTo("{'title':'new'}" + KEPT);
+  }
+
+  @Test
+  void insertUnderATakenKeyWaitsThroughAStall() {
+    String row = "'video':'a','tags':'t%d'";
+    start(CHILDREN);
+    post(event(0, "c", "{'n':1}", row.formatted(1)));
+    post(event(0, "c", "{'n':2}", row.formatted(2)));
+    settle();
+    transaction++;
+
+    keyChange(0, 0, "{'n':1}", "{'n':2}", row.formatted(1), row.formatted(1)).forEach(this::post);
+    stall(() -> assertThat(rig.shown("a", "tags")).contains("t2"));
+    keyChange(0, 0, "{'n':2}", "{'n':3}", row.formatted(2), row.formatted(2)).forEach(this::post);
+
+    rig.expect("a", "tags", "{'tags':['t1','t2']}");
+  }
+
+  @Test
+  void deleteOfARowThatNeverHadAnIdIsNoGap() throws Exception {
+    start(BY_SLUG);
+    post(event(0, "c", "{'pk':1}", "'slug':null,'title':'draft'"));
+    post(event(0, "d", "{'pk':1}", "'slug':null"));
+    settle();
+
+    assertThat(rig.gaps()).isEmpty();
   }
 
   @Test
@@ -406,6 +492,17 @@ class DebeziumKeysTest extends KafkaFixture {
     assertThat(served).isEmpty();
   }
 
+  private void dropFirstEvent() throws Exception {
+    try (Admin admin = broker.admin()) {
+      admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1))).all().get();
+    }
+  }
+
+  /** Debezium sends nothing for longer than a transaction's events usually lie apart. */
+  private static void stall(ThrowingRunnable holdsMeanwhile) {
+    await().during(Duration.ofSeconds(5)).atMost(Duration.ofSeconds(20)).untilAsserted(holdsMeanwhile);
+  }
+
   private String withTopics(String... names) {
     return yaml(CHILDREN).replace("topic: " + topic, "topic: " + List.of(names));
   }
@@ -431,8 +528,8 @@ class DebeziumKeysTest extends KafkaFixture {
       int partition, String op, String key, String columns) {
     lsn += 10;
     String value =
-        "{'op':'%s','%s':{%s},'source':{'table':'%s','lsn':%d,'txId':%d,'ts_ms':%6$d}}"
-            .formatted(op, op.equals("d") ? "before" : "after", columns, table, lsn, transaction);
+        "{'op':'%s','%s':{%s},'source':{'table':'%s','lsn':%d,'txId':%d,'ts_ms':%6$d,'connector':'%7$s'}}"
+            .formatted(op, op.equals("d") ? "before" : "after", columns, table, lsn, transaction, connector);
     return new ProducerRecord<>(into, partition, key.replace('\'', '"'), value.replace('\'', '"'));
   }
 

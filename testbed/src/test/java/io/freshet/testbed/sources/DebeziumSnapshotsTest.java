@@ -231,6 +231,24 @@ class DebeziumSnapshotsTest extends KafkaFixture {
   }
 
   @Test
+  void higherNumberOfAnotherMariaDbServerProvesNothing() throws Exception {
+    String event =
+        "{'op':'%s','after':{'id':'%s','title':null},'source':{'file':'log.1','pos':%d,'ts_ms':%3$d,%s}}";
+    connect.commit("{'ts_sec':99,'gtids':'0-2-12'}");
+    start(owner);
+    send(0, "a", event.formatted("c", "a", 1001, "'gtid':'0-1-7'"));
+    send(0, "a", event.formatted("u", "a", 9001, "'gtid':'0-2-12'"));
+    settle();
+
+    connect.expectMoreQuestions();
+    assertThat(rig.gaps()).map(Gap::kind).contains(Doubt.FAILOVER);
+
+    send(0, "a", event.formatted("r", "a", 20_001, "'snapshot':'first'"));
+    send(0, "b", event.formatted("r", "b", 20_001, "'snapshot':'last'"));
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+  }
+
+  @Test
   void moveWithASnapshotIsNoFailover() throws Exception {
     String event =
         "{'op':'%s','after':{'id':'a','title':null},'source':{'file':'log.1','pos':%d,'ts_ms':%2$d,%s}}";
