@@ -1,10 +1,5 @@
 package io.freshet.sources.kafka;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,10 +16,15 @@ import io.freshet.staging.rules.ChildRows;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,7 +193,8 @@ final class ChildKeys {
           ChildTables.stored(context, source.group.id())
               .update(now -> {
                 ChildTables all =
-                    requireNonNullElse(now, ChildTables.NONE).with(own, topics.size() == 1 && table == 0);
+                    requireNonNullElse(now, ChildTables.NONE)
+                        .with(own, topics.size() == 1 && table == 0);
                 return forgotten.contains(event.topic()) ? all.withUnknownKeyOf(own.name()) : all;
               });
     }

@@ -89,7 +89,8 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
   private String remedyFor(Gtids proof) {
     String resume = "run `freshet sources resume " + source.name + "`";
     if (isBeyondProof(proof)) {
-      return "MariaDB's GTIDs cannot show it. Have Debezium take a snapshot or, if the failover lost nothing, " + resume;
+      return "MariaDB's GTIDs cannot show it. Have Debezium take a snapshot or, if the failover lost nothing, "
+          + resume;
     }
     return source.connectCheck != null
         ? "That ends when Kafka Connect commits its offset"
@@ -97,7 +98,8 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
   }
 
   private static boolean isBeyondProof(Gtids needed) {
-    return needed.newest().stream().anyMatch(old -> old.mayBeRenumberedBy(needed.newest().getFirst()));
+    return needed.newest().stream()
+        .anyMatch(old -> old.mayBeRenumberedBy(needed.newest().getFirst()));
   }
 
   /**

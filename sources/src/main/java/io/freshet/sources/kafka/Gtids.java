@@ -61,7 +61,9 @@ record Gtids(List<Gtid> newest, long position, long millis) {
       return false;
     }
 
-    /** MariaDB's next primary uses the numbers of lost transactions again, and no set shows that. */
+    /**
+     * MariaDB's next primary uses the numbers of lost transactions again, and no set shows that.
+     */
     boolean mayBeRenumberedBy(Gtid next) {
       return series.equals(next.series) && !server.equals(next.server);
     }

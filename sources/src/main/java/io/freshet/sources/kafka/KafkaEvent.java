@@ -231,7 +231,21 @@ record KafkaEvent(
   }
 
   KafkaEvent withoutOtherKey() {
-    return new KafkaEvent(topic, partition, offset, epoch, sentAt, past, key, versionHeader, body, schema, null, fromDebezium, canBeReadAgain, flaw);
+    return new KafkaEvent(
+        topic,
+        partition,
+        offset,
+        epoch,
+        sentAt,
+        past,
+        key,
+        versionHeader,
+        body,
+        schema,
+        null,
+        fromDebezium,
+        canBeReadAgain,
+        flaw);
   }
 
   boolean followsAHole() {

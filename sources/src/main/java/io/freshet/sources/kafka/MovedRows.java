@@ -178,7 +178,10 @@ final class MovedRows {
       } else {
         deletes.put(
             target,
-            new Waiting(reading, lives.containsKey(target) ? lives.get(target) : cell.life(), mayBeAMove(reading)));
+            new Waiting(
+                reading,
+                lives.containsKey(target) ? lives.get(target) : cell.life(),
+                mayBeAMove(reading)));
         heardAt.put(commitOf(event), nowNanos);
         beganAt.putIfAbsent(commitOf(event), nowNanos);
         bytes += event.bytes();

@@ -1,7 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.freshet.model.ItemId;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
@@ -10,8 +8,10 @@ import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.staging.Origin;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Finds the items of Debezium's deletes whose old rows hold a made-up id. The last event before

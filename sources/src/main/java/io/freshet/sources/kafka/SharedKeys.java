@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -10,6 +9,7 @@ import io.freshet.sources.kafka.ReadEvent.Trait;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
 import io.freshet.staging.rules.LogOrder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

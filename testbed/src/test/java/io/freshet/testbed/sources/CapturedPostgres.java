@@ -1,10 +1,10 @@
 package io.freshet.testbed.sources;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
 
 /** PostgreSQL as Debezium reads it. */

@@ -44,7 +44,13 @@ final class ChangesBehindRows implements JudgedReads.Doubts, AutoCloseable {
     this.topics = topics;
     consumer =
         new KafkaConsumer<>(
-            Map.of("bootstrap.servers", broker.address(), "auto.offset.reset", "earliest", "fetch.max.wait.ms", 10),
+            Map.of(
+                "bootstrap.servers",
+                broker.address(),
+                "auto.offset.reset",
+                "earliest",
+                "fetch.max.wait.ms",
+                10),
             new StringDeserializer(),
             new StringDeserializer());
     follow(partitions);
@@ -86,7 +92,8 @@ final class ChangesBehindRows implements JudgedReads.Doubts, AutoCloseable {
   @Override
   public synchronized void catchUp() {
     Map<TopicPartition, Long> ends = consumer.endOffsets(consumer.assignment());
-    while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+    while (ends.entrySet().stream()
+        .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
       for (var record : consumer.poll(Duration.ofMillis(20))) {
         if (record.value() != null && record.key() != null) {
           note(Json.MAPPER.readTree(record.value()).path("payload"));
@@ -105,12 +112,18 @@ final class ChangesBehindRows implements JudgedReads.Doubts, AutoCloseable {
     }
     firstSnapshot = firstSnapshot == null ? position : firstSnapshot;
     boolean isInOrder =
-        position.equals(firstSnapshot) || source.path("snapshot").asString("").equals("incremental");
+        position.equals(firstSnapshot)
+            || source.path("snapshot").asString("").equals("incremental");
     if (!(op.equals("r") && isInOrder)) {
       String id = event.path(op.equals("d") ? "before" : "after").path("id").asString();
       byTableAndId
           .computeIfAbsent(List.of(source.path("table").asString(), id), _ -> new ArrayList<>())
-          .add(new Event(op, event.at("/after/stamp").asLong(0), source.path("ts_ms").asLong(), event.path("ts_ms").asLong()));
+          .add(
+              new Event(
+                  op,
+                  event.at("/after/stamp").asLong(0),
+                  source.path("ts_ms").asLong(),
+                  event.path("ts_ms").asLong()));
     }
   }
 

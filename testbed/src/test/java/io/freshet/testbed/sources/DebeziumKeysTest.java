@@ -1,6 +1,5 @@
 package io.freshet.testbed.sources;
 
-import org.awaitility.core.ThrowingRunnable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +21,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -274,7 +274,8 @@ class DebeziumKeysTest extends KafkaFixture {
     post(event(1, "c", ended.formatted("a"), "'id':'a','title':'old'"));
     post(event(1, "d", ended.formatted("a"), "'id':'a','title':'old'"));
     settle();
-    keyChange(0, 1, living.formatted("b"), ended.formatted("b"), "'id':'b'", "'id':'b','title':'old'")
+    keyChange(
+            0, 1, living.formatted("b"), ended.formatted("b"), "'id':'b'", "'id':'b','title':'old'")
         .forEach(this::post);
     settle();
 
@@ -297,7 +298,8 @@ class DebeziumKeysTest extends KafkaFixture {
     post(event(1, "c", "{'part':2,'id':'c'}", "'id':'c','title':'later'"));
 
     rig.expect("b", "catalog", "deleted");
-    assertThat(rig.shown("a", "catalog") + rig.shown("a", "tags")).isEqualTo("{'title':'new'}" + KEPT);
+    assertThat(rig.shown("a", "catalog") + rig.shown("a", "tags"))
+        .isEqualTo("{'title':'new'}" + KEPT);
   }
 
   @Test
@@ -494,13 +496,19 @@ class DebeziumKeysTest extends KafkaFixture {
 
   private void dropFirstEvent() throws Exception {
     try (Admin admin = broker.admin()) {
-      admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1))).all().get();
+      admin
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
     }
   }
 
   /** Debezium sends nothing for longer than a transaction's events usually lie apart. */
   private static void stall(ThrowingRunnable holdsMeanwhile) {
-    await().during(Duration.ofSeconds(5)).atMost(Duration.ofSeconds(20)).untilAsserted(holdsMeanwhile);
+    await()
+        .during(Duration.ofSeconds(5))
+        .atMost(Duration.ofSeconds(20))
+        .untilAsserted(holdsMeanwhile);
   }
 
   private String withTopics(String... names) {
@@ -529,7 +537,14 @@ class DebeziumKeysTest extends KafkaFixture {
     lsn += 10;
     String value =
         "{'op':'%s','%s':{%s},'source':{'table':'%s','lsn':%d,'txId':%d,'ts_ms':%6$d,'connector':'%7$s'}}"
-            .formatted(op, op.equals("d") ? "before" : "after", columns, table, lsn, transaction, connector);
+            .formatted(
+                op,
+                op.equals("d") ? "before" : "after",
+                columns,
+                table,
+                lsn,
+                transaction,
+                connector);
     return new ProducerRecord<>(into, partition, key.replace('\'', '"'), value.replace('\'', '"'));
   }
 

@@ -1,33 +1,34 @@
 package io.freshet.testbed.sources;
 
-import java.util.Random;
-import java.util.EnumSet;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.time.Instant;
-import com.google.common.collect.Sets;
-import com.google.common.base.Splitter;
-import io.freshet.model.Doubt;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.freshet.testbed.sources.RandomChildren.TAGS;
 import static io.freshet.testbed.sources.RowHistories.ITEMS;
 import static io.freshet.testbed.sources.RowHistories.STATS;
 import static io.freshet.testbed.sources.RowHistories.TABLES;
 import static io.freshet.testbed.sources.RowHistories.VERDICTS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import com.google.common.io.Closer;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.model.Doubt;
 import io.freshet.model.json.Json;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
 import io.freshet.testbed.sources.CapturedDatabase.Snapshot;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -121,24 +122,48 @@ final class DebeziumTrial {
   private volatile boolean hasAcceptedReuse;
 
   /** Goes through the faults in an order that the seed chooses. */
-  static void run(Callable<CapturedDatabase> servers, Path folder, Given... usual) throws Exception {
+  static void run(Callable<CapturedDatabase> servers, Path folder, Given... usual)
+      throws Exception {
     String chosen = System.getProperty("given");
     Set<Given> given =
         chosen == null
             ? Set.of(usual)
-            : Splitter.on(',').omitEmptyStrings().splitToStream(chosen).map(Given::valueOf).collect(Collectors.toSet());
+            : Splitter.on(',')
+                .omitEmptyStrings()
+                .splitToStream(chosen)
+                .map(Given::valueOf)
+                .collect(Collectors.toSet());
     List<Fault> faults = new ArrayList<>(EnumSet.range(Fault.CRASH_OF_CONNECT, LAST_FAULT));
     faults.addAll(List.of(Fault.CRASH_OF_CONNECT, Fault.CRASH_OF_CONNECT, Fault.BLOCKING_SNAPSHOT));
     Collections.shuffle(faults, new Random(SEED));
     try (Closer closer = Closer.create()) {
-      new DebeziumTrial(given, servers, folder, closer).undergo(faults);
+      DebeziumTrial trial = new DebeziumTrial(given, servers, folder, closer);
+      try {
+        trial.undergo(faults);
+      } catch (AssertionError | Exception failure) {
+        trial.keepEvidenceIn(folder);
+        throw failure;
+      }
+    }
+  }
+
+  /** A seed does not fix how the processes interleave, so a failure may not come again. */
+  private void keepEvidenceIn(Path folder) throws IOException {
+    Files.copy(connect.log(), folder.resolve("connect.log"));
+    for (String topic : topics.topics()) {
+      Files.write(
+          folder.resolve(topic),
+          broker.records(topic).stream()
+              .map(each -> each.partition() + " " + each.offset() + " " + each.value())
+              .toList());
     }
   }
 
   /**
    * @param closer takes every process that the trial starts
    */
-  private DebeziumTrial(Set<Given> given, Callable<CapturedDatabase> servers, Path folder, Closer closer)
+  private DebeziumTrial(
+      Set<Given> given, Callable<CapturedDatabase> servers, Path folder, Closer closer)
       throws Exception {
     this.given = given;
     this.servers = servers;
@@ -147,7 +172,11 @@ final class DebeziumTrial {
     tables = new RandomTables(SEED, histories, children, !given.contains(Given.UNIQUE_IDS));
     broker = new KafkaBroker();
     closer.register(broker::close);
-    connect = new KafkaConnect(broker, "offset.flush.interval.ms=" + random.nextInt(2_000, 30_000), "producer.metadata.max.age.ms=1000");
+    connect =
+        new KafkaConnect(
+            broker,
+            "offset.flush.interval.ms=" + random.nextInt(2_000, 30_000),
+            "producer.metadata.max.age.ms=1000");
     closer.register(connect::close);
     database = newServer();
     for (int i = 0; i < 1000; i++) {
@@ -198,7 +227,9 @@ final class DebeziumTrial {
         assertThat(lettersOf(name).findValuesAsString("reason")).isEmpty();
         // A gap's reason is the detail only of a source that would otherwise be running.
         boolean asks = lacksLives && source.path("detail").asString().contains("paths.life");
-        assertThat(source.path("state").asString()).as("%s", source).isEqualTo(asks ? "paused" : "running");
+        assertThat(source.path("state").asString())
+            .as("%s", source)
+            .isEqualTo(asks ? "paused" : "running");
       }
     });
   }
@@ -213,9 +244,14 @@ final class DebeziumTrial {
 
   private void cause(Fault fault) throws Exception {
     String[] all = SOURCES.toArray(String[]::new);
-    if (Set.of(Fault.BLOCKING_SNAPSHOT, Fault.INCREMENTAL_SNAPSHOT, Fault.TRUNCATION_OF_THE_OWNER, Fault.COMPACTION).contains(fault)) {
- mayHaveHiddenAReuse = true;
-}
+    if (Set.of(
+            Fault.BLOCKING_SNAPSHOT,
+            Fault.INCREMENTAL_SNAPSHOT,
+            Fault.TRUNCATION_OF_THE_OWNER,
+            Fault.COMPACTION)
+        .contains(fault)) {
+      mayHaveHiddenAReuse = true;
+    }
     switch (fault) {
       case CRASH_OF_CONNECT ->
           writingDuring(() -> {
@@ -240,7 +276,7 @@ final class DebeziumTrial {
       case ADDED_PARTITIONS ->
           writingDuring(() -> {
             partitions += 2;
-topics.growTo(partitions);
+            topics.growTo(partitions);
             doubts.follow(partitions);
             Tasks.sleep(Duration.ofSeconds(2));
           });
@@ -392,7 +428,9 @@ topics.growTo(partitions);
     boolean mayFail = maySearchesFail();
     Http.Reply reply = http.post(0, "/v1/search", EVERYTHING);
     if (!reply.isOk()) {
-      assertThat(mayFail || maySearchesFail()).as("a search may fail at %s: %s", Instant.now(), reply).isTrue();
+      assertThat(mayFail || maySearchesFail())
+          .as("a search may fail at %s: %s", Instant.now(), reply)
+          .isTrue();
       if (onlyAsksForALife()) {
         var _ = http.post(0, "/v1/sources/items/accept-gap", Json.MAPPER.createObjectNode());
       }
@@ -412,7 +450,8 @@ topics.growTo(partitions);
         searchedTags.noteAbsent(id);
       } else {
         JsonNode tags = hit.path("groups").path(TAGS);
-        searchedTags.add(id, tags.has("pending") ? List.of(JudgedReads.PENDING) : listedIn(tags.path("fields")));
+        searchedTags.add(
+            id, tags.has("pending") ? List.of(JudgedReads.PENDING) : listedIn(tags.path("fields")));
       }
     }
     return reply;
@@ -460,7 +499,11 @@ topics.growTo(partitions);
       unmarkedOldStats.add(id);
     }
     String tags = rig.shown(id, TAGS).replace("absent", "{}").replace('\'', '"');
-    stagedTags.add(id, tags.equals("pending") ? List.of(JudgedReads.PENDING) : listedIn(Json.MAPPER.readTree(tags)));
+    stagedTags.add(
+        id,
+        tags.equals("pending")
+            ? List.of(JudgedReads.PENDING)
+            : listedIn(Json.MAPPER.readTree(tags)));
   }
 
   private boolean rigAsksForALife() {
@@ -486,7 +529,9 @@ topics.growTo(partitions);
       assertThat(searches.differences()).as(() -> sources().toString()).isEmpty();
       assertThat(searchedTags.differences()).as(() -> sources().toString()).isEmpty();
       assertThat(steps.differences()).as(() -> rig.sources.status().join().toString()).isEmpty();
-      assertThat(stagedTags.differences()).as(() -> rig.sources.status().join().toString()).isEmpty();
+      assertThat(stagedTags.differences())
+          .as(() -> rig.sources.status().join().toString())
+          .isEmpty();
       answerForConnect("once Debezium's snapshot is done");
       assertThat(reply.json().path("stale_sources").valueStream().map(JsonNode::asString))
           .as(() -> sources().toString())
@@ -561,7 +606,9 @@ topics.growTo(partitions);
                   broker.address(),
                   topicOf(table),
                   settingsOf(table),
-                  given.contains(Given.CONNECT) ? ", connect: {url: '" + connect.url() + "'}" : ""));
+                  given.contains(Given.CONNECT)
+                      ? ", connect: {url: '" + connect.url() + "'}"
+                      : ""));
     }
     return groups.append(sources).toString();
   }
@@ -569,7 +616,8 @@ topics.growTo(partitions);
   private static String groupOf(String table) {
     return switch (table) {
       case TAGS -> "fields: {stamp: long}";
-      case VERDICTS -> "fields: {born: long, stamp: long, state: keyword}, hide_when: {state: taken_down}";
+      case VERDICTS ->
+          "fields: {born: long, stamp: long, state: keyword}, hide_when: {state: taken_down}";
       default -> "fields: {born: long, stamp: long}";
     };
   }

@@ -75,7 +75,8 @@ final class JudgedReads {
 
   /** Only an item's delete hides it while it waits, or any change of its verdict. */
   private boolean mayBeWithheld(String id) {
-    return doubtOn(ITEMS, id).filter(Doubt::hasDelete).isPresent() || doubtOn(VERDICTS, id).isPresent();
+    return doubtOn(ITEMS, id).filter(Doubt::hasDelete).isPresent()
+        || doubtOn(VERDICTS, id).isPresent();
   }
 
   /** A doubt is over once this reader has seen a later state of the row. */
@@ -132,7 +133,8 @@ final class JudgedReads {
             .filter(shown -> !shown.containsValue(-1))
             .toList();
     Map<RowKey, Integer> earliest = new HashMap<>();
-    fits.forEach(fit -> fit.forEach((table, state) -> earliest.merge(new RowKey(table, id), state, Math::min)));
+    fits.forEach(fit ->
+        fit.forEach((table, state) -> earliest.merge(new RowKey(table, id), state, Math::min)));
     reached.putAll(earliest);
     return !fits.isEmpty();
   }
@@ -142,7 +144,11 @@ final class JudgedReads {
     Map<String, Integer> shown = new HashMap<>();
     for (String table : TABLES) {
       Long stamp = stamps.get(table);
-      boolean isWithheld = stamp != null && stamp == PENDING && !table.equals(VERDICTS) && doubtOn(table, id).isPresent();
+      boolean isWithheld =
+          stamp != null
+              && stamp == PENDING
+              && !table.equals(VERDICTS)
+              && doubtOn(table, id).isPresent();
       if (!isWithheld) {
         shown.put(
             table,

@@ -74,7 +74,8 @@ class JudgedReadsTest {
     }
     JudgedReads.Doubt doubt = new JudgedReads.Doubt(1, hasDelete);
     JudgedReads judged =
-        new JudgedReads(histories, true, (table, _) -> Optional.of(doubt).filter(_ -> table.equals(doubted)));
+        new JudgedReads(
+            histories, true, (table, _) -> Optional.of(doubt).filter(_ -> table.equals(doubted)));
     judged.add("a", Map.copyOf(stamps));
 
     stamps.replaceAll((table, stamp) -> pending.contains(table) ? JudgedReads.PENDING : stamp);

@@ -18,7 +18,10 @@ import org.apache.kafka.common.config.ConfigResource;
 record TopicUpkeep(KafkaBroker broker, List<String> topics) {
   void growTo(int partitions) throws Exception {
     try (Admin admin = broker.admin()) {
-      admin.createPartitions(Maps.toMap(topics, _ -> NewPartitions.increaseTo(partitions))).all().get();
+      admin
+          .createPartitions(Maps.toMap(topics, _ -> NewPartitions.increaseTo(partitions)))
+          .all()
+          .get();
     }
   }
 
@@ -40,7 +43,15 @@ record TopicUpkeep(KafkaBroker broker, List<String> topics) {
   /** From now on, compaction takes events that are so old. It spares tombstones for a day. */
   void compactAfter(long millis) throws Exception {
     Collection<AlterConfigOp> settings =
-        Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0", "segment.ms", "" + millis, "min.compaction.lag.ms", "" + millis)
+        Map.of(
+                "cleanup.policy",
+                "compact",
+                "min.cleanable.dirty.ratio",
+                "0",
+                "segment.ms",
+                "" + millis,
+                "min.compaction.lag.ms",
+                "" + millis)
             .entrySet()
             .stream()
             .map(each -> new ConfigEntry(each.getKey(), each.getValue()))
