@@ -1,7 +1,7 @@
 # announced-delete-drops-announced-ban
 
 Status: fixed
-Rank: 2
+Rank: 1
 
 A ban or a takedown that was announced and never read was lost when its row's delete followed, in every ordinary order of events.
 
