@@ -116,8 +116,9 @@ public final class KafkaBroker implements AutoCloseable {
   /** The broker's process. It formats its folder first, which saves starting a second JVM. */
   public static void main(String[] arguments) {
     if (!Files.exists(Path.of("data"))) {
+      String cluster = arguments.length == 0 ? Uuid.randomUuid().toString() : arguments[0];
       StorageTool.execute(
-          new String[] {"format", "-c", "server.properties", "-t", arguments[0]}, System.out);
+          new String[] {"format", "-c", "server.properties", "-t", cluster}, System.out);
     }
     Kafka.main(new String[] {"server.properties"});
   }
