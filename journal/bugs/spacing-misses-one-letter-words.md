@@ -23,4 +23,4 @@ One is enough.
 
 ## The cost
 
-Two more variants for each word.
+Two more variants for each word. nDCG@10 on WANDS is the same as in 0.5.0, to four places: 0.4548 by default, 0.7678 with `match: best`, and 0.7636 with typos too.

@@ -166,6 +166,7 @@ final class WriterWindows {
   }
 
   void markConflicted(Change.WriterSeq once, Fingerprint attempt) {
+    closeSome();
     mark(once, attempt.value() | MET_A_CONFLICT);
   }
 

@@ -12,6 +12,8 @@ import io.freshet.model.Fields;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
+import io.freshet.runtime.Environment;
+import io.freshet.simulation.World;
 import io.freshet.staging.Fixtures;
 import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.LogEntry;
@@ -56,6 +58,18 @@ class RefusedWritesTest {
     lone.reopen();
     assertThat(write(title(8, "mended"), ADD)).containsOnly(Outcome.CONFLICT);
     assertThat(write(title(10, "mended"), ADD)).containsOnly(Outcome.APPLIED);
+  }
+
+  @Test
+  void refusalsLeaveTheHeapAndAreStillKnown() {
+    Environment env = new World(1).node("a").environment();
+    SideKeys keys = new SideKeys(env.disk().openStore("shard"), env.meters().counter("reads"));
+    WriterWindows writers = new WriterWindows(keys, () -> 0);
+    for (int n = 0; n < 100; n++) {
+      writers.markConflicted(new Change.WriterSeq("conflict:" + n, 0), Fingerprint.NONE);
+    }
+    assertThat(writers.isOpen("conflict:0")).isFalse();
+    assertThat(writers.knows("conflict:0")).isTrue();
   }
 
   @Test
