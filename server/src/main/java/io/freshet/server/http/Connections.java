@@ -25,6 +25,10 @@ final class Connections {
   /** Each turn wakes two threads, which is slow on busy cores, so fewer would lengthen the line. */
   private static final int ACCEPTS_A_TURN = 64;
 
+  // Either takes the event loop some tenths of a second.
+  private static final int MOST_ACCEPTS_A_TURN = 2048;
+  private static final int MOST_HANDSHAKES_A_TURN = 512;
+
   private static final AttributeKey<Long> FIRST_BYTES_AT = AttributeKey.valueOf("firstBytesAt");
   private static final AttributeKey<Long> OPENED_AT = AttributeKey.valueOf("openedAt");
 
@@ -100,7 +104,7 @@ final class Connections {
       channelOf(connection)
           .parent()
           .pipeline()
-          .addFirst(new PacedAccepts(ACCEPTS_A_TURN), new Dater());
+          .addFirst(new PacedAccepts(ACCEPTS_A_TURN, connection.isSsl() ? MOST_HANDSHAKES_A_TURN : MOST_ACCEPTS_A_TURN), new Dater());
     }
     channelOf(connection).attr(OPENED_AT).set(System.nanoTime());
     connection.closeHandler(_ -> closed(connection));
