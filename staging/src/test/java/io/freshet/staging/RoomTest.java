@@ -54,6 +54,8 @@ class RoomTest {
               versions: staging
               fields: {state: keyword, evidence: text}
               hide_when: {state: [down]}
+          sources:
+            verdicts: {type: kafka, brokers: "127.0.0.1:9", topic: verdicts, group: moderation}
           """);
 
   private static RoomReport refusing(Claim claim) {
@@ -331,6 +333,18 @@ class RoomTest {
     report(1, NO_RESERVE);
     assertThat(write(LIVE, takedown("unknown"), put("unknown", "catalog", 1)))
         .containsExactly(APPLIED, THROTTLED);
+  }
+
+  @Test
+  void connectorsTakedownsOfUnknownIdsGoOnPastTheRoom() {
+    Origin connector = Origin.live("verdicts");
+    report(1, FULL.toBuilder().setHasOverdraft(true).build());
+    assertThat(write(LIVE, takedown("unknown"))).containsExactly(THROTTLED);
+    assertThat(write(connector, takedown("unknown"), put("unknown", "catalog", 1)))
+        .containsExactly(APPLIED, THROTTLED);
+
+    report(1, FULL);
+    assertThat(write(connector, takedown("another"))).containsExactly(THROTTLED);
   }
 
   @Test

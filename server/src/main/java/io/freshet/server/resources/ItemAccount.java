@@ -20,6 +20,9 @@ record ItemAccount(long roomBytes, long heldBytes) {
   /** Changes that were acknowledged in the last few seconds may not be indexed yet. */
   private static final int SECONDS_OF_BACKLOG = 4;
 
+  /** Half of what the machine keeps beside the heap and the room. */
+  private static final long MOST_OVERDRAFT_BYTES = 256 << 20;
+
   double share() {
     return (double) heldBytes / roomBytes;
   }
@@ -29,6 +32,7 @@ record ItemAccount(long roomBytes, long heldBytes) {
     double limit = (level == ResourceWatch.Level.OUT ? END_OF_RESERVE : OUT) + OVERSHOOT;
     return RoomReport.newBuilder()
         .setMemoryRefuses(refused(level))
+        .setHasOverdraft(share() > 1 && heldBytes - roomBytes < Math.min(roomBytes / 10, MOST_OVERDRAFT_BYTES))
         .setSlots(
             ItemSlots.in(Math.max(0, (long) (limit * roomBytes) - heldBytes)) / SECONDS_OF_BACKLOG);
   }

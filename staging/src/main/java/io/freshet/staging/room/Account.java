@@ -69,6 +69,12 @@ final class Account {
     return claim.compareTo(closed) > 0;
   }
 
+  /** Whether each search node has room for edits, or may still go past its room. */
+  boolean hasOverdraft() {
+    return searching.stream()
+        .allMatch(grant -> grant.report.getMemoryRefuses() != Claim.CLAIM_EDITS || grant.report.getHasOverdraft());
+  }
+
   @Nullable String whyClosed(Claim claim) {
     return isOpen(claim) ? null : noRoom(claim, cause);
   }

@@ -40,6 +40,7 @@ final class ChangeGate {
   private final Account account;
   private final ItemSizes sizes;
   private final long millis;
+  private boolean mayOverdraw;
 
   /**
    * @param inFlight of the batches that were admitted and are not answered yet
@@ -63,6 +64,8 @@ final class ChangeGate {
     if (allFit && !sizes.mayMatterTo(batch, changes)) {
       return leader.apply(request);
     }
+    // A connector cannot leave a takedown for later, and those of served items stand behind it.
+    mayOverdraw = configuration.sources().containsKey(request.getSource()) && account.hasOverdraft();
     Overtaking<String> order = new Overtaking<>(configuration, changes, millis);
     boolean isAtomic = batch.getAtomicity() != Atomicity.EACH_ALONE;
     BitSet withTakedown =
@@ -135,7 +138,7 @@ final class ChangeGate {
       // taken again long before its item could be.
       String why =
           isTakedown
-              ? (isNewId ? account.whyClosed(Claim.CLAIM_EDITS) : null)
+              ? (isNewId && !mayOverdraw ? account.whyClosed(Claim.CLAIM_EDITS) : null)
               : (slots > 0 ? account.whyClosed(Claim.CLAIM_RESERVE) : null);
       account.fill(why == null ? slots : 0);
       return why;
