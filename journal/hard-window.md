@@ -17,6 +17,7 @@ All groups share a trial of 1,000 changes on top. That falls to 100 if a full tr
 | Lines that change nothing earn nothing | They cost the index nothing. Their pieces do not count towards a request's 16, or a sender that repeats whole requests would never reach the end |
 | Live writes, fan-outs and bulk rows have a window each | Otherwise a load would shut live writes out, and a flood would starve fan-outs |
 | The assembler says whether a replica is at work | Time cannot tell a slow index from an outage. In an outage, or after 1.5 s without a word, the trial is 10,000 |
+| Sixteen changes pass a full window between two releases | At first a small edit was throttled behind its sender's one large write, which failed `ChildrenApiTest` on busy cores. The tests' `Caller` now also resends lines that came too fast for the index |
 | Takedowns and deletes pass a full window | Past their share of 4,096, those without text go on until the cut is a second late. Those with text take turns, since drafts look like takedowns |
 
 ## What the cases gave

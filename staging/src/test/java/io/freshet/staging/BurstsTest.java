@@ -101,6 +101,13 @@ class BurstsTest {
   }
 
   @Test
+  void smallWritePassesTheLargeOneBeforeIt() {
+    cluster.indexAt(0);
+    assertThat(send(puts(CATALOG, 1, "x".repeat(400_000)))).containsOnly(APPLIED);
+    assertThat(send(puts(CATALOG, 1, "t"))).containsOnly(APPLIED);
+  }
+
+  @Test
   void writesGoOnWhileTheCutCannotMove() {
     cluster.releases = false;
     send(puts(CATALOG, 1, "t"));

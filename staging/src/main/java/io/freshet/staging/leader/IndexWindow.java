@@ -18,6 +18,9 @@ final class IndexWindow {
   static final int LARGEST_TRIAL = 1000;
   private static final int SMALLEST_TRIAL = 100;
 
+  /** So much may pass a full window between two releases, so that a large write stops no small one. */
+  private static final int GRACE = 16;
+
   /** Holding writes back would not cure a fault that keeps the cut from moving. */
   private static final int TAKEN_IN_AN_OUTAGE = 10_000;
 
@@ -35,6 +38,7 @@ final class IndexWindow {
   private final Map<Integer, Double> shown = new HashMap<>();
   private Multiset<Integer> proposed = HashMultiset.create();
   private double trial;
+  private long graceLeft = GRACE;
   private long shownAtNanos;
   private boolean cutCanMove = true;
   private boolean isLate;
@@ -61,11 +65,15 @@ final class IndexWindow {
   }
 
   boolean fitsWhole(IndexWork work) {
+    return unshown(work) <= Math.max(graceLeft, trialRoom());
+  }
+
+  private long unshown(IndexWork work) {
     long unshown = 0;
     for (Multiset.Entry<Integer> asked : work.units().entrySet()) {
       unshown += Math.max(0, asked.getCount() - shownRoom(asked.getElement()));
     }
-    return unshown == 0 || unshown <= trialRoom();
+    return unshown;
   }
 
   /** Whether it has room for the start of the work, at least. */
@@ -87,6 +95,10 @@ final class IndexWindow {
   }
 
   void took(IndexWork work) {
+    long unshown = unshown(work);
+    if (unshown > trialRoom() && unshown <= graceLeft) {
+      graceLeft -= unshown;
+    }
     proposed.addAll(work.units());
     backlog.addAll(work.units());
   }
@@ -123,6 +135,7 @@ final class IndexWindow {
   private void release(long cut, long nowNanos) {
     double spans = spans(unreleased.element().atNanos(), nowNanos);
     double served = 0;
+    graceLeft = GRACE;
     while (!unreleased.isEmpty() && unreleased.element().sequence() <= cut) {
       Entry entry = unreleased.remove();
       served += entry.share() * entry.units().size();

@@ -1,5 +1,11 @@
 package io.freshet.testbed.api;
 
+import io.freshet.model.Fence;
+import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Iterator;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,8 +108,34 @@ final class Caller {
     return send("GET", target, "");
   }
 
+  /** Resends the lines that came too fast for the index, as a sender must. Other refusals show. */
   Answer write(String... lines) {
-    return send("POST", "/v1/changes", String.join("\n", lines));
+    List<String> sent = String.join("\n", lines).lines().toList();
+    Answer first = send("POST", "/v1/changes", String.join("\n", lines));
+    List<String> answers = new ArrayList<>(first.body().lines().toList());
+    int[] early =
+        IntStream.range(0, answers.size())
+            .filter(line -> answers.get(line).contains("the index is catching up"))
+            .toArray();
+    if (answers.size() != sent.size()
+        || early.length == 0
+        || early.length != first.headers().firstValueAsLong("Freshet-Failed").orElse(0)) {
+      return first;
+    }
+    Answer again = write(IntStream.of(early).mapToObj(sent::get).toArray(String[]::new));
+    Iterator<String> later = again.body().lines().iterator();
+    IntStream.of(early).forEach(line -> answers.set(line, later.next()));
+    return new Answer(again.status(), withBothTokens(first, again), String.join("\n", answers));
+  }
+
+  private static HttpHeaders withBothTokens(Answer first, Answer again) {
+    Map<String, List<String>> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    headers.putAll(again.headers().map());
+    Stream.of(first, again)
+        .flatMap(answer -> answer.headers().firstValue("Freshet-Token").stream())
+        .reduce((one, other) -> Fence.parse(one).merge(Fence.parse(other)).toString())
+        .ifPresent(token -> headers.put("Freshet-Token", List.of(token)));
+    return HttpHeaders.of(headers, (_, _) -> true);
   }
 
   /** Single quotes in the body stand for double ones. */
