@@ -279,30 +279,17 @@ public final class QueryCoordinator {
     });
   }
 
-  /** Each holds memory of its own while it runs. The request's then holds all the pages. */
   private CompletableFuture<List<Answer>> answerAll(
       List<SearchRequest> requests, Attempt attempt, Reservation memory) {
-    CompletableFuture<List<Answer>> all = new CompletableFuture<>();
-    List<CompletableFuture<Answer>> answers = new ArrayList<>();
-    AtomicLong bytes = new AtomicLong();
+    BitSet shards = new BitSet();
+    List<GroupRun.Member> members = new ArrayList<>();
     for (SearchRequest request : requests) {
-      CompletableFuture<Answer> answer =
-          briefly(own -> attempt.calls().add(answer(request, attempt, ShardsInPlay::of, own)))
-              .thenApply(found -> {
-                if (bytes.addAndGet(found.page().getSerializedSize()) > PageFetch.MAX_PAGE_BYTES) {
-                  throw PageFetch.tooLarge();
-                }
-                memory.holdForReply(bytes.get());
-                return found;
-              });
-      answers.add(answer);
-      answer.exceptionally(failure -> {
-        all.completeExceptionally(failure);
-        return null;
-      });
+      shards.or(ShardsInPlay.of(request.search(), attempt.map()));
+      members.add(own -> attempt.calls().add(answer(request, attempt, ShardsInPlay::of, own)).thenApply(Answer::page));
     }
-    Futures.forward(Futures.all(answers), all);
-    return all;
+    return new GroupRun(members, budget, memory, means.leases().new Lease(attempt, shards))
+        .run()
+        .thenApply(pages -> Streams.zip(requests.stream(), pages.stream(), Answer::new).toList());
   }
 
   public RankingChanges rankings() {

@@ -202,7 +202,7 @@ final class SearchRun {
     }
     return attempt
         .calls()
-        .add(reranks.run(merge))
+        .add(reranks.run(LongReranks.stepsOf(request.search()), merge))
         .thenCompose(done -> {
           // The admission goes by these.
           page.setWaitedMicros(Math.max(page.getWaitedMicros(), done.waitedMicros()))

@@ -43,6 +43,7 @@ final class ViewLeases {
     private final BitSet shards;
     private final long beganNanos = loop.nanoTime();
     private final boolean inAdvance = beganNanos - waryUntilNanos < 0;
+    private final Duration first = inAdvance ? FIRST_ASKED_AT.multipliedBy(GROWTH / 2) : FIRST_ASKED_AT;
     private Loop.@Nullable Timer timer;
     private boolean ended;
 
@@ -53,13 +54,16 @@ final class ViewLeases {
 
     /** What a search call asks for. The first one starts the renewals. */
     int millisForCall() {
-      Duration first = inAdvance ? FIRST_ASKED_AT.multipliedBy(GROWTH / 2) : FIRST_ASKED_AT;
+      renewInTime();
+      return inAdvance ? withMargin(first) : 0;
+    }
+
+    void renewInTime() {
       if (timer == null && !ended) {
         // A member of a batch makes its first call of its own late.
         long left = Math.max(0, beganNanos + first.toNanos() - loop.nanoTime());
         timer = loop.schedule(Duration.ofNanos(left), () -> renew(first));
       }
-      return inAdvance ? withMargin(first) : 0;
     }
 
     void end() {

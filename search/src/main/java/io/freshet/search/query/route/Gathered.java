@@ -36,7 +36,7 @@ public record Gathered(List<QueryReply> replies, BitSet missing, Obstacle obstac
             + obstacle.description()
             + ")";
     throw obstacle.overload()
-        ? new UnavailableException(message)
+        ? new ReplicasBusyException(message)
         : new ShardsUnansweredException(message);
   }
 
