@@ -29,6 +29,7 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | Shards | Items that an earlier release let grow past their limit stay so |
 | | With a node cut off, one fan-out took 9.0 s |
 | | Parents' copies, and edits of groups that can hide, are never throttled for a search node's heap. A withdrawn row counts as a whole item for room |
+| | A flood of new TLS connections was not run since accepts are paced by time |
 | | On a node that is short of heap, 450 wide bans at once took 10.5 s to hide all their items |
 | | A ban's token also waits for earlier fan-outs of its home shard. Bans in bulk rows get no precedence |
 | | A change of configuration while an old model's values are cleared leaves the rest of them stored |
@@ -78,7 +79,6 @@ These were read in the code, unless a run is named.
 | Erasure | A 0.5.0 node that rewrites the order drops its wait for a pass, so a mixed cluster may confirm early. Before the finish, one row that needs the new rules stops a pass. That path was never run |
 | Backups | A failed backup's parts are removed only after a run succeeds. `restore --keys` silently skips a key whose name the new cluster has |
 | Children | Debezium's withheld children, times of `serve` and verdicts behind a link from an owed list may lift a ban. `Lookahead` may scan a growing table without an index on the stream's thread |
-| Searches | Sixteen clients with huge reranks made an ordinary one answer 503, since `LongReranks` is one queue (seen once) |
 | TLS | A renewed certificate can outlast its authority, whose expiry nothing reports |
 | Encodings | A forwarded key GUID that the registry lacks keeps its header. Proof of a key's schema is kept only in memory, and a refusal is not cached |
 
@@ -87,7 +87,6 @@ These fixes are known to be partial, and what remains has no test:
 - An item that arrives after a lookup's reload is served until the lookup answers. A table that is added to a connector before it has streamed any change looks empty. An unfenced import still withdraws a later import's rows.
 - Questions on truncation and compaction are still dead letters, outside the one store of doubts. Reads that 0.5.0 noted are believed.
 - A block that is deleted during a change of keys stands.
-- The heap's shares still add up to more than the heap.
 
 Two checkers were changed with the fixes, and models that wrote no fix read them:
 

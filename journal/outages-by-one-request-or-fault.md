@@ -12,6 +12,7 @@ Testers, who were models, stopped release 0.5.0 with requests that were within a
 | Nothing that a client sends runs for long on the loop | Long `rerank` expressions |
 | Nobody waits for a peer that is known to be out | Connectors, second indexes and catch-ups |
 | A shard throttles what its index has not shown that it can serve | [The window](hard-window.md) |
+| The heap's shares add up to less than the heap | [The shares](heap-shares.md) |
 | One lost node fails no search | [Two copies hold the cut](two-copies.md) |
 | A reply is marked until all that follows from a change is served | Second hops, and Kafka's ends |
 
@@ -35,5 +36,4 @@ The first test of a request's turns passed without the fix, so it now counts the
 
 ## What was not done
 
-- The heap's shares add up to more than the heap.
 - The five fault runs with seed 6127 were not repeated, and no cost in speed was measured.

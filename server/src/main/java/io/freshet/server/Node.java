@@ -66,7 +66,7 @@ public final class Node {
       ClusterSettings cluster,
       Consumer<Configuration> validator,
       ShardIndex.Factory indexes) {
-    this(env, node, cluster, validator, indexes, new IndexRanker(env.heapBytes()));
+    this(env, node, cluster, validator, indexes, new IndexRanker(env.memory()));
   }
 
   /** As above, with another kind of index, and the ranker that reads its views. */

@@ -268,6 +268,7 @@ public final class StagingService {
             machine,
             links,
             crowding,
+            leaders::size,
             nanos -> replicas.reportCut(shard, nanos));
     leaders.put(shard, leader);
     splits.elected(shard, leader);

@@ -31,7 +31,8 @@ public final class MemoryBudget {
   /** Looking for stalled clients walks them all, so it rests after a walk that made no room. */
   private static final long REST_NANOS = Duration.ofMillis(20).toNanos();
 
-  private static final int SHARES = HeapShare.values().length;
+  private static final List<HeapShare> ALL = List.of(HeapShare.values());
+  private static final int SHARES = ALL.size();
 
   private record Refused(Object shape, long bytes, long atNanos) {}
 
@@ -70,8 +71,50 @@ public final class MemoryBudget {
     return new Reservation();
   }
 
+  /** For a pooled share whose user bounds it. Counts the bytes if the pool has room for them. */
+  public synchronized boolean tryBorrow(HeapShare share, long bytes) {
+    boolean fits = poolHasRoom(share, bytes);
+    used[share.ordinal()] += fits ? bytes : 0;
+    return fits;
+  }
+
+  /** The same whether they fit or not. */
+  public synchronized void borrow(HeapShare share, long bytes) {
+    used[share.ordinal()] += bytes;
+  }
+
+  public synchronized void repay(HeapShare share, long bytes) {
+    used[share.ordinal()] -= bytes;
+  }
+
   private boolean fits(HeapShare share, long bytes) {
+    return shareHasRoom(share, bytes) && poolHasRoom(share, bytes);
+  }
+
+  private boolean shareHasRoom(HeapShare share, long bytes) {
     return used[share.ordinal()] + bytes <= share.of(heapBytes);
+  }
+
+  private boolean poolHasRoom(HeapShare share, long bytes) {
+    if (bytes == 0 || fromPool(share, bytes) == 0) {
+      return true;
+    }
+    long pooled = 0;
+    for (HeapShare each : ALL) {
+      pooled += fromPool(each, each == share ? bytes : 0);
+    }
+    return pooled <= HeapShare.POOL.of(heapBytes);
+  }
+
+  private long fromPool(HeapShare share, long moreBytes) {
+    return Math.max(0, used[share.ordinal()] + moreBytes - share.sureOf(heapBytes));
+  }
+
+  private boolean isInTheWay(Reservation other, HeapShare share, long bytes) {
+    return other.held[share.ordinal()] > 0
+        || (shareHasRoom(share, bytes)
+            && ALL.stream()
+                .anyMatch(each -> other.held[each.ordinal()] > 0 && fromPool(each, 0) > 0));
   }
 
   private void makeRoom(HeapShare share, long bytes, Reservation asker, boolean onlyStalled) {
@@ -87,7 +130,7 @@ public final class MemoryBudget {
     for (int i = 0; i < candidates.size() && !fits(share, bytes); i++) {
       Reservation other = candidates.get(i);
       boolean stalled = now + impatience - other.stallsAtNanos > 0;
-      if (!other.equals(asker) && other.held[share.ordinal()] > 0 && (stalled || !onlyStalled)) {
+      if (!other.equals(asker) && (stalled || !onlyStalled) && isInTheWay(other, share, bytes)) {
         other.cutOff();
       }
     }

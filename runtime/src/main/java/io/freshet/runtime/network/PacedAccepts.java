@@ -1,7 +1,6 @@
 package io.freshet.runtime.network;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.TimeUnit;
@@ -38,13 +37,17 @@ public final class PacedAccepts extends ChannelInboundHandlerAdapter {
       pausedAtNanos = context.executor().ticker().nanoTime();
       Runnable resume = () -> context.executor().execute(() -> beginTurn(context));
       // Scheduled from that loop, so that it polls its sockets first however late it is.
-      channel.eventLoop().execute(() -> channel.eventLoop().schedule(resume, 200, TimeUnit.MICROSECONDS));
+      channel
+          .eventLoop()
+          .execute(() -> channel.eventLoop().schedule(resume, 200, TimeUnit.MICROSECONDS));
     }
   }
 
   private void beginTurn(ChannelHandlerContext context) {
-    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(context.executor().ticker().nanoTime() - pausedAtNanos);
-    leftInTurn = Math.clamp(ACCEPTS_PER_MILLISECOND_WAITED * waitedMillis, leastPerTurn, mostPerTurn);
+    long waitedMillis =
+        TimeUnit.NANOSECONDS.toMillis(context.executor().ticker().nanoTime() - pausedAtNanos);
+    leftInTurn =
+        Math.clamp(ACCEPTS_PER_MILLISECOND_WAITED * waitedMillis, leastPerTurn, mostPerTurn);
     context.channel().config().setAutoRead(true);
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.execute.Deadline;
@@ -20,9 +21,9 @@ public final class IndexRanker implements Ranker {
   private final SegmentCache cache;
   private final SearchMemory memory;
 
-  public IndexRanker(long heapBytes) {
-    cache = new SegmentCache(heapBytes);
-    memory = new SearchMemory(heapBytes);
+  public IndexRanker(MemoryBudget budget) {
+    cache = new SegmentCache(budget.heapBytes());
+    memory = new SearchMemory(budget);
   }
 
   @Override

@@ -1,18 +1,18 @@
 package io.freshet.search.query;
 
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.Comparator;
-import java.util.Queue;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import io.micrometer.core.instrument.Counter;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -26,7 +26,8 @@ final class LongReranks {
   private record Waiting(long steps, long arrivedNanos, Runnable task) {}
 
   private final Queue<Waiting> waiting =
-      new PriorityBlockingQueue<>(1, Comparator.comparingLong(Waiting::steps).thenComparingLong(Waiting::arrivedNanos));
+      new PriorityBlockingQueue<>(
+          1, Comparator.comparingLong(Waiting::steps).thenComparingLong(Waiting::arrivedNanos));
   private final Loop loop;
   private final Executor worker;
   private final Counter count;

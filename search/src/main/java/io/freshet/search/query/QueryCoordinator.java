@@ -58,7 +58,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -285,7 +284,11 @@ public final class QueryCoordinator {
     List<GroupRun.Member> members = new ArrayList<>();
     for (SearchRequest request : requests) {
       shards.or(ShardsInPlay.of(request.search(), attempt.map()));
-      members.add(own -> attempt.calls().add(answer(request, attempt, ShardsInPlay::of, own)).thenApply(Answer::page));
+      members.add(own ->
+          attempt
+              .calls()
+              .add(answer(request, attempt, ShardsInPlay::of, own))
+              .thenApply(Answer::page));
     }
     return new GroupRun(members, budget, memory, means.leases().new Lease(attempt, shards))
         .run()

@@ -43,7 +43,8 @@ final class ViewLeases {
     private final BitSet shards;
     private final long beganNanos = loop.nanoTime();
     private final boolean inAdvance = beganNanos - waryUntilNanos < 0;
-    private final Duration first = inAdvance ? FIRST_ASKED_AT.multipliedBy(GROWTH / 2) : FIRST_ASKED_AT;
+    private final Duration first =
+        inAdvance ? FIRST_ASKED_AT.multipliedBy(GROWTH / 2) : FIRST_ASKED_AT;
     private Loop.@Nullable Timer timer;
     private boolean ended;
 

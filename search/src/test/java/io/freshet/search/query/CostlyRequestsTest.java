@@ -10,6 +10,7 @@ import io.freshet.runtime.OverloadedException;
 import io.freshet.search.query.request.Sight;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +94,46 @@ class CostlyRequestsTest {
     assertThat(TestCluster.ids(cluster.search(search.formatted("1" + "+1".repeat(500)))))
         .isEqualTo(plain);
     assertThat(movedStages()).isOne();
+  }
+
+  @Test
+  void aShorterSecondStagePassesTheLongOnesThatWait() {
+    LongReranks reranks = new LongReranks(cluster.gateway().process.environment());
+    List<Integer> order = new ArrayList<>();
+
+    var stages =
+        Stream.of(900_000, 800_000, 6_000)
+            .map(steps ->
+                reranks.run(
+                    steps,
+                    () -> {
+                      order.add(steps);
+                      return List.of();
+                    }))
+            .toList();
+    cluster.world.await(Futures.all(stages));
+
+    assertThat(order).startsWith(6_000);
+  }
+
+  @Test
+  void searchesThatFindNoRoomBesideTheirSiblingsRunAgainAlone() {
+    cluster.nodes.getFirst().rankingsWithoutRoom = 30;
+
+    assertThat(cluster.world.await(send(1, "{'limit':5}").getFirst()))
+        .hasSize(32)
+        .allSatisfy(result -> assertThat(result.hits()).hasSize(5));
+  }
+
+  @Test
+  void aSearchThatFindsNoRoomAloneEndsItsRequest() {
+    cluster.nodes.getFirst().rankingsWithoutRoom = 40;
+
+    var request = send(1, "{}").getFirst();
+    cluster.world.runFor(Duration.ofMillis(500));
+
+    assertThat(request).isCompletedExceptionally();
+    assertThat(cluster.nodes.getFirst().rankingsWithoutRoom).isEqualTo(40 - 32 - 1);
   }
 
   private double movedStages() {

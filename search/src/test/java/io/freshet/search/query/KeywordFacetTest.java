@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.freshet.model.ItemRecord;
+import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.wire.FacetCounts;
@@ -41,8 +42,9 @@ class KeywordFacetTest {
           "{'facets':['tags.tags'],'filter':{'counts.views':{'lt':2}}}");
 
   private final Random random = new Random(SEED);
-  private final Ranker withTables = new IndexRanker(1 << 30);
-  private final Ranker withoutTables = new IndexRanker(256 << 10);
+  private final Ranker withTables = new IndexRanker(new MemoryBudget(1 << 30, System::nanoTime));
+  private final Ranker withoutTables =
+      new IndexRanker(new MemoryBudget(256 << 10, System::nanoTime));
   private TestCluster cluster;
 
   @AfterEach

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.FieldRef;
+import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.request.RequestParser;
@@ -59,9 +60,11 @@ class SearchMemoryTest {
                 String.join(
                     " ", some(500 + random.nextInt(500), () -> "s" + random.nextInt(1 << 20)))));
     String request = "{'q':'s','prefix':true,'count':true,'limit':60}";
-    QueryReply roomy = rank(new IndexRanker(LARGE_HEAP), request);
+    QueryReply roomy =
+        rank(new IndexRanker(new MemoryBudget(LARGE_HEAP, System::nanoTime)), request);
     assertThat(roomy.getHitsCount()).isEqualTo(60);
-    assertThat(rank(new IndexRanker(SMALL_HEAP), request)).isEqualTo(roomy);
+    assertThat(rank(new IndexRanker(new MemoryBudget(SMALL_HEAP, System::nanoTime)), request))
+        .isEqualTo(roomy);
   }
 
   @Test
@@ -86,14 +89,19 @@ class SearchMemoryTest {
             "{'sort':['tags.tags:desc'],'limit':1000,'offset':490}");
     List<QueryReply> withoutTable = new ArrayList<>();
     for (String request : requests) {
-      withoutTable.add(rank(new IndexRanker(SMALL_HEAP), request));
+      withoutTable.add(
+          rank(new IndexRanker(new MemoryBudget(SMALL_HEAP, System::nanoTime)), request));
     }
 
     assertThat(view(0).keywords(new FieldRef(2, 0)).numberLimit())
         .as("no table was filled")
         .isLessThan(200);
     for (int i = 0; i < requests.size(); i++) {
-      assertThat(withoutTable.get(i)).isEqualTo(rank(new IndexRanker(LARGE_HEAP), requests.get(i)));
+      assertThat(withoutTable.get(i))
+          .isEqualTo(
+              rank(
+                  new IndexRanker(new MemoryBudget(LARGE_HEAP, System::nanoTime)),
+                  requests.get(i)));
     }
   }
 

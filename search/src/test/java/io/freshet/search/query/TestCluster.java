@@ -31,6 +31,8 @@ import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.ShardIndexes;
+import io.freshet.search.query.execute.RefusedException;
+import io.freshet.search.query.wire.QueryReply.Refusal;
 import io.freshet.search.query.wire.WordCounts;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
@@ -111,6 +113,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
     final Map<Integer, NavigableMap<Long, IndexView>> views = new TreeMap<>();
     Duration queryTime = Duration.ZERO;
     int rankingsToFail;
+    int rankingsWithoutRoom;
     boolean knowsALaterIndex;
     boolean cutUnreadable;
     private final ShardIndexes factory;
@@ -132,7 +135,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
               map().isAlive(peer)
                   ? map().nodes().keySet().stream().filter(map()::isAlive).toList()
                   : List.of());
-      Ranker ranker = new IndexRanker(real.heapBytes());
+      Ranker ranker = new IndexRanker(real.memory());
       server =
           new QueryServer(
               new Environment(
@@ -146,6 +149,10 @@ final class TestCluster implements AutoCloseable, ClusterView {
                   real.level()),
               this,
               (search, asked, held, deadline, reply) -> {
+                if (rankingsWithoutRoom > 0) {
+                  rankingsWithoutRoom--;
+                  throw new RefusedException(Refusal.BUSY);
+                }
                 if (rankingsToFail > 0) {
                   rankingsToFail--;
                   throw new IllegalStateException("a planted failure");

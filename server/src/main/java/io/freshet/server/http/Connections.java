@@ -104,7 +104,11 @@ final class Connections {
       channelOf(connection)
           .parent()
           .pipeline()
-          .addFirst(new PacedAccepts(ACCEPTS_A_TURN, connection.isSsl() ? MOST_HANDSHAKES_A_TURN : MOST_ACCEPTS_A_TURN), new Dater());
+          .addFirst(
+              new PacedAccepts(
+                  ACCEPTS_A_TURN,
+                  connection.isSsl() ? MOST_HANDSHAKES_A_TURN : MOST_ACCEPTS_A_TURN),
+              new Dater());
     }
     channelOf(connection).attr(OPENED_AT).set(System.nanoTime());
     connection.closeHandler(_ -> closed(connection));

@@ -32,7 +32,8 @@ record ItemAccount(long roomBytes, long heldBytes) {
     double limit = (level == ResourceWatch.Level.OUT ? END_OF_RESERVE : OUT) + OVERSHOOT;
     return RoomReport.newBuilder()
         .setMemoryRefuses(refused(level))
-        .setHasOverdraft(share() > 1 && heldBytes - roomBytes < Math.min(roomBytes / 10, MOST_OVERDRAFT_BYTES))
+        .setHasOverdraft(
+            share() > 1 && heldBytes - roomBytes < Math.min(roomBytes / 10, MOST_OVERDRAFT_BYTES))
         .setSlots(
             ItemSlots.in(Math.max(0, (long) (limit * roomBytes) - heldBytes)) / SECONDS_OF_BACKLOG);
   }

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -127,7 +128,7 @@ final class Admission {
     }
   }
 
-  private final long laneBytes;
+  private final LongSupplier laneBytes;
   private final IndexWindows windows;
   private final BacklogShares<Queue> shares = new BacklogShares<>();
   private final Lane fanOut = new Lane();
@@ -138,7 +139,7 @@ final class Admission {
 
   private long takes;
 
-  Admission(long laneBytes, IndexWindows windows) {
+  Admission(LongSupplier laneBytes, IndexWindows windows) {
     this.windows = windows;
     this.laneBytes = laneBytes;
   }
@@ -156,8 +157,8 @@ final class Admission {
             : live.computeIfAbsent(Queue.of(request), _ -> new Lane());
     long share =
         batch.getBulk()
-            ? laneBytes
-            : laneBytes
+            ? laneBytes.getAsLong()
+            : laneBytes.getAsLong()
                 / live.keySet().stream().filter(queue -> queue.isUrgent() == allUrgent).count();
     if (!lane.writes.isEmpty() && lane.bytes + batch.getSerializedSize() > share) {
       return completedFuture(throttled("its queue is full"));

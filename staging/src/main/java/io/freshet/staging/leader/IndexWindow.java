@@ -18,7 +18,9 @@ final class IndexWindow {
   static final int LARGEST_TRIAL = 1000;
   private static final int SMALLEST_TRIAL = 100;
 
-  /** So much may pass a full window between two releases, so that a large write stops no small one. */
+  /**
+   * So much may pass a full window between two releases, so that a large write stops no small one.
+   */
   private static final int GRACE = 16;
 
   /** Holding writes back would not cure a fault that keeps the cut from moving. */

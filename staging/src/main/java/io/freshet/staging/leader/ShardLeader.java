@@ -38,7 +38,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardLeader {
   private static final Duration NOTICE_REPEAT = Duration.ofMillis(250);
+
+  /** Unread writes, takedowns, live writes, fan-outs and bulk rows wait apart. */
+  private static final int LANES = 5;
 
   private final Environment env;
   private final ClusterView cluster;
@@ -88,6 +93,7 @@ public final class ShardLeader {
       Shard shard,
       LinkWork links,
       Crowding crowding,
+      IntSupplier shardsLedHere,
       LongConsumer cutCurrentAsOf) {
     this.crowding = crowding;
     this.links = links;
@@ -97,7 +103,13 @@ public final class ShardLeader {
     this.replica = replica;
     this.shard = shard;
     this.oldestUnspread = new OldestUnspread(shard);
-    long laneBytes = Math.max(1 << 16, env.bytesFor(HeapShare.ADMISSION_LANE));
+    LongSupplier laneBytes =
+        () ->
+            Math.max(
+                1 << 16,
+                env.bytesFor(HeapShare.WAITING_WRITES)
+                    / LANES
+                    / Math.max(1, shardsLedHere.getAsInt()));
     this.unread = new UnreadWrites(shard, laneBytes);
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(electedAtNanos);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * The writes whose rows are being read ahead, in front of {@link Admission}. Those of one source
@@ -27,10 +28,10 @@ final class UnreadWrites {
   }
 
   private final Shard shard;
-  private final long mostBytes;
+  private final LongSupplier mostBytes;
   private final Map<Kind, Line> lines = new HashMap<>();
 
-  UnreadWrites(Shard shard, long mostBytes) {
+  UnreadWrites(Shard shard, LongSupplier mostBytes) {
     this.shard = shard;
     this.mostBytes = mostBytes;
   }
@@ -42,7 +43,7 @@ final class UnreadWrites {
     int bytes = batch.getSerializedSize();
     Kind kind = new Kind(request.getSource(), batch.getBulk(), Admission.isAllUrgent(request));
     Line waiting = lines.get(kind);
-    if (waiting != null && waiting.bytes + bytes > mostBytes / lines.size()) {
+    if (waiting != null && waiting.bytes + bytes > mostBytes.getAsLong() / lines.size()) {
       return completedFuture(Admission.throttled("its disk is catching up"));
     }
     List<Change> changes = ChangeCodec.readAll(batch.getChanges());

@@ -72,7 +72,8 @@ final class Account {
   /** Whether each search node has room for edits, or may still go past its room. */
   boolean hasOverdraft() {
     return searching.stream()
-        .allMatch(grant -> grant.report.getMemoryRefuses() != Claim.CLAIM_EDITS || grant.report.getHasOverdraft());
+        .allMatch(grant ->
+            grant.report.getMemoryRefuses() != Claim.CLAIM_EDITS || grant.report.getHasOverdraft());
   }
 
   @Nullable String whyClosed(Claim claim) {

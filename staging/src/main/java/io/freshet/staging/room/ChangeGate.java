@@ -65,7 +65,8 @@ final class ChangeGate {
       return leader.apply(request);
     }
     // A connector cannot leave a takedown for later, and those of served items stand behind it.
-    mayOverdraw = configuration.sources().containsKey(request.getSource()) && account.hasOverdraft();
+    mayOverdraw =
+        configuration.sources().containsKey(request.getSource()) && account.hasOverdraft();
     Overtaking<String> order = new Overtaking<>(configuration, changes, millis);
     boolean isAtomic = batch.getAtomicity() != Atomicity.EACH_ALONE;
     BitSet withTakedown =

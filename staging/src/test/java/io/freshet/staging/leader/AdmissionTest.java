@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  private final Admission admission = new Admission(1000, new IndexWindows(1, 0));
+  private final Admission admission = new Admission(() -> 1000, new IndexWindows(1, 0));
 
   private CompletableFuture<WriteReply> offer(String source, boolean bulk, int count, int urgent) {
     Batch batch =

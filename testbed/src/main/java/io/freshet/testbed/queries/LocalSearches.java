@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.IndexView;
 import io.freshet.search.query.Shares;
 import io.freshet.search.query.execute.Deadline;
@@ -28,7 +29,8 @@ import tools.jackson.databind.JsonNode;
 public final class LocalSearches {
   private final Configuration configuration;
   private final SegmentCache cache = new SegmentCache(Runtime.getRuntime().maxMemory());
-  private final SearchMemory memory = new SearchMemory(Runtime.getRuntime().maxMemory());
+  private final SearchMemory memory =
+      new SearchMemory(new MemoryBudget(Runtime.getRuntime().maxMemory(), System::nanoTime));
   private @Nullable WordTable table;
 
   public LocalSearches(Configuration configuration) {

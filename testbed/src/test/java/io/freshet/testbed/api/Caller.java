@@ -1,11 +1,5 @@
 package io.freshet.testbed.api;
 
-import io.freshet.model.Fence;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Iterator;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +7,7 @@ import com.networknt.schema.InputFormat;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import io.freshet.cli.Main;
+import io.freshet.model.Fence;
 import io.freshet.model.json.Json;
 import io.freshet.server.routes.Api;
 import java.io.PrintWriter;
@@ -23,8 +18,13 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;

@@ -6,7 +6,7 @@ import io.freshet.search.query.wire.QueryReply.Refusal;
 public final class RefusedException extends RuntimeException {
   private final Refusal refusal;
 
-  RefusedException(Refusal refusal) {
+  public RefusedException(Refusal refusal) {
     super(refusal.name(), null, false, false);
     this.refusal = refusal;
   }

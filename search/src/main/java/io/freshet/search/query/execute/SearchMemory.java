@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.freshet.runtime.memory.HeapShare;
+import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.index.StoredKeywords;
 import io.freshet.search.query.wire.QueryReply.Refusal;
 import java.util.HashMap;
@@ -20,13 +21,14 @@ public final class SearchMemory {
   private static final long MOST_RANKING_LIMIT = 24 << 20;
 
   /** How many searches can each list as many completions as they may. */
-  private static final int LISTS_AT_ONCE = 5;
+  private static final int LISTS_AT_ONCE = 3;
 
   private static final class Shared {
     long bytes;
     int users;
   }
 
+  private final MemoryBudget budget;
   private final long tableLimit;
   private final long rankingLimit;
   private final long limitOfAllRankings;
@@ -34,7 +36,9 @@ public final class SearchMemory {
   private long tableBytes;
   private long rankingBytes;
 
-  public SearchMemory(long heapBytes) {
+  public SearchMemory(MemoryBudget budget) {
+    this.budget = budget;
+    long heapBytes = budget.heapBytes();
     tableLimit = HeapShare.SEARCH_TABLES.of(heapBytes);
     rankingLimit =
         Math.clamp(HeapShare.RANKINGS.of(heapBytes) / 2, LEAST_RANKING_LIMIT, MOST_RANKING_LIMIT);
@@ -57,7 +61,9 @@ public final class SearchMemory {
     boolean tryList(long bytes) {
       synchronized (SearchMemory.this) {
         boolean fits =
-            tableBytes + bytes <= tableLimit && listed + bytes <= tableLimit / LISTS_AT_ONCE;
+            tableBytes + bytes <= tableLimit
+                && listed + bytes <= tableLimit / LISTS_AT_ONCE
+                && budget.tryBorrow(HeapShare.SEARCH_TABLES, bytes);
         if (fits) {
           tableBytes += bytes;
           listed += bytes;
@@ -76,7 +82,7 @@ public final class SearchMemory {
       synchronized (SearchMemory.this) {
         Shared table = shared.getOrDefault(key, new Shared());
         long more = bytes <= FREE_BYTES ? 0 : Math.max(0, bytes - table.bytes);
-        if (tableBytes + more > tableLimit) {
+        if (tableBytes + more > tableLimit || !budget.tryBorrow(HeapShare.SEARCH_TABLES, more)) {
           return false;
         }
         tableBytes += more;
@@ -100,7 +106,10 @@ public final class SearchMemory {
         throw new RefusedException(Refusal.TOO_LARGE);
       }
       synchronized (SearchMemory.this) {
-        if (rankingBytes + bytes - ranked > limitOfAllRankings) {
+        if (rankingBytes == ranked) {
+          budget.borrow(HeapShare.RANKINGS, bytes - ranked);
+        } else if (rankingBytes + bytes - ranked > limitOfAllRankings
+            || !budget.tryBorrow(HeapShare.RANKINGS, bytes - ranked)) {
           throw new RefusedException(Refusal.BUSY);
         }
         rankingBytes += bytes - ranked;
@@ -115,11 +124,14 @@ public final class SearchMemory {
       }
       synchronized (SearchMemory.this) {
         tableBytes -= listed;
+        budget.repay(HeapShare.SEARCH_TABLES, listed);
         rankingBytes -= ranked;
+        budget.repay(HeapShare.RANKINGS, ranked);
         for (Object key : Maps.filterValues(tables, used -> used).keySet()) {
           Shared table = requireNonNull(shared.get(key));
           if (--table.users == 0) {
             tableBytes -= table.bytes;
+            budget.repay(HeapShare.SEARCH_TABLES, table.bytes);
             shared.remove(key);
           }
         }

@@ -1,6 +1,5 @@
 package io.freshet.search.query.route;
 
-import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.wire.QueryReply;
 import java.util.ArrayList;
 import java.util.BitSet;

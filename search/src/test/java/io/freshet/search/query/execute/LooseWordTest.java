@@ -10,6 +10,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
+import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.SearchView;
@@ -38,7 +39,8 @@ class LooseWordTest {
     Row row = Row.EMPTY.with(new Cell(0, 1, Version.of(1), null, false, 0, Fields.of(title)));
     try (ShardIndexes indexes = new ShardIndexes(folder, 1 << 30);
         ShardIndex index = indexes.open(0, CONFIGURATION);
-        SearchMemory.Claim memory = new SearchMemory(HEAP_BYTES).open()) {
+        SearchMemory.Claim memory =
+            new SearchMemory(new MemoryBudget(HEAP_BYTES, System::nanoTime)).open()) {
       index.apply(
           CONFIGURATION,
           List.of(new ItemRecord(ItemId.of("a"), ItemRecord.Visibility.VISIBLE, row)),

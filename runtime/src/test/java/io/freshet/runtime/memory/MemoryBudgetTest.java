@@ -1,4 +1,4 @@
-package io.freshet.runtime;
+package io.freshet.runtime.memory;
 
 import static io.freshet.runtime.memory.HeapShare.LARGE_REPLIES;
 import static io.freshet.runtime.memory.HeapShare.LIVE_WRITES;
@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.runtime.memory.HeapShare;
-import io.freshet.runtime.memory.MemoryBudget;
+import io.freshet.runtime.OverloadedException;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
@@ -21,6 +21,36 @@ class MemoryBudgetTest {
   private final AtomicLong clock = new AtomicLong();
   private final MemoryBudget budget = new MemoryBudget(HEAP, clock::get);
   private final List<String> dropped = new ArrayList<>();
+
+  @Test
+  void allThatCanBeHeldAtOnceFitsTheHeap() {
+    assertThat(
+            Stream.of(HeapShare.values())
+                .filter(HeapShare::isOnHeap)
+                .mapToLong(share -> share.sureOf(HEAP))
+                .sum())
+        .isLessThan(HEAP * 95 / 100);
+  }
+
+  @Test
+  void floodsOfEveryKindShareAFifthOfTheHeapAndNoneIsShutOut() {
+    for (HeapShare share :
+        List.of(
+            LARGE_REPLIES,
+            LIVE_WRITES,
+            HeapShare.BULK_WRITES,
+            HeapShare.PARSED_SEARCHES,
+            HeapShare.SMALL_REPLIES,
+            HeapShare.REQUESTS,
+            HeapShare.URGENT_WRITES)) {
+      long taken = 0;
+      while (budget.open().tryTake(share, 1 << 20)) {
+        taken += 1 << 20;
+      }
+      assertThat(taken).isGreaterThanOrEqualTo(share.of(HEAP) / 4);
+    }
+    assertThat(budget.usedBytes()).isLessThan(HEAP / 5);
+  }
 
   @Test
   void aFullShareRefusesUntilItsHolderCloses() {

@@ -1,0 +1,26 @@
+# The heap's shares fit the heap
+
+## The problem
+
+Each share of `HeapShare` was chosen alone, and together they came to over 140% of the heap.
+
+## The options
+
+Halving every share would have refused a flood of one kind twice as soon, with most of the heap idle. One total with no more rules would let large replies shut takedowns out.
+So each share that requests fill keeps its cap, is sure of a quarter of it, and takes the rest from a pool.
+
+| Share | Before | Now |
+|---|---|---|
+| The index | 35% | 30% |
+| Rows and recent changes | 20% | 15% |
+| The searches' cache | 8% | 8% |
+| Raft's applied and pending entries | 19% | 9% |
+| Headers; derivations' inputs | 6%; 6% | 3%; 3% |
+| Writes that wait at leaders | 4% for each shard | 4% |
+| One item; one fetch | 2% | 2% |
+| Requests, replies, rankings and keyword tables | 53% | 21% |
+
+## What the sum leaves out
+
+A request that is alone in its share always fits. An item takes many times its size while it is indexed. Pending entries and fetches count for each shard, though a leader has one entry in flight.
+A Kafka source's buffers have fixed sizes, and are in no share.
