@@ -16,12 +16,13 @@ An acknowledged announcement makes its group pending, so the only way to serve a
 |---|---|
 | Every announcement waits 2 s | A sender with one request in flight would slow to the lookup's pace for all items, and each takedown would wait for a failing service |
 | Wait only while a lookup for the item is under way | With several gateways, each sees too few of the item's announcements |
-| Wait if this node staged one without its value in the last minute, or holds two at once | Chosen. An item is pending once for each gateway at most |
+| Wait if this node staged one without its value lately, or holds two at once | Chosen. An item is pending once for each gateway at most |
 
 A gateway that resolves no shard has no part of the primary's budget, so it sends a hot item's question to the shard's resolver. A reply serves only the announcements that came before it was asked for,
 and passes the fence of each. An earlier reply of the primary could be of an earlier life.
 
-Waiting in vain must not repeat: behind a replica that is 30 s late and no primary, every request would take 2 s. So an item waits only if its last value came in time, and a newly hot one goes by its group's last few.
+Waiting in vain must not repeat: behind a replica that is 30 s late and no primary, every request would take 2 s. So an item waits only if its last value came in time, and after any item's failure only if that value has just come.
+Commit fb59cd9d judged each item alone, and kept it hot for a minute. A failing service then held an ordered sender up once for every such item.
 Its debts then go in the line of the hot items, too. As first tries they would fill the budget, and no wait would ever succeed again.
 
 A derived group whose input changes faster than its service answers is still pending meanwhile. That follows from the promise that no value is served beside newer inputs, and `serve_stale` opts out of it.

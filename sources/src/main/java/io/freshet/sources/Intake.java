@@ -73,7 +73,7 @@ final class Intake implements Context.Writer {
     this.view = view;
     this.lookups = lookups;
     hotQuestions = new HotQuestions(environment, this::resolverOf, this::presentLookups);
-    hotItems = new HotItems(hotQuestions);
+    hotItems = new HotItems(hotQuestions, () -> requireNonNull(view.map()).nodes().size());
   }
 
   /** Call it on the loop. */

@@ -25,12 +25,11 @@ public final class Asked {
     this.sent = sent;
     this.lookup = lookup;
     this.hotItems = hotItems;
-    wasHot = lookup != null && hotItems.isHot(sent);
+    wasHot = lookup != null && hotItems.noteArrival(sent);
     if (lookup == null) {
       answer = completedFuture(sent);
     } else {
       answer = wasHot ? hotItems.valueFor(lookup, sent) : lookup.quick(sent);
-      hotItems.noteArrival(sent);
     }
   }
 

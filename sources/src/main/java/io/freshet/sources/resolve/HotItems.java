@@ -1,5 +1,6 @@
 package io.freshet.sources.resolve;
 
+import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -29,8 +30,8 @@ public final class HotItems {
   /** How long such an announcement may wait before it is staged without its value. */
   public static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
 
-  /** Long, since each gateway sees only its share of an item's announcements. */
-  private static final Duration COOLING = Duration.ofMinutes(1);
+  /** How long one item's failure keeps those from waiting whose values have not just come. */
+  private static final Duration DISTRUST = Duration.ofMinutes(1);
 
   /** Later announcements need a request of their own, which follows a slow one after so long. */
   private static final Duration OVERLAP = Duration.ofMillis(300);
@@ -47,54 +48,69 @@ public final class HotItems {
 
   private record Item(int group, ItemId id) {}
 
-  /** Whether an item's last value came in time. */
-  private enum LastWait {
-    NONE,
-    PAID,
-    IN_VAIN
+  /** Its times are readings of {@link System#nanoTime}. */
+  private static final class Heat {
+    volatile long seenAt = System.nanoTime();
+    volatile long paidAt = seenAt - LONGEST_WAIT.toNanos();
+    volatile boolean wasLate;
   }
 
   private record Waiter(Lookup lookup, Change announcement, CompletableFuture<Change> answer) {}
 
   private final HotQuestions questions;
   private final Multiset<Mark> unstaged = ConcurrentHashMultiset.create();
-  private final Cache<Mark, LastWait> hot =
-      CacheBuilder.newBuilder().maximumSize(MOST_ITEMS).expireAfterAccess(COOLING).build();
+  private final IntSupplier nodes;
+  private final Cache<Mark, Heat> hot = CacheBuilder.newBuilder().maximumSize(MOST_ITEMS).build();
 
-  /** By group, how the first waits of its items have ended lately. */
-  private final Map<Integer, ReplicaLag> firstWaits = new ConcurrentHashMap<>();
+  /** By group, when an item's values last began to come too late. */
+  private final Map<Integer, Long> failedAt = new ConcurrentHashMap<>();
 
   /** Each item here has one thread that asks about it. */
   private final Map<Item, List<Waiter>> waiting = new HashMap<>();
 
-  public HotItems(HotQuestions questions) {
+  public HotItems(HotQuestions questions, IntSupplier nodes) {
     this.questions = questions;
+    this.nodes = nodes;
   }
 
-  void noteArrival(Change announcement) {
-    unstaged.add(Mark.of(announcement));
+  /** Says whether its item is hot. Each node sees only its share of an item's announcements. */
+  boolean noteArrival(Change announcement) {
+    Mark mark = Mark.of(announcement);
+    boolean isAlone = unstaged.add(mark, 1) == 0;
+    Heat heat = hot.getIfPresent(mark);
+    if (heat != null && isAlone && !isWithin(LONGEST_WAIT.multipliedBy(nodes.getAsInt()), heat.seenAt)) {
+      hot.invalidate(mark);
+      return false;
+    }
+    return heat != null;
   }
 
   /** An item is hot once an announcement of it has gone to staging without its value. */
   void noteDeparture(Change announcement, boolean isAnswered) {
-    if (!isAnswered) {
-      hot.asMap().putIfAbsent(Mark.of(announcement), LastWait.NONE);
+    Mark mark = Mark.of(announcement);
+    Heat heat = isAnswered ? hot.getIfPresent(mark) : heated(mark);
+    if (heat != null) {
+      heat.seenAt = System.nanoTime();
     }
-    unstaged.remove(Mark.of(announcement));
-  }
-
-  boolean isHot(Change announcement) {
-    return hot.getIfPresent(Mark.of(announcement)) != null;
+    unstaged.remove(mark);
   }
 
   /** Whether its item is hot or was announced again meanwhile, and its value may come in time. */
   boolean isWorthWaiting(Change announcement) {
-    if (unstaged.count(Mark.of(announcement)) > 1) {
-      hot.asMap().putIfAbsent(Mark.of(announcement), LastWait.NONE);
-    }
-    LastWait last = hot.getIfPresent(Mark.of(announcement));
-    return last == LastWait.PAID
-        || (last == LastWait.NONE && !firstWaitsOf(announcement).isBehind());
+    Mark mark = Mark.of(announcement);
+    Heat heat = unstaged.count(mark) > 1 ? heated(mark) : hot.getIfPresent(mark);
+    Long failure = failedAt.get(mark.group());
+    return heat != null
+        && !heat.wasLate
+        && (failure == null || !isWithin(DISTRUST, failure) || isWithin(LONGEST_WAIT, heat.paidAt));
+  }
+
+  private Heat heated(Mark mark) {
+    return hot.asMap().computeIfAbsent(mark, _ -> new Heat());
+  }
+
+  private static boolean isWithin(Duration time, long nanoTime) {
+    return System.nanoTime() - nanoTime < time.toNanos();
   }
 
   /** The change to stage in its place. It fails after {@link #LONGEST_WAIT}. */
@@ -109,15 +125,13 @@ public final class HotItems {
   }
 
   private void noteWait(Change announcement, boolean isPaid) {
-    LastWait before =
-        hot.asMap().put(Mark.of(announcement), isPaid ? LastWait.PAID : LastWait.IN_VAIN);
-    if (before == LastWait.NONE) {
-      firstWaitsOf(announcement).record(isPaid);
+    Heat heat = heated(Mark.of(announcement));
+    if (isPaid) {
+      heat.paidAt = System.nanoTime();
+    } else if (!heat.wasLate) {
+      failedAt.put(announcement.group(), System.nanoTime());
     }
-  }
-
-  private ReplicaLag firstWaitsOf(Change announcement) {
-    return firstWaits.computeIfAbsent(announcement.group(), _ -> new ReplicaLag());
+    heat.wasLate = !isPaid;
   }
 
   private synchronized boolean joinAsFirst(Item item, Waiter waiter) {

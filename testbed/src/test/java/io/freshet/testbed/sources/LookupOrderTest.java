@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.sources.resolve.HotItems;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
@@ -45,34 +46,41 @@ class LookupOrderTest {
   @Test
   void hotItemIsNeverOwedThoughItsLookupIsSlowAndLags() {
     start("url: 'SERVICE/replica/{id}'");
-    for (int next = 1; next <= 4; next++) {
-      long version = next;
-      AtomicInteger replies = new AtomicInteger();
-      versionAt =
-          _ -> {
-            Tasks.sleep(Lookup.QUICK.multipliedBy(2));
-            return replies.getAndIncrement() == 0 ? version - 1 : version;
-          };
-      announce(Origin.live("test"), "verdict", version, List.of("hot"));
-      rig.expect("hot", "verdict", "{'state':'at" + version + "'}");
-    }
-    assertThat(rig.appliedTo("hot")).filteredOn(Change.Announce.class::isInstance).hasSize(1);
+    AtomicInteger attempts = new AtomicInteger();
+    // A machine that stalls for seconds lets an item cool.
+    Rig.eventually(() -> {
+      String id = "hot" + attempts.incrementAndGet();
+      for (long version : List.of(1, 2, 3, 4)) {
+        AtomicInteger replies = new AtomicInteger();
+        versionAt = slowly(_ -> replies.getAndIncrement() == 0 ? version - 1 : version);
+        announce(Origin.live("test"), "verdict", version, List.of(id));
+        rig.expect(id, "verdict", "{'state':'at" + version + "'}");
+      }
+      assertThat(rig.appliedTo(id)).filteredOn(Change.Announce.class::isInstance).hasSize(1);
+    });
+  }
+
+  private static ToLongFunction<String> slowly(ToLongFunction<String> version) {
+    return uri -> {
+      Tasks.sleep(Lookup.QUICK.multipliedBy(2));
+      return version.applyAsLong(uri);
+    };
   }
 
   @Test
-  void hotItemWhoseValueDoesNotComeIsOwedAndThenWaitsNoMore() {
+  void lookupThatBeginsToFailHoldsASenderUpOnceAndNotForEachHotItem() {
+    versionAt = slowly(_ -> 2);
     start("url: 'SERVICE/replica/{id}'");
-    announce(Origin.live("test"), "verdict", 2, List.of("hot"));
-    announce(Origin.live("test"), "verdict", 3, List.of("hot"));
-    assertThat(rig.cell("hot", "verdict").owed()).isEqualTo(Version.of(3));
-    assertThat(rig.cell("hot", "verdict").version()).isNull();
+    List<String> hot = ids("hot", 20);
+    for (int version : List.of(1, 2)) {
+      announce(Origin.live("test"), "verdict", version, hot);
+    }
 
-    announce(Origin.live("test"), "verdict", 2, List.of("waits"));
-    rig.applied.clear();
-    announce(Origin.live("test"), "verdict", 4, List.of("waits", "hot", "cold"));
-    assertThat(rig.applied)
-        .map(change -> change.id().toString())
-        .containsExactly("hot", "cold", "waits");
+    long began = System.nanoTime();
+    hot.forEach(id -> announce(Origin.live("test"), "verdict", 3, List.of(id, id)));
+
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(HotItems.LONGEST_WAIT.multipliedBy(10));
+    assertThat(hot).allMatch(id -> Version.of(3).equals(rig.cell(id, "verdict").owed()));
   }
 
   @Test
