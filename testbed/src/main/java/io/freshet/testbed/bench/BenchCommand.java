@@ -68,7 +68,7 @@ public final class BenchCommand implements Subcommand {
   @Option(
       names = "--scenario",
       description =
-          "Stages a failure: lagging-replica, hot-items, bulk-flood, drain, grow, rolling-restart,"
+          "Stages a failure: lagging-replica, hot-items, bulk-flood, all-at-once, drain, grow, rolling-restart,"
               + " one-ban, ban-beside-busy-parents, ban or reindex. The last two also come as NAME-with-crash.")
   private @Nullable String scenarioName;
 

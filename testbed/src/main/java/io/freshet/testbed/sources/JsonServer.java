@@ -40,7 +40,7 @@ public final class JsonServer implements AutoCloseable {
     this(handler, PostgresServer.LOOPBACK);
   }
 
-  JsonServer(Function<Request, Reply> handler, String host) {
+  public JsonServer(Function<Request, Reply> handler, String host) {
     this(handler, new HttpServerOptions().setHost(host));
   }
 

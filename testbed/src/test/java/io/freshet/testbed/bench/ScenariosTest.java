@@ -62,6 +62,14 @@ class ScenariosTest {
   }
 
   @Test
+  void aBulkJobEndsBesideHotItemsALaggingReplicaAndASplitWithoutAWrongAnswer() {
+    JsonNode result = bench("--scenario all-at-once --scale 0.02");
+
+    assertThat(failedChecks(result)).as("%s", result).isEmpty();
+    assertThat(result.at("/phases/0/figures/job_seconds").asDouble()).isPositive();
+  }
+
+  @Test
   void aBanAndItsLiftingReachEveryItem() {
     JsonNode result = bench("--scenario ban --scale 0.02 --nodes 1");
 
