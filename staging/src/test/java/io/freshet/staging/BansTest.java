@@ -245,6 +245,29 @@ class BansTest {
     return cluster.map().shardOf(Parents.id(CREATOR, ItemId.of(creator).utf8()));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 3000})
+  void aPardonDoesNotShareTheRoundsOfBusyParents(int parents) {
+    link("ada", ITEMS_OF_ADA);
+    write(45_000, n -> item("other-" + n, 1, "c" + n % parents));
+    cluster.settle(cluster.write(List.of(creator("ada", 1, "Ada", "banned"))));
+    cluster.indexAt(200);
+
+    for (int step = 2; step < 16; step++) {
+      int version = step;
+      List<Change> busy =
+          IntStream.range(0, parents).mapToObj(n -> creator("c" + n, version, "v" + version, "ok")).toList();
+      var _ = cluster.staging().write(cluster.configuration(), Origin.live("busy"), busy);
+      if (step == 8) {
+        cluster.write(List.of(creator("ada", 2, "Ada", "ok")));
+      }
+      cluster.world.runFor(Duration.ofMillis(500));
+    }
+
+    assertThat(cellsOfAda().stream().filter(BansTest::isBanned).count()).isZero();
+    cluster.eventually(() -> cluster.machine(homeOf("ada")).links().unspreadPardons(0, 1).isEmpty());
+  }
+
   @Test
   void aBanThatHasSpreadLeavesNoKey() {
     link("ada", 300);

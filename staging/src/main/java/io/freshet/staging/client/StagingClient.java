@@ -332,6 +332,11 @@ public final class StagingClient implements Staging {
         shard, WriteRequest.newBuilder().setSource("bans").setUrgent(batch.getCount()), batch);
   }
 
+  /** The same for the fan-outs of pardons, which take their turns among the live writes. */
+  public CompletableFuture<Optional<ByteString>> pardon(int shard, LinkBatch spreads) {
+    return submit(shard, "pardons", batchOf(spreads, 0));
+  }
+
   private static Batch.Builder batchOf(LinkBatch links, int pacedRows) {
     return Batch.newBuilder()
         .setBulk(pacedRows > 0)

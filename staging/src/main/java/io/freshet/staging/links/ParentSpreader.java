@@ -1,5 +1,6 @@
 package io.freshet.staging.links;
 
+import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -57,7 +58,7 @@ import org.jspecify.annotations.Nullable;
  * in the durable list, which is walked again for them, in half of the places at most.
  *
  * <p>A live ban is opened ahead of all other changes, and has rounds of its own, which wait for
- * neither other fan-outs nor live writes.
+ * neither other fan-outs nor live writes. So has a live pardon, whose rounds are live writes.
  *
  * <p>A ban never just waits. Where it finds no room, a walk that adds no value hides all its items
  * first. The lap then goes on from where it stopped.
@@ -90,6 +91,12 @@ public final class ParentSpreader {
   /** Each item gets a copy of its parent, so a round of large parents reaches fewer. */
   private static final int COPIED_BYTES_PER_ROUND = 4 << 20;
 
+  private enum Urgency {
+    BAN,
+    PARDON,
+    EDIT
+  }
+
   /** A parent with changes that have not spread. */
   private final class Open {
     final ItemId parent;
@@ -102,6 +109,9 @@ public final class ParentSpreader {
 
     /** The sequence of its newest live ban; 0 if it has none. */
     long bannedAt;
+
+    /** The same for pardons. */
+    long pardonedAt;
 
     /** Whether it has changes that were set aside before. */
     boolean isRetried;
@@ -120,8 +130,13 @@ public final class ParentSpreader {
 
     /** Its laps go on from their places, and do not wait for the ordinary rounds under way. */
     void ban(long sequence) {
-      laps = laps.stream().map(lap -> lap.isUrgent() ? lap : lap.resumed()).toList();
+      laps = laps.stream().map(lap -> lap.urgency() == Urgency.BAN ? lap : lap.resumed()).toList();
       bannedAt = sequence;
+    }
+
+    void pardon(long sequence) {
+      laps = laps.stream().map(lap -> lap.urgency() == Urgency.EDIT ? lap.resumed() : lap).toList();
+      pardonedAt = sequence;
     }
 
     long covered() {
@@ -173,8 +188,11 @@ public final class ParentSpreader {
       return next;
     }
 
-    boolean isUrgent() {
-      return covered < of.bannedAt;
+    Urgency urgency() {
+      if (covered < of.bannedAt) {
+        return Urgency.BAN;
+      }
+      return covered < of.pardonedAt ? Urgency.PARDON : Urgency.EDIT;
     }
 
     boolean isDue(long nowNanos) {
@@ -218,7 +236,7 @@ public final class ParentSpreader {
   }
 
   /** Each has one round under way at most. */
-  private record Lane(int target, boolean urgent, boolean paced) {}
+  private record Lane(int target, Urgency urgency, boolean paced) {}
 
   private final Loop loop;
   private final AgeClock ages;
@@ -235,6 +253,7 @@ public final class ParentSpreader {
   private long takenThrough;
   private long seenThrough;
   private long bansThrough;
+  private long pardonsThrough;
   private int openChanges;
   private int parentsInTurn;
   private long rounds;
@@ -298,30 +317,44 @@ public final class ParentSpreader {
       retrySetAside();
     }
     openBans();
+    openPardons();
     takeChanges();
     if (full) {
       openLiveParents();
     }
     for (int target = 0; target < shardCount && !open.isEmpty(); target++) {
-      for (boolean urgent : List.of(true, false)) {
-        sendRound(new Lane(target, urgent, false));
-        sendRound(new Lane(target, urgent, true));
+      for (Urgency urgency : Urgency.values()) {
+        sendRound(new Lane(target, urgency, false));
+        sendRound(new Lane(target, urgency, true));
       }
     }
     finishSpread();
   }
 
   private void openBans() {
-    int places =
-        MAX_OPEN
-            - (int)
-                open.values().stream().filter(parent -> parent.covered() < parent.bannedAt).count();
+    int places = placesBeside(parent -> parent.bannedAt);
     if (places > 0) {
       for (LinkIndex.Unspread ban : shard.links().unspreadBans(bansThrough, places)) {
         want(ban).ban(ban.sequence());
         bansThrough = ban.sequence();
       }
     }
+  }
+
+  private void openPardons() {
+    int places = placesBeside(parent -> parent.pardonedAt);
+    if (places > 0) {
+      for (LinkIndex.Unspread pardon : shard.links().unspreadPardons(pardonsThrough, places)) {
+        want(pardon).pardon(pardon.sequence());
+        pardonsThrough = pardon.sequence();
+      }
+    }
+  }
+
+  /** Those that are left by the parents which have not spread up to such a sequence. */
+  private int placesBeside(ToLongFunction<Open> sequence) {
+    return MAX_OPEN
+        - (int) open.values().stream().filter(parent -> parent.covered() < sequence.applyAsLong(parent)).count();
   }
 
   /** Parents are counted, so that one that keeps changing leaves room for the others. */
@@ -493,7 +526,7 @@ public final class ParentSpreader {
     List<Lap> paced = new ArrayList<>();
     open.values().stream()
         .map(spreading -> spreading.laps.get(lane.target()))
-        .filter(lap -> lap.isUrgent() == lane.urgent() && lap.isDue(loop.nanoTime()))
+        .filter(lap -> lap.urgency() == lane.urgency() && lap.isDue(loop.nanoTime()))
         .sorted(Comparator.comparingLong(lap -> lap.lastRound))
         .forEach(lap ->
             (lap.next().isEmpty() && first.size() < PARENTS_PER_FIRST_ROUND ? first : paced)
@@ -524,7 +557,7 @@ public final class ParentSpreader {
     busy.add(lane);
     rounds++;
 
-    int pacedRows = !lane.paced() ? 0 : lane.urgent() ? ITEMS_PER_ROUND_OF_BANS : ITEMS_PER_ROUND;
+    int pacedRows = !lane.paced() ? 0 : lane.urgency() == Urgency.BAN ? ITEMS_PER_ROUND_OF_BANS : ITEMS_PER_ROUND;
     int items = lane.paced() ? pacedRows / round.size() : FIRST_ITEMS;
     LinkBatch.Builder batch = LinkBatch.newBuilder();
     round.forEach((lap, parent) -> {
@@ -546,9 +579,11 @@ public final class ParentSpreader {
 
     List<Lap> laps = List.copyOf(round.keySet());
     whenAnswered(
-        lane.urgent()
-            ? staging.ban(lane.target(), batch.build(), pacedRows)
-            : staging.link(lane.target(), batch.build(), pacedRows),
+        switch (lane.urgency()) {
+          case BAN -> staging.ban(lane.target(), batch.build(), pacedRows);
+          case PARDON -> staging.pardon(lane.target(), batch.build());
+          case EDIT -> staging.link(lane.target(), batch.build(), pacedRows);
+        },
         answer -> {
           busy.remove(lane);
           laps.forEach(lap -> lap.sending = false);

@@ -13,6 +13,8 @@ public enum ParentChange {
   /** They would get a higher version of the same values, so nothing is spread. */
   NONE,
   EDIT,
+  /** It lifts a ban. */
+  PARDON,
   /** It hides items that the parent did not hide before. */
   BAN;
 
@@ -27,6 +29,9 @@ public enum ParentChange {
         || schedule.narrows(
             linked.id(), was.valueOrEmpty(largeValues), is.valueOrEmpty(largeValues))) {
       return BAN;
+    }
+    if (LinkRules.bans(linked, was) && !LinkRules.bans(linked, is)) {
+      return PARDON;
     }
     boolean isSame =
         was.owed() == null

@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import io.freshet.staging.rules.ParentChange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -71,7 +72,7 @@ final class LinkApplier {
     if (Parents.isParent(id)) {
       int group = Parents.groupOf(id);
       if (!edition.isSince06() || shard.linkedGroup(group) != null) {
-        shard.links.parentChanged(id, erased.sequence(), false);
+        shard.links.parentChanged(id, erased.sequence(), ParentChange.EDIT);
       }
       shard.commit(held, erased, group, requireNonNull(erased.cell(group).latest()), nowNanos);
     } else if (erased.isDeleted()) {

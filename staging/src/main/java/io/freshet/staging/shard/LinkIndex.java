@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import io.freshet.staging.rules.ParentChange;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -21,6 +22,9 @@ public final class LinkIndex {
 
   /** Lists again those of the unspread changes that are live bans. */
   private static final byte[] BANS = {'h'};
+
+  /** Likewise for live pardons, from release 0.6.0. */
+  private static final byte[] PARDONS = {'p'};
 
   private static final byte[] BACKFILLS = {'b'};
 
@@ -60,11 +64,11 @@ public final class LinkIndex {
         .toList();
   }
 
-  void parentChanged(ItemId parent, long sequence, boolean isBan) {
+  void parentChanged(ItemId parent, long sequence, ParentChange change) {
     byte[] key = Bytes.concat(SPREADS, Longs.toByteArray(sequence), parent.utf8());
     keys.insert(key);
-    if (isBan) {
-      keys.insert(amongBans(key));
+    if (change == ParentChange.BAN || change == ParentChange.PARDON) {
+      keys.insert(among(change == ParentChange.BAN ? BANS : PARDONS, key));
     }
   }
 
@@ -76,6 +80,11 @@ public final class LinkIndex {
   /** The live bans among them. Each is finished with its key in {@link #unspread}. */
   public List<Unspread> unspreadBans(long after, int limit) {
     return listed(BANS, after, limit);
+  }
+
+  /** Likewise the live pardons. */
+  public List<Unspread> unspreadPardons(long after, int limit) {
+    return listed(PARDONS, after, limit);
   }
 
   private List<Unspread> listed(byte[] list, long after, int limit) {
@@ -109,14 +118,16 @@ public final class LinkIndex {
 
   void finish(byte[] key) {
     keys.remove(key);
-    if (key[0] == SPREADS[0] && keys.get(amongBans(key)) != null) {
-      keys.remove(amongBans(key));
+    for (byte[] list : List.of(BANS, PARDONS)) {
+      if (key[0] == SPREADS[0] && keys.get(among(list, key)) != null) {
+        keys.remove(among(list, key));
+      }
     }
   }
 
-  private static byte[] amongBans(byte[] unspread) {
+  private static byte[] among(byte[] list, byte[] unspread) {
     byte[] key = unspread.clone();
-    key[0] = BANS[0];
+    key[0] = list[0];
     return key;
   }
 

@@ -556,7 +556,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
       // this shard would not wait for that.
       boolean hasMoved = before.row.sequence() <= splits.lineage().getOpenedAt();
       if (change != ParentChange.NONE || hasMoved) {
-        links.parentChanged(before.id, after.sequence(), change == ParentChange.BAN && !bulk);
+        boolean hurries = !bulk && (change == ParentChange.BAN || edition.isSince06());
+        links.parentChanged(before.id, after.sequence(), hurries ? change : ParentChange.EDIT);
       }
       return;
     }

@@ -1,0 +1,26 @@
+# pardon-is-bulk-work
+
+Status: fixed
+Rank: 3
+
+Lifting a ban took 24 to 81 s while other parents kept changing.
+
+## Who found it, and how it showed
+
+The benchmark showed it. It now takes 0.4 s for 15,000 items beside 200 busy parents.
+
+## The cause
+
+A pardon was an ordinary edit, so it got an equal part of rounds that were paced like bulk rows.
+
+## The fix
+
+A live pardon is listed apart, is opened ahead of its turn, and has rounds of its own. They are live writes, and unlike a ban's wait for the index's room, since each item is indexed anew.
+
+## The test
+
+`BansTest.aPardonDoesNotShareTheRoundsOfBusyParents`, which fails without the fix.
+
+## The cost
+
+The store has a new list, so the fix begins at `upgrade finish`. A large pardon takes one source's share from the live writes.
