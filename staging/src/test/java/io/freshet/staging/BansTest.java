@@ -256,7 +256,9 @@ class BansTest {
     for (int step = 2; step < 16; step++) {
       int version = step;
       List<Change> busy =
-          IntStream.range(0, parents).mapToObj(n -> creator("c" + n, version, "v" + version, "ok")).toList();
+          IntStream.range(0, parents)
+              .mapToObj(n -> creator("c" + n, version, "v" + version, "ok"))
+              .toList();
       var _ = cluster.staging().write(cluster.configuration(), Origin.live("busy"), busy);
       if (step == 8) {
         cluster.write(List.of(creator("ada", 2, "Ada", "ok")));
@@ -265,7 +267,8 @@ class BansTest {
     }
 
     assertThat(cellsOfAda().stream().filter(BansTest::isBanned).count()).isZero();
-    cluster.eventually(() -> cluster.machine(homeOf("ada")).links().unspreadPardons(0, 1).isEmpty());
+    cluster.eventually(
+        () -> cluster.machine(homeOf("ada")).links().unspreadPardons(0, 1).isEmpty());
   }
 
   @Test

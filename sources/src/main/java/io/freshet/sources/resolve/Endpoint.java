@@ -143,6 +143,7 @@ public final class Endpoint<Q, R> implements Running {
   private final Budget.Account budget;
   private final Pause pause;
   private final Semaphore openRequests;
+  private final AtomicInteger openBulk = new AtomicInteger();
   private final AtomicInteger openBehindNew = new AtomicInteger();
 
   // Each kind of question has its own breaker, so that stuck ones keep out only their like.
@@ -173,7 +174,7 @@ public final class Endpoint<Q, R> implements Running {
     this.transport = transport;
     this.limits = limits;
     this.budget = budget;
-    waiting = new Questions<>(limits.batchSize());
+    waiting = new Questions<>(limits.batchSize(), () -> !closed && holdsMost(openBulk));
     openRequests = new Semaphore(limits.concurrency());
     dispatcher = Thread.ofVirtual().name("dispatcher").start(this::dispatchUntilClosed);
   }
@@ -216,7 +217,7 @@ public final class Endpoint<Q, R> implements Running {
         List<Ask<Q, R>> batch = nextBatch(isCrowded());
         boolean paused = pause.isOn();
         if (affordable && !batch.isEmpty() && !paused && breakerOf(batch).tryAcquirePermit()) {
-          openBehindNew.addAndGet(batch.getFirst().priority().isNew() ? 0 : 1);
+          countOpen(batch, 1);
           Thread.startVirtualThread(() -> request(batch));
         } else {
           if (affordable) {
@@ -236,9 +237,19 @@ public final class Endpoint<Q, R> implements Running {
     }
   }
 
-  /** Whether all but new questions hold three quarters of the places for requests. */
+  private void countOpen(List<Ask<Q, R>> batch, int more) {
+    Priority priority = batch.getFirst().priority();
+    openBehindNew.addAndGet(priority.isNew() ? 0 : more);
+    openBulk.addAndGet(priority.isBulk() ? more : 0);
+  }
+
   private boolean isCrowded() {
-    return openBehindNew.get() >= Math.max(1, limits.concurrency() * 3 / 4);
+    return holdsMost(openBehindNew);
+  }
+
+  /** Whether so many requests hold three quarters of the places. */
+  private boolean holdsMost(AtomicInteger open) {
+    return open.get() >= Math.max(1, limits.concurrency() * 3 / 4);
   }
 
   private static CircuitBreaker<Object> newBreaker() {
@@ -356,7 +367,7 @@ public final class Endpoint<Q, R> implements Running {
   private void freePlace(List<Ask<Q, R>> batch) {
     lock.lock();
     try {
-      openBehindNew.addAndGet(batch.getFirst().priority().isNew() ? 0 : -1);
+      countOpen(batch, -1);
       openRequests.release();
       changed.signal();
     } finally {

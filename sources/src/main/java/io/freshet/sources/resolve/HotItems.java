@@ -1,6 +1,5 @@
 package io.freshet.sources.resolve;
 
-import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * Lets the announcements of items that change often wait for their values. Each would otherwise be
@@ -78,7 +78,9 @@ public final class HotItems {
     Mark mark = Mark.of(announcement);
     boolean isAlone = unstaged.add(mark, 1) == 0;
     Heat heat = hot.getIfPresent(mark);
-    if (heat != null && isAlone && !isWithin(LONGEST_WAIT.multipliedBy(nodes.getAsInt()), heat.seenAt)) {
+    if (heat != null
+        && isAlone
+        && !isWithin(LONGEST_WAIT.multipliedBy(nodes.getAsInt()), heat.seenAt)) {
       hot.invalidate(mark);
       return false;
     }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +100,8 @@ final class Questions<Q, R> {
     /** Bulk work, and what may hang, leave the last places for requests to new questions. */
     boolean maySend(boolean crowded) {
       return !isEmpty()
-          && !(crowded && (priority.isBulk() || (lastUnanswered && !priority.isNew())));
+          && !(crowded && lastUnanswered && !priority.isNew())
+          && !(priority.isBulk() && bulkHasItsPlaces.getAsBoolean());
     }
 
     boolean sharesBatches() {
@@ -114,11 +116,13 @@ final class Questions<Q, R> {
   private final Map<Priority, Line> lines = new EnumMap<>(Priority.class);
   private final SetMultimap<ItemId, Ask<Q, R>> bySubject = LinkedHashMultimap.create();
   private final int batchSize;
+  private final BooleanSupplier bulkHasItsPlaces;
 
   private long turns;
   private boolean overtook;
 
-  Questions(int batchSize) {
+  Questions(int batchSize, BooleanSupplier bulkHasItsPlaces) {
+    this.bulkHasItsPlaces = bulkHasItsPlaces;
     this.batchSize = batchSize;
   }
 

@@ -129,6 +129,29 @@ class EndpointTest {
     }
   }
 
+  @Test
+  void bulkWorkGetsAPlaceThoughHotItemsHoldMost() throws InterruptedException {
+    Semaphore slow = new Semaphore(0);
+    CountDownLatch end = new CountDownLatch(1);
+    Endpoint.Transport<String, String> server =
+        ids -> {
+          if (ids.contains("hot")) {
+            slow.release();
+            end.await();
+          }
+          return echo(ids);
+        };
+    try (Endpoint<String, String> endpoint = open(server, 1, 4)) {
+      IntStream.range(0, 3).forEach(_ -> ask(endpoint, "hot", Priority.HOT));
+      slow.acquire(3);
+      assertThat(ask(endpoint, "bulk", Priority.BULK))
+          .succeedsWithin(Duration.ofSeconds(20))
+          .isEqualTo("bulk");
+    } finally {
+      end.countDown();
+    }
+  }
+
   /** A new question comes during every request, so one always waits. */
   @ParameterizedTest
   @CsvSource({"0, 70", "200, 400"})

@@ -18,7 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class QuestionsTest {
-  private final Questions<String, String> questions = new Questions<>(128);
+  private boolean bulkHasItsPlaces;
+  private final Questions<String, String> questions = new Questions<>(128, () -> bulkHasItsPlaces);
   private int oldTaken;
 
   @ParameterizedTest
@@ -65,7 +66,7 @@ class QuestionsTest {
   void anIdTakesOneTurnHoweverManyQuestionsWaitAboutIt() {
     for (int seed = 0; seed < 100; seed++) {
       Random random = new Random(seed);
-      Questions<String, String> line = new Questions<>(1 + random.nextInt(8));
+      Questions<String, String> line = new Questions<>(1 + random.nextInt(8), () -> false);
       List<Ask<String, String>> asks = new ArrayList<>();
       for (int n = 0; n < 200; n++) {
         String id = "id" + random.nextInt(20);
@@ -104,7 +105,7 @@ class QuestionsTest {
 
   @Test
   void hotItemsLeaveTurnsToRetriesAndToBulkWork() {
-    Questions<String, String> line = new Questions<>(1);
+    Questions<String, String> line = new Questions<>(1, () -> false);
     for (Priority priority : List.of(Priority.HOT, Priority.RETRY, Priority.BULK)) {
       for (int n = 0; n < 160; n++) {
         line.offer(new Ask<>("id", null, 0, priority, 0, new CompletableFuture<>()));
@@ -123,7 +124,9 @@ class QuestionsTest {
     offer(1, "live", Priority.RETRY);
 
     assertThat(questions.takeBatch(false)).map(Ask::question).containsExactly("live");
-    assertThat(questions.takeBatch(true)).isEmpty();
+    bulkHasItsPlaces = true;
+    assertThat(questions.takeBatch(false)).isEmpty();
+    bulkHasItsPlaces = false;
     assertThat(questions.takeBatch(false)).hasSize(10);
   }
 

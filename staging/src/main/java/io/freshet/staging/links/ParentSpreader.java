@@ -1,6 +1,5 @@
 package io.freshet.staging.links;
 
-import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -35,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -354,7 +354,10 @@ public final class ParentSpreader {
   /** Those that are left by the parents which have not spread up to such a sequence. */
   private int placesBeside(ToLongFunction<Open> sequence) {
     return MAX_OPEN
-        - (int) open.values().stream().filter(parent -> parent.covered() < sequence.applyAsLong(parent)).count();
+        - (int)
+            open.values().stream()
+                .filter(parent -> parent.covered() < sequence.applyAsLong(parent))
+                .count();
   }
 
   /** Parents are counted, so that one that keeps changing leaves room for the others. */
@@ -557,7 +560,10 @@ public final class ParentSpreader {
     busy.add(lane);
     rounds++;
 
-    int pacedRows = !lane.paced() ? 0 : lane.urgency() == Urgency.BAN ? ITEMS_PER_ROUND_OF_BANS : ITEMS_PER_ROUND;
+    int pacedRows =
+        !lane.paced()
+            ? 0
+            : lane.urgency() == Urgency.BAN ? ITEMS_PER_ROUND_OF_BANS : ITEMS_PER_ROUND;
     int items = lane.paced() ? pacedRows / round.size() : FIRST_ITEMS;
     LinkBatch.Builder batch = LinkBatch.newBuilder();
     round.forEach((lap, parent) -> {

@@ -1,6 +1,5 @@
 package io.freshet.staging.shard;
 
-import io.freshet.staging.rules.ParentChange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.Erasures;
 import io.freshet.staging.rules.LinkRules;
+import io.freshet.staging.rules.ParentChange;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SecondHops;
 import io.freshet.staging.wire.Backfill;

@@ -1,12 +1,12 @@
 package io.freshet.staging.shard;
 
-import io.freshet.staging.rules.ParentChange;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemId;
 import io.freshet.model.RowKeys;
+import io.freshet.staging.rules.ParentChange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

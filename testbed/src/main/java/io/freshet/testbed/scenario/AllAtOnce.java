@@ -1,35 +1,37 @@
 package io.freshet.testbed.scenario;
 
-import tools.jackson.databind.JsonNode;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Iterators;
-import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import io.freshet.cli.CommandException;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.function.IntFunction;
+
 import com.google.common.collect.Iterables;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
-import java.nio.file.Path;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import io.freshet.cli.CommandException;
 import io.freshet.runtime.Defence;
-import org.jspecify.annotations.Nullable;
-import java.net.InetAddress;
-import java.time.Duration;
-import java.util.Map;
-import java.util.List;
-import io.freshet.testbed.load.Tasks;
-import io.freshet.testbed.load.Measurement;
+import io.freshet.testbed.bench.Scenario;
 import io.freshet.testbed.load.Driver;
-import io.freshet.testbed.load.Window;
 import io.freshet.testbed.load.Findings.Check;
 import io.freshet.testbed.load.Http;
-import io.freshet.testbed.bench.Scenario;
+import io.freshet.testbed.load.Measurement;
+import io.freshet.testbed.load.Tasks;
+import io.freshet.testbed.load.Window;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
  * The three failures on one lookup: its replica is 30 s behind, hot items are announced thousands
  * of times a minute, and a bulk job announces many more. A classifier that can hide is derived from
@@ -97,13 +99,22 @@ public final class AllAtOnce implements Scenario {
   public void prepare(Stage stage) {
     Http http = stage.driver().target().http();
     List<String> live = Stream.concat(hot.stream(), edited.stream()).toList();
-    load(http, "catalog", Iterables.concat(live, job), id -> line(id, "catalog").put("version", 1).putPOJO("fields", Map.of()));
+    load(
+        http,
+        "catalog",
+        Iterables.concat(live, job),
+        id -> line(id, "catalog").put("version", 1).putPOJO("fields", Map.of()));
     load(
         http,
         "listings",
         live,
-        id -> line(id, "listing").put("version", requireNonNull(services).change(id)).set("fields", ListingServices.fieldsOf(id, 1)));
-    await("the first verdicts", () -> served(http, ListingServices.HOT) + served(http, "edited") == live.size());
+        id ->
+            line(id, "listing")
+                .put("version", requireNonNull(services).change(id))
+                .set("fields", ListingServices.fieldsOf(id, 1)));
+    await(
+        "the first verdicts",
+        () -> served(http, ListingServices.HOT) + served(http, "edited") == live.size());
   }
 
   @Override
@@ -113,7 +124,8 @@ public final class AllAtOnce implements Scenario {
     isOver = false;
     try (Tasks tasks = new Tasks()) {
       tasks.start(() -> announce(http, watch, HOT_GAP, _ -> hot));
-      tasks.start(() -> announce(http, watch, EDIT_GAP, tick -> List.of(edited.get(tick % EDITED_ITEMS))));
+      tasks.start(
+          () -> announce(http, watch, EDIT_GAP, tick -> List.of(edited.get(tick % EDITED_ITEMS))));
       tasks.start(() -> {
         while (!isOver) {
           watch.look();
@@ -139,7 +151,8 @@ public final class AllAtOnce implements Scenario {
   }
 
   /** It keeps its pace however long the answers take. */
-  private void announce(Http http, ListingWatch watch, Duration gap, IntFunction<List<String>> idsAt) {
+  private void announce(
+      Http http, ListingWatch watch, Duration gap, IntFunction<List<String>> idsAt) {
     LineWriter writer = new LineWriter(http, "source=listings");
     long start = System.nanoTime();
     try (Tasks requests = new Tasks(OPEN_REQUESTS)) {
@@ -147,7 +160,8 @@ public final class AllAtOnce implements Scenario {
         Tasks.sleepUntil(start + tick * gap.toNanos());
         List<String> ids = idsAt.apply(tick);
         List<ObjectNode> lines = ids.stream().map(this::change).toList();
-        lines.forEach(line -> watch.expect(line.path("id").asString(), line.path("announce").asLong()));
+        lines.forEach(
+            line -> watch.expect(line.path("id").asString(), line.path("announce").asLong()));
         int checked = tick % lines.size();
         requests.start(() ->
             watch.checkNotOlder(
@@ -162,7 +176,8 @@ public final class AllAtOnce implements Scenario {
     long start = System.nanoTime();
     load(http, "backfill", job, this::change);
     int shards = 1 + Fences.insist(http, "/v1/status").path("shards").size();
-    http.call(0, "PUT", "/v1/shards", ("{\"shards\":" + shards + "}").getBytes(UTF_8)).require("ask for a split");
+    http.call(0, "PUT", "/v1/shards", ("{\"shards\":" + shards + "}").getBytes(UTF_8))
+        .require("ask for a split");
     Iterator<List<String>> again = Iterators.cycle(Lists.partition(job, LINES_A_REQUEST));
     await(
         "the split",
@@ -184,13 +199,15 @@ public final class AllAtOnce implements Scenario {
 
   @Override
   public void judge(Driver driver, Measurement measurement) {
-    measurement.times().forEach((series, times) ->
-        driver
-            .findings()
-            .require(
-                Check.SCENARIO,
-                !series.startsWith(Measurement.FRESHNESS) || times.max() <= PROMISED.toMillis(),
-                () -> "live changes were late: " + series + " " + times));
+    measurement
+        .times()
+        .forEach((series, times) ->
+            driver
+                .findings()
+                .require(
+                    Check.SCENARIO,
+                    !series.startsWith(Measurement.FRESHNESS) || times.max() <= PROMISED.toMillis(),
+                    () -> "live changes were late: " + series + " " + times));
     double percent = measurement.figure(SHARE_FOUND);
     driver
         .findings()
@@ -215,7 +232,8 @@ public final class AllAtOnce implements Scenario {
     return JsonMapper.shared().createObjectNode().put("id", id).put("group", group);
   }
 
-  private static void load(Http http, String name, Iterable<String> ids, Function<String, ObjectNode> lineOf) {
+  private static void load(
+      Http http, String name, Iterable<String> ids, Function<String, ObjectNode> lineOf) {
     for (List<String> some : Iterables.partition(ids, LINES_A_REQUEST)) {
       new LineWriter(http, "bulk=" + name).send(some.stream().map(lineOf).toList());
     }
@@ -223,7 +241,8 @@ public final class AllAtOnce implements Scenario {
 
   /** Negative if the search fails. */
   private long served(Http http, String kind) {
-    Map<String, Object> search = Map.of("filter", Map.of("listing.kind", kind + run), "count", true, "limit", 0);
+    Map<String, Object> search =
+        Map.of("filter", Map.of("listing.kind", kind + run), "count", true, "limit", 0);
     Http.Reply reply = http.post(Http.ANY, "/v1/search", JsonMapper.shared().valueToTree(search));
     return reply.isPassingFailure() ? -1 : reply.require("count listings").path("total").asLong();
   }

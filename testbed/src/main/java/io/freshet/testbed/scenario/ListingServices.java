@@ -1,17 +1,18 @@
 package io.freshet.testbed.scenario;
 
 import io.freshet.testbed.load.Tasks;
-import tools.jackson.databind.JsonNode;
+import io.freshet.testbed.sources.JsonServer;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
-import io.freshet.testbed.sources.JsonServer;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.time.Duration;
+
 /**
  * A lookup of listings whose replica is 30 s behind its primary, and a classifier of their titles.
  * A listing's fields follow from its id and version, so any served value can be checked.
@@ -73,7 +74,8 @@ final class ListingServices implements AutoCloseable {
     List<?> items =
         request.uri().equals("/classify")
             ? classify(request.body().path("items"))
-            : lookUp(request.body().path("ids"), request.uri().equals("/primary") ? Duration.ZERO : LAG);
+            : lookUp(
+                request.body().path("ids"), request.uri().equals("/primary") ? Duration.ZERO : LAG);
     return new JsonServer.Reply(200, Map.of("items", items));
   }
 
@@ -94,7 +96,8 @@ final class ListingServices implements AutoCloseable {
     List<Object> items = new ArrayList<>();
     for (JsonNode item : asked) {
       String title = item.at("/inputs/title").asString();
-      Map<String, String> fields = Map.of("verdict", title.contains(SPAM) ? SPAM : "ok", "of", title);
+      Map<String, String> fields =
+          Map.of("verdict", title.contains(SPAM) ? SPAM : "ok", "of", title);
       items.add(Map.of("id", item.path("id"), "fields", fields));
     }
     Tasks.sleep(CLASSIFYING_TIME);

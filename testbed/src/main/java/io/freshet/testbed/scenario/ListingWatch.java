@@ -1,23 +1,24 @@
 package io.freshet.testbed.scenario;
 
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.JsonNode;
-import com.google.common.collect.Sets;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import io.freshet.testbed.load.Driver;
+import io.freshet.testbed.load.Findings;
+import io.freshet.testbed.load.Findings.Check;
+import io.freshet.testbed.load.Http;
+import io.freshet.testbed.load.Measurement;
+import io.freshet.testbed.load.Window;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.List;
-import io.freshet.testbed.load.Measurement;
-import io.freshet.testbed.load.Driver;
-import io.freshet.testbed.load.Window;
-import io.freshet.testbed.load.Findings.Check;
-import io.freshet.testbed.load.Findings;
-import io.freshet.testbed.load.Http;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Searches for the listings that change, checks each hit, and times each change. */
 final class ListingWatch {
   private static final int IDS_A_SEARCH = 100;
@@ -51,7 +52,8 @@ final class ListingWatch {
   /** One thread calls it. A search that fails finds nothing. */
   void look() {
     searches++;
-    for (List<String> ids : Iterables.partition(Sets.union(Set.copyOf(hot), unseen()), IDS_A_SEARCH)) {
+    for (List<String> ids :
+        Iterables.partition(Sets.union(Set.copyOf(hot), unseen()), IDS_A_SEARCH)) {
       for (JsonNode hit : search(ids, Map.of())) {
         if (hit.at("/groups/safety/fields").isObject()) {
           see(hit.path("id").asString(), versionOf(hit));
@@ -86,9 +88,11 @@ final class ListingWatch {
   /** Its filter passes no listing that is pending. */
   private JsonNode search(List<String> ids, Map<String, String> options) {
     ObjectNode body = JsonMapper.shared().valueToTree(options);
-    body.put("limit", ids.size()).putPOJO("filter", Map.of("id", ids, "listing.views", Map.of("gte", 1)));
+    body.put("limit", ids.size())
+        .putPOJO("filter", Map.of("id", ids, "listing.views", Map.of("gte", 1)));
     Http.Reply reply = http.post(http.pick(), "/v1/search", body);
-    JsonNode hits = reply.isPassingFailure() ? body.arrayNode() : reply.require("search listings").path("hits");
+    JsonNode hits =
+        reply.isPassingFailure() ? body.arrayNode() : reply.require("search listings").path("hits");
     hits.forEach(this::check);
     return hits;
   }

@@ -1,11 +1,11 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.sources.resolve.HotItems;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.sources.resolve.HotItems;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.staging.Origin;
 import io.freshet.testbed.load.Tasks;
@@ -79,7 +79,8 @@ class LookupOrderTest {
     long began = System.nanoTime();
     hot.forEach(id -> announce(Origin.live("test"), "verdict", 3, List.of(id, id)));
 
-    assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(HotItems.LONGEST_WAIT.multipliedBy(10));
+    assertThat(Duration.ofNanos(System.nanoTime() - began))
+        .isLessThan(HotItems.LONGEST_WAIT.multipliedBy(10));
     assertThat(hot).allMatch(id -> Version.of(3).equals(rig.cell(id, "verdict").owed()));
   }
 
