@@ -48,7 +48,9 @@ record LocalTrial(
           load,
           hold.plusSeconds(15).multipliedBy(faults.size()),
           timed && faults.stream().allMatch(Fault::isTimed),
-          traffic -> faults.forEach(fault -> nemesis.strike(fault, traffic, trial.crowd)));
+          traffic ->
+              faults.forEach(
+                  fault -> nemesis.strike(fault, traffic, trial.crowd, trial.lateSender)));
     }
   }
 

@@ -11,6 +11,7 @@ import io.freshet.testbed.faults.clients.Crowd;
 import io.freshet.testbed.faults.clients.Feature;
 import io.freshet.testbed.faults.clients.FeatureClients;
 import io.freshet.testbed.faults.clients.FirstLoader;
+import io.freshet.testbed.faults.clients.LateSender;
 import io.freshet.testbed.faults.clients.Operator;
 import io.freshet.testbed.faults.clients.OwnAudit;
 import io.freshet.testbed.faults.clients.Pacer;
@@ -53,6 +54,7 @@ final class Trial implements AutoCloseable {
   final Recorder recorder;
   final Operator operator;
   final Crowd crowd;
+  final LateSender lateSender;
 
   private final Access access;
   private final Http http;
@@ -74,6 +76,7 @@ final class Trial implements AutoCloseable {
     http = access.http();
     recorder = new Recorder(http, outside.services());
     operator = new Operator(http, recorder);
+    lateSender = new LateSender(access, http, recorder, operator);
     crowd = new Crowd(access, http, recorder, operator);
   }
 

@@ -72,6 +72,10 @@ public final class Checker {
         String when = "at " + Event.seconds(erased.end()) + ", ";
         erased.files().forEach(file -> findings.add(Promise.ERASED, when + file));
         erased.served().forEach(id -> findings.add(Promise.ERASED, when + id + " is served"));
+      } else if (event instanceof Event.Outlasted late && !late.expected().equals(late.found())) {
+        findings.add(
+            Promise.FINAL_ANSWERS,
+            "%s: %s, not %s".formatted(late.what(), late.found(), late.expected()));
       } else if (event instanceof Event.Failure failure) {
         findings.add(Promise.RECOVERS, Event.seconds(failure.start()) + ": " + failure.what());
       }

@@ -37,6 +37,7 @@ public final class Findings {
     SIGHT("a key sees just its items and fields, and hidden items only if it may"),
     TIMES("an item is served just within its times, by a time that never goes back"),
     ERASED("a confirmed erasure leaves nothing on any disk, and the delete or the ban in force"),
+    FINAL_ANSWERS("no request takes effect after its final answer"),
     FRESH("an acknowledged change is searchable within 5 s"),
     NOT_SILENTLY_STALE("a reply that lacks an overdue change says that it may"),
     CONVERGES("the final state is what was acknowledged"),

@@ -40,7 +40,11 @@ public record Access(List<String> urls, @Nullable Path authority, @Nullable Path
   }
 
   public Http http() {
-    return new Http(urls, authority, key(), TIMEOUT);
+    return http(TIMEOUT);
+  }
+
+  Http http(Duration timeout) {
+    return new Http(urls, authority, key(), timeout);
   }
 
   /** A client that shares nothing with {@link #http}, and reads a reply only when asked to. */

@@ -236,6 +236,10 @@ public sealed interface Event {
   record Erased(long start, long end, List<String> ids, List<String> files, List<String> served)
       implements Event {}
 
+  /** Something that a final answer had settled, as it stood after a frozen node woke. */
+  record Outlasted(long start, long end, String what, String expected, String found)
+      implements Event {}
+
   /** A client met an error that no fault explains. */
   record Failure(long start, long end, String what) implements Event {}
 

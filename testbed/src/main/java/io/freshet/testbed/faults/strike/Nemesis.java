@@ -1,6 +1,7 @@
 package io.freshet.testbed.faults.strike;
 
 import io.freshet.testbed.faults.clients.Crowd;
+import io.freshet.testbed.faults.clients.LateSender;
 import io.freshet.testbed.faults.clients.Operator;
 import io.freshet.testbed.faults.clients.Traffic;
 import io.freshet.testbed.faults.history.Event;
@@ -18,6 +19,7 @@ import java.util.function.BiConsumer;
 public final class Nemesis {
   private static final int SURGE = 5;
   private static final int RANDOM_ACTS = 12;
+  private static final int SHARDS_FOR_A_HUB = 4;
 
   private final Nodes nodes;
   private final Operator operator;
@@ -68,10 +70,10 @@ public final class Nemesis {
     blows.hold();
   }
 
-  public void strike(Fault fault, Traffic traffic, Crowd crowd) {
+  public void strike(Fault fault, Traffic traffic, Crowd crowd, LateSender late) {
     blows.rest();
     try {
-      cause(fault, traffic, crowd);
+      cause(fault, traffic, crowd, late);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -81,7 +83,8 @@ public final class Nemesis {
     nodes.requireRunning();
   }
 
-  private void cause(Fault fault, Traffic traffic, Crowd crowd) throws IOException {
+  private void cause(Fault fault, Traffic traffic, Crowd crowd, LateSender late)
+      throws IOException {
     switch (fault) {
       case NONE, KILL_BUILDER -> blows.hold();
       case KILL_SHARD_LEADER -> blows.crash(victims.shardLeader());
@@ -95,6 +98,7 @@ public final class Nemesis {
       case FREEZE_CONNECTOR -> sources.strikeConnectors(blows::freeze);
       case KILL_SEARCH -> blows.crash(victims.withRole("search"));
       case FREEZE_SEARCH -> blows.freeze(victims.withRole("search"));
+      case FREEZE_WITH_REQUESTS -> freezeWithRequests(late);
       case KILL_MAJORITY -> blows.crash(victims.majority().toArray(Integer[]::new));
       case KILL_ALL -> crashAll();
       case ROLLING_RESTART -> nodes.all().forEach(blows::restartGently);
@@ -156,6 +160,25 @@ public final class Nemesis {
     blows.freeze(victim);
     blows.awaitHealth();
     blows.rest();
+  }
+
+  /** With four shards, one of the staging nodes is the hub of the others' writes. */
+  private void freezeWithRequests(LateSender late) throws IOException {
+    operator.askForShards(SHARDS_FOR_A_HUB);
+    operator.await("the split", () -> operator.status().path("shards").size() >= SHARDS_FOR_A_HUB);
+    for (int victim : nodes.withRole("gateway")) {
+      blows.awaitHealth();
+      blows.rest();
+      late.holdIn(
+          victim,
+          nodes.configuration(),
+          () -> blows.pause(victim),
+          () -> {
+            blows.wake(victim);
+            blows.awaitHealth();
+            blows.rest();
+          });
+    }
   }
 
   private void crashAll() {
