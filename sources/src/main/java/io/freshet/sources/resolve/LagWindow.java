@@ -36,7 +36,7 @@ final class LagWindow {
     if (cell.isWithdrawn()) {
       return cell.marks().withdrawnAt();
     }
-    return cell.marks().replaced() == null ? 0 : cell.changedAt();
+    return cell.marks().replaced().isEmpty() ? 0 : cell.changedAt();
   }
 
   /** Whether a reply that was asked for at that moment may be from before the cell was set back. */
