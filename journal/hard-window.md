@@ -13,6 +13,7 @@ All groups share a trial of 1,000 changes on top. That falls to 100 if a full tr
 | Choice | Why |
 |---|---|
 | By group, and not by a model of costs | A new title makes the index redo the item's description, but a leader's row does not hold the sizes of large values. A wrong guess in either direction lets cheap changes earn room for dear ones |
+| Live changes of a group with text or vectors earn at most 3,000, and less on a node with many shards | The first build had no such bound, and [counts earned room for titles](bugs/counts-earn-room-for-title-edits.md) of the same group |
 | The leader cuts a request | One request can hold 15,000 edits. The rest is answered as after a full log entry, which gateways of 0.5.0 also send again at once |
 | Lines that change nothing earn nothing | They cost the index nothing. Their pieces do not count towards a request's 16, or a sender that repeats whole requests would never reach the end |
 | Live writes, fan-outs and bulk rows have a window each | Otherwise a load would shut live writes out, and a flood would starve fan-outs |
@@ -35,4 +36,4 @@ Senders are throttled sooner. A large write to an idle shard takes one round for
 
 ## What it cannot know
 
-Changes of one group and size count alike. If a flood of titles turns at once from items without other text to items with long texts, the room of the first is used by the second.
+Bulk rows of one group and size count alike, and have no such bound, since a load needs a deep queue. If a job with no live write beside it turns at once from cheap rows to dear ones, they use the room of the first. That was not run.

@@ -70,6 +70,12 @@ class BurstsTest {
   }
 
   @Test
+  void cheapChangesOfAGroupWithTextEarnLittleRoomForItsDearOnes() {
+    flood(CATALOG, 3000, 1, 5000, 20);
+    assertThat(flood(CATALOG, 8000, 1, 200, 60)).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
   void roomThatWasEarnedEndsWithIdleness() {
     flood(CATALOG, 3000, 1, 5000, 20);
     flood(CATALOG, 1, 1, 5000, 50);

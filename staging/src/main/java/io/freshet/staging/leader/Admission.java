@@ -230,7 +230,7 @@ final class Admission {
 
   /** The index does little for such takedowns and deletes, whatever their items hold. */
   private static boolean onlyHides(Write write) {
-    return isAllUrgent(write.request()) && write.work().isCheap();
+    return isAllUrgent(write.request()) && write.work().dearKinds().isEmpty();
   }
 
   /** Gives the entry's bytes afterwards. */

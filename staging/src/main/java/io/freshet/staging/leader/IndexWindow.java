@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Keeps a backlog to what the index has shown that it can serve soon. Of each kind of {@link
@@ -35,6 +37,8 @@ final class IndexWindow {
 
   private final double spanNanos;
   private final int largestTrial;
+  private final long mostOfADearKind;
+  private final Set<Integer> dearKinds = new HashSet<>();
   private final Deque<Entry> unreleased = new ArrayDeque<>();
   private final Multiset<Integer> backlog = HashMultiset.create();
   private final Map<Integer, Double> shown = new HashMap<>();
@@ -45,9 +49,13 @@ final class IndexWindow {
   private boolean cutCanMove = true;
   private boolean isLate;
 
-  IndexWindow(Duration span, int trial, long nowNanos) {
+  /**
+   * @param mostOfADearKind bounds what such a kind has shown
+   */
+  IndexWindow(Duration span, int trial, long mostOfADearKind, long nowNanos) {
     this.spanNanos = (double) span.toNanos();
     this.largestTrial = Math.clamp(trial, SMALLEST_TRIAL, LARGEST_TRIAL);
+    this.mostOfADearKind = mostOfADearKind;
     this.trial = largestTrial;
     this.shownAtNanos = nowNanos;
   }
@@ -97,6 +105,7 @@ final class IndexWindow {
   }
 
   void took(IndexWork work) {
+    dearKinds.addAll(work.dearKinds());
     long unshown = unshown(work);
     if (unshown > trialRoom() && unshown <= graceLeft) {
       graceLeft -= unshown;
@@ -153,7 +162,8 @@ final class IndexWindow {
   }
 
   private long shownOf(int kind) {
-    return shown.getOrDefault(kind, 0.0).longValue();
+    long units = shown.getOrDefault(kind, 0.0).longValue();
+    return dearKinds.contains(kind) ? Math.min(units, mostOfADearKind) : units;
   }
 
   private double spans(long sinceNanos, long nowNanos) {

@@ -20,6 +20,12 @@ final class IndexWindows {
   /** A search node with more shards divides these among them, since all may be tried at once. */
   private static final int TRIALS_PER_NODE = 3;
 
+  // A change of a group with text is cheap if it leaves the text alone, or its item has little. So
+  // what such changes have shown counts only as far as the dearest would be served in time.
+  private static final int DEAR_PER_NODE = 6000;
+  private static final int LEAST_DEAR_PER_SHARD = 500;
+  private static final int MOST_DEAR_PER_SHARD = 3000;
+
   /** About 1.5 s, which outlasts a change of assembler. A pause of this node adds no ticks. */
   private static final int TICKS_UNTIL_AN_OUTAGE = 30;
 
@@ -36,9 +42,12 @@ final class IndexWindows {
    */
   IndexWindows(int shardsPerNode, long nowNanos) {
     int trial = IndexWindow.LARGEST_TRIAL * TRIALS_PER_NODE / Math.max(1, shardsPerNode);
-    live = new IndexWindow(SPAN, trial, nowNanos);
-    fanOuts = new IndexWindow(SPAN, trial, nowNanos);
-    bulk = new IndexWindow(SPAN_OF_BULK_ROWS, trial, nowNanos);
+    int dear =
+        Math.clamp(
+            DEAR_PER_NODE / Math.max(1, shardsPerNode), LEAST_DEAR_PER_SHARD, MOST_DEAR_PER_SHARD);
+    live = new IndexWindow(SPAN, trial, dear, nowNanos);
+    fanOuts = new IndexWindow(SPAN, trial, dear, nowNanos);
+    bulk = new IndexWindow(SPAN_OF_BULK_ROWS, trial, Long.MAX_VALUE, nowNanos);
   }
 
   static int shardsPerNode(ClusterMap map, int shard) {

@@ -10,6 +10,8 @@ import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.wire.Batch;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What a batch asks of the index. A change costs anything from microseconds to milliseconds, since
@@ -17,10 +19,10 @@ import io.freshet.staging.wire.Batch;
  * of one kind compare: those of one group, or deletes. A long change counts as several.
  *
  * @param units by kind
- * @param isCheap whether it brings no text and no vector
+ * @param dearKinds those whose group has a text or a vector
  */
-record IndexWork(Multiset<Integer> units, boolean isCheap) {
-  static final IndexWork NONE = new IndexWork(ImmutableMultiset.of(), true);
+record IndexWork(Multiset<Integer> units, Set<Integer> dearKinds) {
+  static final IndexWork NONE = new IndexWork(ImmutableMultiset.of(), Set.of());
 
   /** Text of this size costs the index about what a change without any does. */
   private static final int BYTES_PER_UNIT = 256;
@@ -41,7 +43,10 @@ record IndexWork(Multiset<Integer> units, boolean isCheap) {
       units.add(kind, unitsOf(in.position() - start));
     }
     return new IndexWork(
-        units, units.elementSet().stream().noneMatch(kind -> isDear(kind, configuration)));
+        units,
+        units.elementSet().stream()
+            .filter(kind -> isDear(kind, configuration))
+            .collect(Collectors.toSet()));
   }
 
   static int kindOf(Change change) {

@@ -34,7 +34,7 @@ final class WriteStart {
       int start = in.position();
       Change change = ChangeCodec.read(in);
       if (trialRoom <= 0 && count >= leastChanges && !change.id().equals(last)) {
-        return firstChanges(whole, count, start, new IndexWork(units, whole.work().isCheap()));
+        return firstChanges(whole, count, start, new IndexWork(units, whole.work().dearKinds()));
       }
       int kind = IndexWork.kindOf(change);
       int more = IndexWork.unitsOf(in.position() - start);
