@@ -65,6 +65,13 @@ public final class LoneSources implements ClusterView, AutoCloseable {
   }
 
   public Sources start(Staging staging, int level) {
+    return start(staging, metadata, level);
+  }
+
+  /**
+   * @param control this copy's way to the {@link #metadata}
+   */
+  public Sources start(Staging staging, Metadata control, int level) {
     Sources.validate(configuration);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     SystemRuntime runtime =
@@ -76,7 +83,7 @@ public final class LoneSources implements ClusterView, AutoCloseable {
                 LoggerFactory.getLogger(LoneSources.class).error("the loop failed", failure));
     runtimes.add(runtime);
     runtime.environment().level().reach(level);
-    Sources sources = new Sources(runtime.environment(), staging, metadata, this);
+    Sources sources = new Sources(runtime.environment(), staging, control, this);
     copies.add(sources);
     sources.start();
     return sources;

@@ -57,6 +57,21 @@ public class MemoryStaging implements Staging {
     return rows.getOrDefault(id, Row.EMPTY);
   }
 
+  /** Takes a row of another staging, as a restore does. */
+  public synchronized void load(Item item) {
+    sequence = Math.max(sequence, item.row().sequence());
+    store(item.id(), item.row());
+  }
+
+  private void store(ItemId id, Row row) {
+    rows.put(id, row);
+    if (row.isDeleted() || id.isApart() || row.owedCells().isEmpty()) {
+      owing.remove(id);
+    } else {
+      owing.add(id);
+    }
+  }
+
   @Override
   public synchronized CompletableFuture<List<WriteResult>> write(
       Configuration checkedAgainst, Origin origin, List<? extends Change> changes) {
@@ -92,15 +107,10 @@ public class MemoryStaging implements Staging {
     }
     if (row != null) {
       sequence++;
-      rows.put(change.id(), row);
+      store(change.id(), row);
       for (Cell cell : decision.touched()) {
         ring.add(
             new Notice(sequence, change.id(), cell.group(), requireNonNull(decision.version())));
-      }
-      if (row.isDeleted() || change.id().isApart() || row.owedCells().isEmpty()) {
-        owing.remove(change.id());
-      } else {
-        owing.add(change.id());
       }
     }
     return new WriteResult(

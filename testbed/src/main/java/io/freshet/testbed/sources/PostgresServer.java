@@ -160,6 +160,23 @@ public final class PostgresServer implements AutoCloseable {
     process.run(new ProcessBuilder("mv", "snapshot", "data"));
   }
 
+  /** Makes a standby that gets nothing which is committed from now on. */
+  public void copyToStandby() throws IOException {
+    process.run(
+        command(
+            "pg_basebackup", "-D", "standby", "-d", url(DATABASE), "--checkpoint=fast", "--no-sync"));
+    Files.createFile(process.folder.resolve("standby/standby.signal"));
+  }
+
+  /** Kills the server, and promotes that standby at its address: on a new timeline, with no slot. */
+  public void failOver() throws IOException {
+    kill();
+    process.run(new ProcessBuilder("mv", "data", "failed-" + UUID.randomUUID()));
+    process.run(new ProcessBuilder("mv", "standby", "data"));
+    restart();
+    execute(DATABASE, "select pg_promote()");
+  }
+
   /** Starts the server on the data it has, after a kill. */
   public void restart() throws IOException {
     ProcessBuilder command = command("postgres", "-D", "data", "-p", Integer.toString(port));

@@ -70,7 +70,10 @@ public final class ServerProcess implements AutoCloseable {
 
   /** Runs a command to its end. */
   void run(ProcessBuilder command) throws IOException {
-    if (launch(command).onExit().join().exitValue() != 0) {
+    Process server = process;
+    int status = launch(command).onExit().join().exitValue();
+    process = server;
+    if (status != 0) {
       throw failure("could not be set up");
     }
   }

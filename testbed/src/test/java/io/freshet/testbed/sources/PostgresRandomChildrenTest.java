@@ -1,103 +1,176 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.runtime.level.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.control.Metadata;
+import io.freshet.server.backup.take.Start;
+import io.freshet.staging.Staging;
+import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Children with every kind of key end as the join gives them, in its order, with no audit. */
+/**
+ * {@link RandomChildTables} end as the join gives them, in its order. The connector is killed once at
+ * each of its first writes after a start. {@code ChildrenFaultsTest} does the like to real nodes.
+ */
 class PostgresRandomChildrenTest extends PostgresFixture {
-  private static final int ITEMS = 4;
+  private static final int CRASHES_PER_FAULT = 4;
+  private static final int SHARDS = 4;
 
-  /**
-   * @param key makes the column {@code k} of a number
-   */
-  private record Kind(String name, String columns, String key) {
-    boolean hasKey() {
-      return columns.contains("primary key");
+  private enum Fault {
+    NONE,
+    BACKLOG,
+    REWRITE,
+    LOST_SLOT,
+    FAILOVER,
+    RESTORE
+  }
+
+  private Random random;
+  private RandomChildTables children;
+
+  static LongStream seeds() {
+    return LongStream.iterate(Long.getLong("seed", 1), seed -> seed + 1)
+        .limit(Long.getLong("seeds", 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void listsEqualTheJoinAfterEachFaultAndItsCrashes(long seed) throws Exception {
+    random = new Random(seed);
+    children = new RandomChildTables(seed);
+    sql(RandomChildTables.TABLES);
+    replaceRig();
+    rig.start();
+    List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+    faults.addAll(List.of(Fault.values()));
+    Collections.shuffle(faults, random);
+    List<Integer> steps =
+        new ArrayList<>(IntStream.rangeClosed(1, CRASHES_PER_FAULT * faults.size()).boxed().toList());
+    Collections.shuffle(steps, random);
+
+    for (Fault fault : faults) {
+      transact(40);
+      strike(fault);
+      for (int i = 0; i < CRASHES_PER_FAULT; i++) {
+        runUntil(new Crash(steps.removeLast(), random.nextInt()));
+      }
+      rig.start();
+      transact(random.nextInt(20));
+      awaitTheJoin("seed %d, after %s".formatted(seed, fault));
     }
   }
 
-  private static final List<Kind> KINDS =
-      List.of(
-          new Kind("serials", "k int primary key, tag text", "%d - 6"),
-          new Kind("uuids", "k uuid primary key, tag text", "md5('%d')::uuid"),
-          new Kind(
-              "places", "k numeric, tag text, primary key (video_id, k)", "trim_scale(%d * 0.25)"),
-          new Kind("times", "k timestamptz primary key, tag text", "to_timestamp(%d * 0.125)"),
-          new Kind(
-              "computed",
-              "k int primary key, tag text, shown text generated always as (tag) stored",
-              "%d"),
-          new Kind("keyless", "k int, tag text", "%d"));
+  private void replaceRig() {
+    rig.close();
+    rig = new Rig(RandomChildTables.yaml(server.url(database)), folder);
+  }
 
-  @Test
-  void listsEqualTheJoinAfterMovesTruncationsRestartsAndLostSlots() {
-    long seed = Long.getLong("seed", 1);
-    Random random = new Random(seed);
-    startWithoutAudit(yamlWithAllKinds());
-    for (int step = 1; step <= 1200; step++) {
-      sql(change(random, step) + (random.nextBoolean() ? "" : ";" + change(random, -step)));
-      if (step % 100 == 50) {
-        switch (random.nextInt(4)) {
-          case 0 -> loseSlot();
-          case 1 -> {
-            rig.stop();
-            sql("alter table videos alter name type varchar(%d)".formatted(step));
-          }
-          default -> rig.stop();
+  /** It leaves the connector stopped. */
+  private void strike(Fault fault) throws SQLException, IOException {
+    switch (fault) {
+      case NONE -> rig.stop();
+      case BACKLOG -> {
+        rig.stop();
+        transact(200);
+      }
+      case REWRITE -> {
+        rig.stop();
+        transact(40);
+        sql(children.rewrite());
+      }
+      case LOST_SLOT -> {
+        loseSlot();
+        transact(40);
+      }
+      case FAILOVER -> {
+        server.copyToStandby();
+        transact(random.nextInt(3) * 30);
+        server.failOver();
+        transact(20);
+        rig.stop();
+      }
+      case RESTORE -> restoreBackupTakenUnderLoad();
+    }
+  }
+
+  /** A backup takes the number of the last epoch, and then each shard at another moment. */
+  private void restoreBackupTakenUnderLoad() throws SQLException {
+    Rig.eventually(() -> assertThat(rig.node.metadata().get(Start.LAST_EPOCH).join()).isPresent());
+    Metadata.Entry epoch = rig.node.metadata().get(Start.LAST_EPOCH).join().orElseThrow();
+    List<Staging.Item> backup = new ArrayList<>();
+    for (int shard = 0; shard < SHARDS; shard++) {
+      for (Staging.Item item : rig.staging.scan(0, 0, null, 100_000).join().items()) {
+        if (Math.floorMod(item.id().hashCode(), SHARDS) == shard) {
+          backup.add(item);
         }
-      } else if (step % 100 == 70) {
-        rig.start();
-      } else if (step % 300 == 0) {
-        Rig.eventually(() -> compare(seed));
+      }
+      if (random.nextInt(SHARDS) == 0) {
+        sql(children.rewrite());
+      }
+      transact(40);
+    }
+    replaceRig();
+    backup.forEach(rig.staging::load);
+    rig.node.metadata().put(epoch.key(), epoch.value()).join();
+  }
+
+  private void runUntil(Crash crash) throws SQLException, InterruptedException {
+    rig.sources =
+        rig.node.start(
+            crash.before(Staging.class, rig.staging),
+            crash.before(Metadata.class, rig.node.metadata()), Release.THIS.newestLevel());
+    try (Connection connection = server.connect(database)) {
+      while (!crash.hasHappened()) {
+        children.transact(connection);
+        Thread.sleep(10);
       }
     }
-    assertThat(rig.letters("db")).isEmpty();
+    rig.stop();
   }
 
-  private String yamlWithAllKinds() {
-    String yaml = yaml();
-    for (Kind kind : KINDS) {
-      sql("create table %s (video_id text, %s)".formatted(kind.name(), kind.columns()));
-      yaml =
-          yaml.replace("sources:", "  " + kind.name() + ": {fields: {tag: keyword}}\nsources:")
-              + "      - {table: %1$s, group: %1$s, id: video_id, many: true, columns: {tag: %2$s}}\n"
-                  .formatted(kind.name(), kind.columns().contains("shown") ? "shown" : "tag");
-    }
-    sql("alter table keyless replica identity full");
-    return yaml;
-  }
-
-  private static String change(Random random, int tag) {
-    Kind kind = KINDS.get(random.nextInt(KINDS.size()));
-    String statement =
-        switch (random.nextInt(61) / 10) {
-          case 0, 1 ->
-              "insert into %1$s (k, video_id, tag) values (%2$s, 'v%3$s', 't%4$s') on conflict do nothing";
-          case 2, 3 ->
-              "update %1$s set video_id = 'v%3$s' where ctid = (select min(ctid) from %1$s where k = %2$s having not bool_or(video_id = 'v%3$s'))";
-          case 4 -> "update %1$s set tag = 't%4$s' where k = %2$s";
-          case 5 -> "delete from %1$s where k = %2$s";
-          default -> "truncate %1$s";
-        };
-    return statement.formatted(
-        kind.name(), kind.key().formatted(random.nextInt(12)), random.nextInt(ITEMS), tag);
-  }
-
-  private void compare(long seed) throws SQLException {
-    for (Kind kind : KINDS) {
-      for (int item = 0; item < ITEMS; item++) {
-        List<String> tags =
-            query(
-                "select tag from %s where video_id = 'v%d' order by %s"
-                    .formatted(kind.name(), item, kind.hasKey() ? "k" : "tag collate \"C\""));
-        assertThat(rig.shown("v" + item, kind.name()).replace("absent", "{}"))
-            .as("%s of v%d with seed %d", kind.name(), item, seed)
-            .isEqualTo(tags.isEmpty() ? "{}" : "{'tag':['" + String.join("','", tags) + "']}");
+  private void transact(int count) throws SQLException {
+    try (Connection connection = server.connect(database)) {
+      for (int i = 0; i < count; i++) {
+        children.transact(connection);
       }
     }
+  }
+
+  /** A block that has gone without a DELETE stands until an operator lifts it. */
+  private void awaitTheJoin(String when) throws SQLException {
+    List<String> join = RandomChildTables.abridged(query(RandomChildTables.JOIN));
+    awaitSlot();
+    Rig.eventually(() -> {
+      if (rig.status("db").state().equals("paused")) {
+        rig.sources.resume("db").exceptionally(_ -> null).join();
+      }
+      assertThat(RandomChildTables.abridged(staged()))
+          .as("%s; %s", when, rig.status("db"))
+          .containsExactlyInAnyOrderElementsOf(join);
+    });
+    assertThat(rig.letters("db")).as(when).isEmpty();
+  }
+
+  private List<String> staged() {
+    List<String> lines = new ArrayList<>();
+    for (String item : RandomChildTables.ITEMS) {
+      for (String group : RandomChildTables.GROUPS) {
+        String shown = rig.shown(item, group);
+        if (!shown.equals("absent") && !shown.equals("{}")) {
+          lines.add(item + " " + group + " " + shown.replace('\'', '"'));
+        }
+      }
+    }
+    return lines;
   }
 }
