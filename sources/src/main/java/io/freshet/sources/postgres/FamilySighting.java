@@ -1,5 +1,11 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.List;
 import io.freshet.model.Change;
 import io.freshet.model.Child;
 import io.freshet.model.InvalidInputException;
@@ -11,7 +17,8 @@ import java.util.Map;
 
 /**
  * An item's children as their table showed them. Commits of different rows may show in any order,
- * so a row stands only for a change of the very transaction that wrote it.
+ * so a row stands for a change of the very transaction that wrote it. One that was written in a
+ * savepoint names none, and stands for its last change that showed.
  *
  * @param rows by their keys
  */
@@ -41,20 +48,46 @@ record FamilySighting(Map<String, Line> rows, Visibility visibility) implements 
 
   @Override
   public LoggedRow complete(LoggedRow logged) {
+    return complete(logged, key -> requireNonNull(rows.get(key)).writer() == logged.xid());
+  }
+
+  /**
+   * Completes the last change of each child.
+   *
+   * @param shown the item's changes in their order; those of this group have all showed
+   * @param isOver whether a child has no later change that showed
+   */
+  void completeLast(List<LoggedRow> shown, int group, Predicate<String> isOver) {
+    Set<String> later = new HashSet<>();
+    for (int i = shown.size() - 1; i >= 0; i--) {
+      if (shown.get(i).group() == group) {
+        shown.set(i, complete(shown.get(i), isOver.and(key -> !later.contains(key))));
+        later.addAll(keysIn(shown.get(i)));
+      }
+    }
+  }
+
+  static Set<String> keysIn(LoggedRow logged) {
+    return logged.given() instanceof Change.Children some
+        ? some.children().stream().map(Child::key).collect(Collectors.toSet())
+        : Set.of();
+  }
+
+  private LoggedRow complete(LoggedRow logged, Predicate<String> isAsItLeftIt) {
     if (!logged.mustBeRead() || !(logged.given() instanceof Change.Children some)) {
       return logged;
     }
     Change.Children filled =
-        some.with(some.children().stream().map(child -> asRead(child, logged.xid())).toList());
+        some.with(some.children().stream().map(child -> asRead(child, isAsItLeftIt)).toList());
 
     return filled.valueBytes() > FieldsReader.MAX_GROUP_BYTES
         ? logged
         : new LoggedRow(logged.row(), logged.xid(), LoggedChildren.owesAChild(filled), filled);
   }
 
-  private Child asRead(Child child, long xid) {
+  private Child asRead(Child child, Predicate<String> isAsItLeftIt) {
     Line line = child.state() == Child.State.OWED ? rows.get(child.key()) : null;
-    return line == null || line.writer() != xid
+    return line == null || !isAsItLeftIt.test(child.key())
         ? child
         : line.row().asChild(child.key(), child.version());
   }

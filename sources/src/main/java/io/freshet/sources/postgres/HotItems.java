@@ -101,7 +101,10 @@ final class HotItems {
       return logged;
     }
     if (!wait.sighting.visibility().shows(logged)) {
-      settle(key, wait);
+      // One row's changes show in their order.
+      Set<String> changed = FamilySighting.keysIn(logged);
+      boolean hasPassed = logged.commit() >= wait.sighting.visibility().logEnd();
+      settle(key, wait, child -> hasPassed || changed.contains(child));
       return logged;
     }
     if (logged.given() instanceof Change.Children && !isTakedown(logged)) {
@@ -160,7 +163,7 @@ final class HotItems {
       Key key = waits.firstEntry().getKey();
       Wait wait = waits.firstEntry().getValue();
       if (position >= wait.sighting.visibility().logEnd()) {
-        settle(key, wait);
+        settle(key, wait, _ -> true);
       } else if (System.nanoTime() - wait.since > LONGEST_WAIT_NANOS) {
         release(key);
       } else {
@@ -210,11 +213,17 @@ final class HotItems {
     weight += more;
   }
 
-  /** The row has no further change that the sighting showed. */
-  private void settle(Key key, Wait wait) throws InterruptedException {
+  /**
+   * The row has no further change that the sighting showed.
+   *
+   * @param isOver by their keys, the children of which that is known
+   */
+  private void settle(Key key, Wait wait, Predicate<String> isOver) throws InterruptedException {
     LoggedRow last = wait.changes.get(wait.last);
     if (wait.sighting instanceof RowSighting row && row.agreesWith(last)) {
       wait.changes.set(wait.last, row.complete(last));
+    } else if (wait.sighting instanceof FamilySighting family) {
+      family.completeLast(wait.changes, last.group(), isOver);
     }
     release(key);
   }

@@ -65,6 +65,7 @@ final class LogReader implements AutoCloseable {
   private final Sink sink;
   private final HotItems hot;
   private final Lookahead rows;
+  private final KeylessLists lists;
   private final HeldChanges items;
   private final HeldChanges parents;
   private final Relations relations;
@@ -106,7 +107,9 @@ final class LogReader implements AutoCloseable {
     homes = new ChildHomes(session);
     children = new LoggedChildren(session, homes);
     hot = new HotItems(sink);
-    rows = new Lookahead(session, hot);
+    Glances glances = new Glances(session);
+    rows = new Lookahead(session, glances, hot);
+    lists = new KeylessLists(session, glances, rows);
     HeldChanges.Rules rules =
         new HeldChanges.Rules(context::isLinked, context.scratch(), MAX_HELD_WEIGHT);
     items = new HeldChanges(rules);
@@ -123,7 +126,7 @@ final class LogReader implements AutoCloseable {
     boolean hasChildren = session.tables.stream().anyMatch(table -> table.childKey() != null);
     long handedOver = 0;
     while (true) {
-      PgOutput.Message message = log.next(sent.isEmpty() && hot.isEmpty());
+      PgOutput.Message message = log.next(sent.isEmpty() && hot.isEmpty() && lists.isEmpty());
       boolean idle = message == null;
       boolean readsAhead = needsHomes || (hasChildren && epoch.inherits(committed));
       long began = System.nanoTime();
@@ -148,10 +151,12 @@ final class LogReader implements AutoCloseable {
       for (PgOutput.Message each : round) {
         apply(each);
       }
+      lists.reached(committed);
+      long handedOn = Math.min(committed, lists.firstCommit());
       rows.drain();
-      hot.reached(committed);
+      hot.reached(handedOn);
       Future<?> staged = sink.send();
-      long through = Math.min(committed, hot.firstCommit());
+      long through = Math.min(handedOn, hot.firstCommit());
       if (!idle || through > handedOver) {
         sent.add(new Sent(staged, through, continuity.isProven()));
         handedOver = through;
@@ -234,21 +239,24 @@ final class LogReader implements AutoCloseable {
     items.release(this::handOn);
     if (firstEdit != Long.MAX_VALUE && rowChanges > SMALL_TRANSACTION && !parents.isEmpty()) {
       // Batches do not wait for each other, so a pardon could pass the takedowns before it.
-      rows.drain();
-      hot.releaseAll();
-      sink.flush();
+      stageAll();
     }
     parents.release(this::handOn);
     if (!truncations.isEmpty()) {
-      rows.drain();
-      hot.releaseAll();
-      sink.flush();
+      stageAll();
       for (Epoch.Truncation truncation : truncations.values()) {
         session.update(now -> now.truncated(truncation));
       }
       truncations.clear();
     }
     committed = commit.end();
+  }
+
+  private void stageAll() throws InterruptedException {
+    lists.releaseAll();
+    rows.drain();
+    hot.releaseAll();
+    sink.flush();
   }
 
   private void apply(PgOutput.RowChange change)
@@ -408,7 +416,7 @@ final class LogReader implements AutoCloseable {
       }
       all.add(change);
     }
-    rows.add(all);
+    lists.add(all);
   }
 
   /** A verdict is staged all the same, since the sweep goes by it. */

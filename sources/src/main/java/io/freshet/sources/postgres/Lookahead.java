@@ -3,7 +3,6 @@ package io.freshet.sources.postgres;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ItemId;
-import io.freshet.sources.sql.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -33,16 +32,16 @@ final class Lookahead {
   private record Look(Map<ItemId, Sighting> found, Set<ItemId> asked, Visibility visibility) {}
 
   private final Session session;
+  private final Glances glances;
   private final HotItems next;
   private final Deque<LoggedRow> waiting = new ArrayDeque<>();
   private final Map<Integer, Look> looks = new HashMap<>();
-  private @Nullable Connection connection;
   private long weight;
-  private long restsUntil = System.nanoTime();
   private long impatientUntil = System.nanoTime();
 
-  Lookahead(Session session, HotItems next) {
+  Lookahead(Session session, Glances glances, HotItems next) {
     this.session = session;
+    this.glances = glances;
     this.next = next;
   }
 
@@ -99,37 +98,21 @@ final class Lookahead {
         && (last.visibility().shows(logged) || System.nanoTime() - impatientUntil < 0)) {
       return last;
     }
-    if (System.nanoTime() - restsUntil < 0) {
-      return null;
-    }
     List<ItemId> ids =
         waiting.stream()
             .filter(each -> each.mustBeRead() && each.group() == logged.group())
             .map(each -> each.row().id())
             .distinct()
             .toList();
-    try {
-      Look look = look(logged, ids);
+    Look look = glances.take(connection -> look(connection, logged, ids));
+    if (look != null) {
       looks.put(logged.group(), look);
-      return look;
-    } catch (SQLException e) {
-      // The fetcher meets the same trouble, and reports it.
-      if (connection != null) {
-        Database.abort(connection);
-      }
-      restsUntil = System.nanoTime() + REST_NANOS;
-      return null;
     }
+    return look;
   }
 
   /** Under repeatable read a rewritten table looks empty, but no missing row counts here. */
-  private Look look(LoggedRow first, List<ItemId> ids) throws SQLException, InterruptedException {
-    if (connection == null || connection.isClosed()) {
-      connection = session.connect();
-      Database.column(connection, "select set_config('lock_timeout', '100ms', false)");
-      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-      connection.setAutoCommit(false);
-    }
+  private Look look(Connection connection, LoggedRow first, List<ItemId> ids) throws SQLException, InterruptedException {
     long began = System.nanoTime();
     Visibility visibility = Visibility.of(connection);
     while (!visibility.shows(first) && System.nanoTime() - impatientUntil >= 0) {

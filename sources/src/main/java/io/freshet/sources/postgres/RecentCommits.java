@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -25,8 +26,19 @@ final class RecentCommits {
     positionsByXid.put(transaction.xid(), transaction.commit());
   }
 
-  void forgetShown(Connection connection) throws SQLException {
-    positionsByXid.keySet().removeIf(Visibility.of(connection)::shows);
+  void forgetShown(Visibility visibility) {
+    positionsByXid.keySet().removeIf(visibility::shows);
+  }
+
+  RecentCommits copy() {
+    RecentCommits copy = new RecentCommits();
+    copy.positionsByXid.putAll(positionsByXid);
+    return copy;
+  }
+
+  /** The position of the first commit that a query does not show, or the highest if it shows all. */
+  long firstMissedBy(Visibility visibility) {
+    return firstAmong(Sets.filter(positionsByXid.keySet(), xid -> !visibility.shows(xid)));
   }
 
   /** The position of the first commit among open writers, or the highest if none has one. */

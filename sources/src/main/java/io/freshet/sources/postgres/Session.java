@@ -284,7 +284,7 @@ final class Session {
         firstHeartbeat = Math.min(firstHeartbeat, end);
         lag.logEndsAt(end, now);
         lag.pass(noted -> noted <= watermark.acknowledged());
-        recentCommits.forgetShown(connection);
+        recentCommits.forgetShown(Visibility.of(connection));
         Thread.sleep(HEARTBEAT);
         stream.confirm(saveTrail(false));
       }

@@ -398,6 +398,11 @@ final class Batch {
     }
     ItemId id = next.id();
     int group = next.group();
+    if ((first instanceof Change.Announce || first instanceof Change.Children)
+        && next instanceof Change.Children all
+        && all.extent() == Extent.ALL) {
+      return all;
+    }
     if (first instanceof Change.Children some && next instanceof Change.Children more) {
       return some.extent() == Extent.SOME && more.extent() == Extent.SOME
           ? new Change.Children(

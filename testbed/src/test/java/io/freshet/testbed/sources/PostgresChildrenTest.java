@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.model.Change.Children.Extent;
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
@@ -20,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tables in which an item has many rows. */
 class PostgresChildrenTest extends PostgresFixture {
@@ -29,6 +30,10 @@ class PostgresChildrenTest extends PostgresFixture {
 
   private static final String KEYLESS =
       "(video_id text, tag text, note text, hits int); alter table tags replica identity full";
+
+  private static final String COMPUTED = "(id serial primary key, video_id text, tag text, hits int, note text generated always as (hits::text) stored)";
+
+  private static final String TITLE_AS_TAG = "a \\{'title':'(\\w+)'} \\{'tag':\\['\\1']}";
 
   private String yamlWithTags(String table) {
     sql("create table tags " + table + "; alter table tags alter note set storage external");
@@ -142,7 +147,7 @@ class PostgresChildrenTest extends PostgresFixture {
     assertThat(served)
         .filteredOn(shown -> shown.startsWith("a "))
         .isNotEmpty()
-        .allMatch(shown -> shown.matches("a \\{'title':'(\\w+)'} \\{'tag':\\['\\1']}"));
+        .allMatch(shown -> shown.matches(TITLE_AS_TAG));
     awaitSlot();
     tag("a", "last");
     expectTags("a", "n199", "last");
@@ -319,7 +324,7 @@ class PostgresChildrenTest extends PostgresFixture {
   @ValueSource(
       strings = {
         KEYLESS,
-        "(id serial primary key, video_id text, tag text, hits int, note text generated always as (hits::text) stored)"
+        COMPUTED
       })
   void busyChildIsNeverPending(String table) {
     String yaml = yamlWithTags(table);
@@ -338,19 +343,46 @@ class PostgresChildrenTest extends PostgresFixture {
         .isEqualTo(table.equals(KEYLESS) ? "{'tag':['busy']}" : "{'tag':['busy'],'note':['19']}");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "busy-keyless-children-stay-pending",
-      withExceptions = AssertionError.class)
-  void busyChildWithoutAKeyIsNotPendingWhenAMappedValueChanges() {
-    String yaml = yamlWithTags(KEYLESS);
-    tag("a", "busy");
+  @ParameterizedTest
+  @ValueSource(strings = {KEYLESS, COMPUTED})
+  void childThatNeverRestsIsServedAsEachOfItsTransactionsLeftIt(String table) throws SQLException {
+    String yaml = yamlWithTags(table);
+    tag("a", "A");
     startWithoutAudit(yaml);
-    Set<String> shown = ConcurrentHashMap.newKeySet();
-    rig.afterEachChange = _ -> shown.add(rig.shown("a", "tags"));
-    sql("update tags set tag = 'busier'");
-    catchUp();
-    assertThat(shown).doesNotContain("pending");
+    Set<String> served = rig.watchServed("catalog", "tags");
+    // Every payment comes too late for a busy item.
+    var _ =
+        rig.holdBack(
+            change -> change instanceof Change.Children all && all.extent() == Extent.ALL_FOUND);
+    String edit =
+        "begin; savepoint s; update tags set tag = 'n%1$d';"
+            + " update videos set name = 'n%1$d' where id = 'a'; commit";
+    try (Connection connection = server.connect(database)) {
+      Rig.eventually(() -> {
+        for (int i = 0; i < 10; i++) {
+          connection.createStatement().execute(edit.formatted(System.nanoTime()));
+        }
+        assertThat(served).hasSizeGreaterThan(10);
+      });
+    }
+    assertThat(served).allMatch(shown -> shown.matches(TITLE_AS_TAG));
+  }
+
+  @Test
+  void listWithoutAKeyThatShowsALaterCommitAndMissesAnEarlierOneEndsNoDebt() throws SQLException {
+    String yaml = yamlWithTags(KEYLESS);
+    tag("a", "first");
+    startWithoutAudit(yaml);
+    withSilentStandby(() -> {
+      Thread.startVirtualThread(() -> tag("a", "blocked"));
+      rig.expect("a", "tags", "pending");
+      sql(
+          "set synchronous_commit = local; insert into tags (video_id, tag) values ('a', 'later');"
+              + " update videos set name = 'edited' where id = 'a'");
+      expectTitle("a", "edited");
+      assertThat(rig.shown("a", "tags")).isEqualTo("pending");
+    });
+    expectTags("a", "blocked", "first", "later");
   }
 
   @Test
