@@ -32,4 +32,15 @@ A removal is staged even when the rest of its change becomes a debt, and from `u
 That first [served a banned item](bugs/keyless-childs-update-lifts-parents-ban.md), since the owed list had lost its link. Such a list now hides its item.
 Marking the debts that stand for deletes was rejected, because a later debt replaces an earlier one, and the mark with it.
 
-`PostgresRandomChildrenTest` compares six kinds of child table with SQL, order included, after moves, truncations, restarts, new epochs and lost slots. It has no kills, no failover and no restore.
+## The random workload
+
+`RandomChildTables` has twelve child tables: keys of five types, a key with the item's id, a unique index, partitions, generated columns, blocks, and no key at all.
+Their rows move, change their keys, come in bursts and savepoints, have long values, and are truncated. Two tests compare the lists with SQL, order included, with the audit off. Both resume a source that asks about blocks.
+
+| Test | Staging | Faults |
+|---|---|---|
+| `PostgresRandomChildrenTest` | In memory, with the real rules | Two each of backlogs, rewrites, lost slots, failovers, and restores of rows that were taken at four moments. After them the connector is cut off at each of its first 48 writes, of which only a part lands |
+| `ChildrenFaultsTest` | A real node with four shards | Kills, a failover that loses commits, and `freshet restore` of a backup that was taken under load |
+
+The seed fixes the faults and the line of statements, but not how many of those run before a fault strikes. `-Dseed=N -Dseeds=M` runs more of the first test.
+It found [one bug](bugs/moved-child-takes-truncated-childs-value.md). Its first version failed by a mistake of its own: rows without a key had long values that differed only at their ends, and those have no order.

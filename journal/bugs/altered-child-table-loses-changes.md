@@ -26,8 +26,7 @@ Children now follow the rule of all other tables: no inherited change is left to
 A key's text names its child whatever its type, so a `DELETE` counts. A child with a value of another type is pending until it has been read, which hides its item if the group can hide.
 If the log lacks the key, all children of the items that it names are read again.
 
-A change that names neither a known key nor an item is still left to the sweep. That takes a new primary key, or a replica identity that stops holding the item's id. The source is stale meanwhile, and such a block stands.
-So does a block whose key is rewritten, as by `USING id + 1000`: the source pauses and asks.
+A change that names neither a known key nor an item is still left to the sweep. That takes a new primary key, or a replica identity that stops holding the item's id. The source is stale meanwhile. Such a block stood until [a later fix](block-deleted-during-change-of-keys-stands.md).
 
 Another model read the fix and found a hole, which a test confirmed. An id that goes from `char(8)` to `text` is still padded in the log, and so named another item, in any kind of table. It now loses its padding as the column's values do.
 

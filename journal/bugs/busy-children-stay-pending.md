@@ -17,7 +17,7 @@ Each change raised the debt before the last one was paid.
 
 Children that the log gives in part are now read ahead, and wait among the `HotItems`, as plain rows do. A row completes only a change of the transaction that wrote it. In a table without a key, an update that changes no mapped value is dropped.
 
-What remains is [busy-keyless-children-stay-pending](busy-keyless-children-stay-pending.md).
+What it left was [busy-keyless-children-stay-pending](busy-keyless-children-stay-pending.md).
 
 ## The test
 

@@ -89,6 +89,7 @@ final class Catalog {
   private final List<Table> tables = new ArrayList<>();
   private final List<Object> identities = new ArrayList<>();
   private final List<Storage> storage = new ArrayList<>();
+  private final Map<Integer, Storage.Children> children = new HashMap<>();
   private final Set<Long> partitions = new HashSet<>();
   private final List<TableMapping> mappings;
   private final String files;
@@ -119,7 +120,7 @@ final class Catalog {
         identities.subList(from, identities.size()).clear();
         identities.add(List.of("broken", mapping.group().id(), table.oid()));
       } else {
-        storage.add(Storage.read(connection, table));
+        storage.add(Storage.read(connection, table).holding(children.get(mapping.group().id())));
       }
       shares.put(mapping.group().id(), List.copyOf(identities.subList(from, identities.size())));
     }
@@ -319,8 +320,10 @@ final class Catalog {
             + ", and the log does not count their changes as its own",
         "map a table without children, or use declarative partitions");
     Map<String, Attribute> attributes = Attribute.readAll(connection, table.oid());
+    List<String> parts = new ArrayList<>();
     Map<String, Map<String, Attribute>> logged =
-        table.partitioned() ? readPartitions(table) : new LinkedHashMap<>();
+        table.partitioned() ? readPartitions(table, parts) : new LinkedHashMap<>();
+    identities.addAll(parts);
     logged.put(name, attributes);
     ChildKey key = mapping.group().many() ? readChildKey(mapping, table, logged.values()) : null;
     List<Column> columns = new ArrayList<>();
@@ -337,7 +340,16 @@ final class Catalog {
     logged.forEach((part, ofPart) -> checkIdentity(part, ofPart, mapping.idColumn(), key));
     Table mapped =
         new Table(mapping, table.oid(), name, table.plainName(), text, columns, key, false);
-    identify(mapped, publication.cover(mapped, table.partitioned(), table.owned()));
+    String publishing = publication.cover(mapped, table.partitioned(), table.owned());
+    identify(mapped, publishing);
+    if (key != null) {
+      int group = mapping.group().id();
+      children.put(
+          group,
+          new Storage.Children(
+              hash(List.of(group, table.oid(), publishing, parts, mapping.idColumn(), columns.getFirst().type())),
+              hash(List.of(key.isMissing() ? mapping.columns() : key.columns(), key.isMissing(), key.logNamesItem()))));
+    }
     boolean logNamesRows =
         problems.size() == earlierProblems && publication.problemOf(mapped).isEmpty();
     checkFields(mapping, table, attributes);
@@ -433,9 +445,10 @@ final class Catalog {
   /**
    * The log says nothing when a partition is attached, detached, dropped or truncated.
    *
+   * @param parts gains what tells each from the one that it was before any of those
    * @return each one's columns, by its name
    */
-  private Map<String, Map<String, Attribute>> readPartitions(Relation table) throws SQLException {
+  private Map<String, Map<String, Attribute>> readPartitions(Relation table, List<String> parts) throws SQLException {
     Map<String, Map<String, Attribute>> columns = new LinkedHashMap<>();
     for (Partition partition :
         Database.query(
@@ -451,7 +464,7 @@ final class Catalog {
           name + " is not a logged table",
           "ALTER TABLE " + name + " SET LOGGED;");
       columns.put(name, Attribute.readAll(connection, partition.oid()));
-      identities.add(partition.identity());
+      parts.add(partition.identity());
       partitions.add(partition.oid());
     }
     return columns;

@@ -28,7 +28,7 @@ record ChildSweep(Session session, GroupSpec group, Version floor) {
   private static final int ITEMS_AT_ONCE = 1000;
 
   /**
-   * @param pardons whether an operator has said that those which hide their items go too
+   * @param pardons whether those which hide their items go too
    * @param standing gains the items that keep such a child
    * @return where the next page begins; null after the last
    */
@@ -54,11 +54,18 @@ record ChildSweep(Session session, GroupSpec group, Version floor) {
     return oldest != null && floor.isAfter(oldest);
   }
 
+  /** A debt at a snapshot's version is for a list that it could not stage, and must stay. */
+  private Version justBelowFloor() {
+    return floor.part(Epoch.ORDINAL_PART) > 0
+        ? floor
+        : Version.of(floor.part(0), floor.part(1) - 1, Long.MAX_VALUE);
+  }
+
   private List<ItemId> sweep(List<ItemId> items, Extent extent) throws InterruptedException {
     Context context = session.context;
     List<Change.Children> changes =
         items.stream()
-            .map(item -> new Change.Children(item, group.id(), floor, List.of(), extent, null))
+            .map(item -> new Change.Children(item, group.id(), justBelowFloor(), List.of(), extent, null))
             .toList();
     var _ = context.deliver(Origin.bulk(session.activity.name()), changes, session.activity);
     if (!context.configuration().decidesWhatIsServed(group)) {

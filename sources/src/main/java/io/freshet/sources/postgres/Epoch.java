@@ -222,6 +222,8 @@ record Epoch(
         } else {
           interrupted.put(group, requireNonNull(reached));
         }
+      } else if (last.wasOnlyRekeyedTo(table)) {
+        sweeps.put(group, TableSweep.REKEYED);
       } else if (last.storage.stream().anyMatch(old -> old.group() == group && !old.isOutdated())) {
         sweeps.put(group, last.sweepOf(group).beforeNewCopy());
       }
@@ -240,6 +242,19 @@ record Epoch(
         now,
         unreadAfter,
         takenSlot);
+  }
+
+  private boolean wasOnlyRekeyedTo(Storage table) {
+    TableSweep sweep = sweepOf(table.group());
+    boolean isClean = sweep.hasReached(floor(table.group())) && sweep.standing() == 0;
+    return storage.stream()
+        .filter(table::continues)
+        .anyMatch(old -> sweep.followsNewKeys() || (isClean && table.mayHaveOtherKeysThan(old)));
+  }
+
+  /** Notes that a group's table has lost rows without a DELETE. */
+  Epoch emptied(int group) {
+    return sweepOf(group).followsNewKeys() ? with(group, TableSweep.NONE) : this;
   }
 
   /** Whether no snapshot of this epoch makes up for what an inherited commit leaves open. */
@@ -325,7 +340,7 @@ record Epoch(
         start,
         acknowledged,
         next,
-        cursor,
+        emptied(last.group()).cursor,
         "",
         trail,
         earlier,
@@ -373,7 +388,7 @@ record Epoch(
   Epoch sweeping(int group) {
     TableSweep sweep = sweepOf(group);
     // Release 0.5.0 gives its yes for all tables, by the phase alone.
-    boolean pardons = phase == Phase.SWEEP_APPROVED && sweep.ended() == null;
+    boolean pardons = (phase == Phase.SWEEP_APPROVED && sweep.ended() == null) || sweep.followsNewKeys();
     return sweep.running() != null
         ? this
         : with(group, sweep.running(TableSweep.Pass.below(floor(group), pardons)));

@@ -1,5 +1,7 @@
 package io.freshet.sources.postgres;
 
+import java.util.function.Predicate;
+import java.util.Set;
 import io.freshet.model.Change;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.stream.Sink;

@@ -102,7 +102,7 @@ final class KeylessLists {
     ChildKey key = row.row().table().childKey();
     return key != null
         && key.isMissing()
-        && key.findsChildren()
+        && session.findsChildren(row.group())
         && row.given() instanceof Change.Announce
         && !row.row().table().isBroken()
         && !session.epoch.inherits(row.commit());

@@ -38,13 +38,13 @@ record KeylessReading(
                     .isEmpty());
     Set<ItemId> whole = new HashSet<>(isSure ? families.asked() : List.of());
     if (!whole.isEmpty() && table.mapping().valueCanHide()) {
-      session.requireSameTables();
+      boolean isSameTable = session.requireSameTables();
       int group = table.group().id();
       Version floor = session.update(same -> same).floor(group);
       Task.await(session.context.staging().rows(families.asked(), row -> row))
           .forEach((item, row) -> {
             Version oldest = ChildRules.oldestIn(row.cell(group));
-            if (oldest != null && floor.isAfter(oldest)) {
+            if (!isSameTable || (oldest != null && floor.isAfter(oldest))) {
               whole.remove(item);
             }
           });

@@ -216,10 +216,11 @@ final class LogReader implements AutoCloseable {
       }
       case PgOutput.Truncate truncate -> {
         for (Table table : session.tables) {
-          if (!isStaged
-              && truncate.oids().contains(table.oid())
-              && epoch.keeps(table.group().id())) {
-            throw session.outdated(table);
+          if (!isStaged && truncate.oids().contains(table.oid())) {
+            session.update(now -> now.emptied(table.group().id()));
+            if (epoch.keeps(table.group().id())) {
+              throw session.outdated(table);
+            }
           }
         }
         // What follows must not fall below the versions that an earlier mapping gave it.

@@ -126,8 +126,10 @@ record LoggedChildren(Session session, ChildHomes homes) {
       }
     }
     if (after != null && item != null && newKey != null) {
+      // Its new item may still list a child of that key whose row is gone.
+      boolean stays = keepsKey && former.equals(Set.of(item));
       changes.add(
-          HeldChange.ofChild(item, group, ordinal, newKey, after.values(), lacksBase || !keepsKey));
+          HeldChange.ofChild(item, group, ordinal, newKey, after.values(), lacksBase || !stays));
     }
     return changes;
   }
@@ -191,7 +193,7 @@ record LoggedChildren(Session session, ChildHomes homes) {
         !mustBeRead
             && !hides
             && unfit.isEmpty()
-            && requireNonNull(table.childKey()).findsChildren();
+            && session.findsChildren(group);
     List<LoggedRow> rows = new ArrayList<>();
     changes.forEach(change ->
         rows.add(

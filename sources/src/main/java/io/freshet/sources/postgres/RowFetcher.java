@@ -183,7 +183,9 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     if (!requireNonNull(table.childKey()).isMissing() || !table.mapping().valueCanHide()) {
       return null;
     }
-    session.requireSameTables();
+    if (!session.requireSameTables()) {
+      throw new UnavailableException("the server does not say whether the table was replaced");
+    }
     return session.update(same -> same).floor(table.group().id());
   }
 

@@ -130,6 +130,11 @@ final class Session {
         : null;
   }
 
+  /** Whether a query for one item's children is quick now. A table without an index may grow. */
+  boolean findsChildren(int group) {
+    return requireNonNull(Table.feeding(group, lastSound.tables()).childKey()).findsChildren();
+  }
+
   Table tableOf(int group) {
     return Table.feeding(group, tables);
   }
@@ -188,6 +193,13 @@ final class Session {
       }
       lookedAt = began;
       return true;
+    }
+  }
+
+  /** Gives the epoch up over a table if the catalog has changed in any way that matters. */
+  void requireUnchanged(Table table) throws SQLException, InterruptedException {
+    if (!isSound(requireNonNull(lookout))) {
+      throw outdated(table);
     }
   }
 

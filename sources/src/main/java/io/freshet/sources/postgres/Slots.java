@@ -1,5 +1,7 @@
 package io.freshet.sources.postgres;
 
+import java.util.ArrayList;
+import io.freshet.sources.support.FirstReads;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -70,6 +72,7 @@ final class Slots {
 
   private final Metadata metadata;
   private final SourceGaps gaps;
+  private final FirstReads firstReads;
   private final Stored<Long> lastEpoch;
   private final Stored<Epoch> stored;
   private final BooleanSupplier isSince06;
@@ -80,6 +83,7 @@ final class Slots {
     this.source = source;
     metadata = context.metadata();
     gaps = context.gaps();
+    firstReads = new FirstReads(context);
     isSince06 = context::isSince06;
     lastEpoch = new Stored<>(metadata, "sources/last-epoch", Long.class);
     stored = new Stored<>(metadata, EPOCHS + source, Epoch.class);
@@ -164,7 +168,9 @@ final class Slots {
     if (epoch != null
         && epoch.start() > 0
         && (rewound || slotAt == null || slotAt > epoch.acknowledged())) {
-      openGaps(catalog, name(epoch));
+      openGaps(catalog.tables(), name(epoch));
+    } else if (epoch == null && isSince06.getAsBoolean()) {
+      openGaps(readBefore(catalog), prefix);
     }
     if (epoch != null && (rewound || wasOnAnotherServer(epoch, system, server))) {
       noteLastCommitTime(replication, epoch, rewound);
@@ -178,8 +184,19 @@ final class Slots {
     return new Opened(next, next.acknowledged(), server);
   }
 
-  private void openGaps(Catalog catalog, String slot) throws InterruptedException {
+  /** The tables that it had read when it was removed. A restore notes no scope, and is closed. */
+  private List<Table> readBefore(Catalog catalog) throws InterruptedException {
+    List<Table> tables = new ArrayList<>();
     for (Table table : catalog.tables()) {
+      if (firstReads.lastScope(source, table.group()) != null) {
+        tables.add(table);
+      }
+    }
+    return tables;
+  }
+
+  private void openGaps(List<Table> tables, String slot) throws InterruptedException {
+    for (Table table : tables) {
       gaps.open(
           Doubt.LOSS,
           source,
@@ -283,7 +300,7 @@ final class Slots {
     Long last = lastSlot(replication, unborn);
     Long inherited = last == null ? null : inherit(replication, last, unborn);
     if (last != null && inherited == null) {
-      openGaps(catalog, prefix + last);
+      openGaps(catalog.tables(), prefix + last);
     }
     boolean goesOn = inherited != null;
     long slot = requireNonNullElse(inherited, number);

@@ -152,6 +152,10 @@ final class Snapshot {
           } else {
             new ChildCopy(session, connection, table).run(after, checkpoint);
           }
+          if (session.epoch.sweepOf(group).followsNewKeys()) {
+            // Its sweep lifts the takedowns that the copy did not find.
+            session.requireUnchanged(table);
+          }
 
           session.update(epoch -> epoch.at(epoch.cursor().finishing(group)));
         }

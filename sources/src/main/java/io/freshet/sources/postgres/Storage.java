@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.sources.sql.Database;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the transactions that last wrote the mapped columns' rows in the catalog
  * @param mapping this group's share of the {@linkplain Catalog#fingerprint fingerprint}; missing
  *     from what 0.4.0 stored
+ * @param children null unless it is a child table, and in what 0.5.0 stored
  */
 record Storage(
     int group,
@@ -27,7 +29,14 @@ record Storage(
     List<Table.Name> names,
     long file,
     List<String> columns,
-    @Nullable String mapping) {
+    @Nullable String mapping,
+    @Nullable Children children) {
+  /**
+   * @param spell stays the same for as long as no row can leave its item unseen by the log
+   * @param naming what names a child in the log and in its list
+   */
+  record Children(String spell, String naming) {}
+
   Storage {
     names = requireNonNullElse(names, List.of());
   }
@@ -53,7 +62,7 @@ record Storage(
         List.of(table.plainName()),
         parts.isEmpty() ? 0 : parts.getFirst().file(),
         parts.stream().filter(part -> mapped.contains(part.column())).map(Part::writer).toList(),
-        null);
+        null, null);
   }
 
   /** The same, with the names that it had before. */
@@ -63,11 +72,26 @@ record Storage(
             .flatMap(each -> each.names.stream())
             .distinct()
             .toList();
-    return new Storage(group, table, all, file, columns, mapping);
+    return new Storage(group, table, all, file, columns, mapping, children);
   }
 
   Storage mappedAs(String fingerprint) {
-    return new Storage(group, table, names, file, columns, fingerprint);
+    return new Storage(group, table, names, file, columns, fingerprint, children);
+  }
+
+  Storage holding(@Nullable Children rows) {
+    return new Storage(group, table, names, file, columns, mapping, rows);
+  }
+
+  /** Whether it is the same child table, whose every change the log has told since. */
+  boolean continues(Storage earlier) {
+    return children != null
+        && earlier.children != null
+        && children.spell().equals(earlier.children.spell());
+  }
+
+  boolean mayHaveOtherKeysThan(Storage earlier) {
+    return !Objects.equals(children, earlier.children) || mayHaveOtherValuesThan(earlier);
   }
 
   /** Whether its epoch was {@linkplain Epoch#outdatedIn given up} over this table. */

@@ -12,9 +12,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ended the last pass that has been through all of staging
  * @param running the pass that is under way
+ * @param rekeyed true if the table's children have got other keys, and it has lost no row but by a
+ *     DELETE since its last pass, which left no takedown standing. Whatever the copy does not find
+ *     was then deleted, or has its new key
  */
-record TableSweep(@Nullable Pass ended, @Nullable Pass running) {
+record TableSweep(@Nullable Pass ended, @Nullable Pass running, @Nullable Boolean rekeyed) {
   static final TableSweep NONE = new TableSweep(null, null);
+  static final TableSweep REKEYED = new TableSweep(null, null, true);
+
+  TableSweep(@Nullable Pass ended, @Nullable Pass running) {
+    this(ended, running, null);
+  }
 
   /** A version as it is stored. */
   record Floor(long epoch, long commit, long ordinal) {
@@ -30,7 +38,7 @@ record TableSweep(@Nullable Pass ended, @Nullable Pass running) {
   /**
    * One pass through staging. It keeps its floor, so it ends however often the table's floor rises.
    *
-   * @param pardons whether an operator has said that the takedowns below the floor go too
+   * @param pardons whether the takedowns below the floor go too
    * @param from the next id in the shard, in hex; null for its first
    * @param standing how many takedowns it has found without their rows
    * @param example names one of them
@@ -76,7 +84,11 @@ record TableSweep(@Nullable Pass ended, @Nullable Pass running) {
   }
 
   TableSweep running(Pass pass) {
-    return new TableSweep(ended, pass);
+    return new TableSweep(ended, pass, rekeyed);
+  }
+
+  boolean followsNewKeys() {
+    return rekeyed != null;
   }
 
   /** What is left of it when its table is copied again. A pardon was for other rows. */

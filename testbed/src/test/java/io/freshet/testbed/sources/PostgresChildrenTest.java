@@ -35,6 +35,8 @@ class PostgresChildrenTest extends PostgresFixture {
 
   private static final String TITLE_AS_TAG = "a \\{'title':'(\\w+)'} \\{'tag':\\['\\1']}";
 
+  private static final String RENUMBERING = "alter table tags alter id type bigint using id + 1000";
+
   private String yamlWithTags(String table) {
     sql("create table tags " + table + "; alter table tags alter note set storage external");
     sql("insert into videos values ('a', 'A'), ('b', 'B')");
@@ -126,6 +128,18 @@ class PostgresChildrenTest extends PostgresFixture {
     sql("update tags set video_id = 'b'");
     rig.expect("b", "tags", shown);
     expectTags("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {SERIAL, "(id serial, video_id text, tag text, note text, primary key (video_id, id))"})
+  void movedChildTakesNoValueFromATruncatedOneWithItsKey(String table) {
+    String yaml = yamlWithTags(table);
+    tag("b", "blocked");
+    startWithoutAudit(yaml);
+    sql("truncate tags; insert into tags values (1, 'a', 'moving', '" + LONG_TEXT + "')");
+    sql("update tags set video_id = 'b'");
+    rig.expect("b", "tags", "{'tag':['moving'],'note':['" + LONG_TEXT + "']}");
   }
 
   @Test
@@ -275,6 +289,84 @@ class PostgresChildrenTest extends PostgresFixture {
     expectTags("a");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        RENUMBERING,
+        "alter table tags drop constraint tags_pkey, add primary key (video_id, tag)",
+        "alter table tags drop id, add code uuid primary key default gen_random_uuid()",
+        "alter table tags drop id, replica identity full"
+      })
+  void blocksThatAreDeletedAroundAChangeOfKeysAreLifted(String migration) {
+    String yaml = yamlWithTags(SERIAL);
+    List.of("a", "b", "c").forEach(item -> tag(item, "blocked"));
+    startWithoutAudit(yaml);
+    rig.stop();
+    sql("delete from tags where video_id = 'a'");
+    sql(migration);
+    sql("delete from tags where video_id = 'b'");
+    startStreaming();
+
+    expectTags("a");
+    expectTags("b");
+    expectTags("c", "blocked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "truncate tags",
+        "alter publication freshet_db drop table tags; truncate tags; alter publication freshet_db add table tags",
+        "drop table tags; create table tags " + SERIAL
+      })
+  void blockThatLosesItsRowWithoutADeleteBeforeAChangeOfKeysStands(String loss) {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "blocked");
+    startWithoutAudit(yaml);
+    rig.stop();
+    sql(loss);
+    sql(RENUMBERING);
+    rig.start().expectState("db", "paused", "1 takedowns");
+    expectTags("a", "blocked");
+
+    catchUp();
+    rig.stop();
+    sql(RENUMBERING);
+    rig.start().expectState("db", "paused", "1 takedowns");
+    expectTags("a", "blocked");
+  }
+
+  @Test
+  void blockThatIsTruncatedBeforeItsNewKeyIsCopiedStands() throws SQLException {
+    String yaml = yamlWithTags(SERIAL);
+    tag("a", "blocked");
+    startWithoutAudit(yaml);
+    rig.stop();
+    sql(RENUMBERING);
+    try (Connection writer = begin("lock tags in row exclusive mode; insert into other values (1)")) {
+      rig.start().expectState("db", "snapshot", "waiting for transaction");
+      writer.createStatement().execute("truncate tags");
+      writer.commit();
+    }
+    rig.expectState("db", "paused", "1 takedowns");
+    expectTags("a", "blocked");
+  }
+
+  @Test
+  void sweepKeepsTheDebtOfAListThatTheSnapshotFoundTooLong() {
+    String yaml = yamlWithTags(KEYLESS);
+    tag("a", "harmless");
+    startWithoutAudit(yaml);
+    loseSlot();
+    sql(
+        "insert into tags (video_id, tag, note)"
+            + " select 'a', 'blocked', repeat('word ', 150000) from generate_series(1, 3)");
+    rig.start();
+    Rig.eventually(() -> assertThat(rig.letters("db")).isNotEmpty());
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+    assertThat(rig.shown("a", "tags")).isEqualTo("pending");
+  }
+
   @Test
   void blockWithoutAKeyIsLiftedByItsDeleteButByNoOtherRowsInsert() {
     String yaml = yamlWithTags(KEYLESS);
@@ -366,6 +458,19 @@ class PostgresChildrenTest extends PostgresFixture {
       });
     }
     assertThat(served).allMatch(shown -> shown.matches(TITLE_AS_TAG));
+  }
+
+  @Test
+  void tableThatHasGrownWithoutAnIndexIsLeftToTheFetcher() {
+    startWithoutAudit(yamlWithTags(COMPUTED));
+    Set<String> shown = ConcurrentHashMap.newKeySet();
+    rig.afterEachChange = _ -> shown.add(rig.shown("a", "tags"));
+    Rig.eventually(() -> {
+      sql("update pg_class set relpages = 10000 where oid = 'tags'::regclass");
+      tag("a", "one more");
+      awaitSlot();
+      assertThat(shown).contains("pending");
+    });
   }
 
   @Test
@@ -496,6 +601,19 @@ class PostgresChildrenTest extends PostgresFixture {
       SourceAudits.Answer page = rig.sources.audit(cursor).join();
       cursor = page.cursor();
     } while (cursor != null);
+  }
+
+  @Test
+  void checkNamesAPartitionWhoseRowsAreInNoLog() {
+    String yaml =
+        yamlWithTags(
+            """
+            (video_id text, tag text, note text) partition by list (tag);
+            alter table tags replica identity full;
+            create foreign data wrapper nowhere; create server far foreign data wrapper nowhere
+            """);
+    sql("create foreign table far_tags partition of tags default server far");
+    assertThat(Sources.check(Configuration.parse(yaml)).toString()).contains("far_tags");
   }
 
   @Test

@@ -64,6 +64,24 @@ class PostgresContinuityTest extends PostgresFixture {
   }
 
   @Test
+  void sourceThatComesBackWithoutItsSlotHasAGapUntilItHasSwept() throws InterruptedException {
+    sql("insert into videos values ('a', 'old'), ('b', 'old')");
+    startWithoutAudit(yaml());
+    rig.node.apply(yaml().substring(0, yaml().indexOf("sources:")));
+    Rig.eventually(
+        () -> assertThat(rig.node.metadata().get("sources/postgres/db").join()).isEmpty());
+    sql("delete from videos where id = 'a'");
+    rig.stop();
+    rig.node.apply(yaml());
+
+    startWithSnapshotHeld();
+    assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration()));
+    releaseSnapshot();
+    assertThat(rig.gaps()).isEmpty();
+    expectWithdrawn("a");
+  }
+
+  @Test
   void publicationThatLeftUpdatesOutForAnInstantIsNoticed() {
     sql("insert into videos values ('a', 'old')");
     startWithoutAudit(yaml());
