@@ -76,10 +76,9 @@ These were read in the code, unless a run is named.
 | Kafka | A mirror that stamps records anew may let an old snapshot end a gap. A takedown source whose `brokers` change has no first read |
 | Debezium | A source's log epoch and floors go by its name, so a rename forgets them. Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
 | Upgrades | An owner without lives passes `upgrade finish` with no word, and Debezium's next start-over then closes searches until an operator acts (seen once) |
-| PostgreSQL | The rollback of a removed source opens no gap, so an id that was used again meanwhile keeps the old item's groups |
 | Erasure | A 0.5.0 node that rewrites the order drops its wait for a pass, so a mixed cluster may confirm early. Before the finish, one row that needs the new rules stops a pass. That path was never run |
 | Backups | A failed backup's parts are removed only after a run succeeds. `restore --keys` silently skips a key whose name the new cluster has |
-| Children | Debezium's withheld children, times of `serve` and verdicts behind a link from an owed list may lift a ban. `Lookahead` may scan a growing table without an index on the stream's thread |
+| Children | Debezium's withheld children, times of `serve` and verdicts behind a link from an owed list may lift a ban |
 | TLS | A renewed certificate can outlast its authority, whose expiry nothing reports |
 | Encodings | A forwarded key GUID that the registry lacks keeps its header. Proof of a key's schema is kept only in memory, and a refusal is not cached |
 
@@ -87,7 +86,6 @@ These fixes are known to be partial, and what remains has no test:
 
 - An item that arrives after a lookup's reload is served until the lookup answers. A table that is added to a connector before it has streamed any change looks empty. An unfenced import still withdraws a later import's rows.
 - Questions on truncation and compaction are still dead letters, outside the one store of doubts. Reads that 0.5.0 noted are believed.
-- A block that is deleted during a change of keys stands.
 
 Two checkers were changed with the fixes, and models that wrote no fix read them:
 
