@@ -78,7 +78,6 @@ These were read in the code, unless a run is named.
 | Upgrades | An owner without lives passes `upgrade finish` with no word, and Debezium's next start-over then closes searches until an operator acts (seen once) |
 | Erasure | A 0.5.0 node that rewrites the order drops its wait for a pass, so a mixed cluster may confirm early. Before the finish, one row that needs the new rules stops a pass. That path was never run |
 | Backups | A failed backup's parts are removed only after a run succeeds. `restore --keys` silently skips a key whose name the new cluster has |
-| Children | Debezium's withheld children, times of `serve` and verdicts behind a link from an owed list may lift a ban |
 | TLS | A renewed certificate can outlast its authority, whose expiry nothing reports |
 | Encodings | A forwarded key GUID that the registry lacks keeps its header. Proof of a key's schema is kept only in memory, and a refusal is not cached |
 

@@ -44,3 +44,10 @@ Their rows move, change their keys, come in bursts and savepoints, have long val
 
 The seed fixes the faults and the line of statements, but not how many of those run before a fault strikes. `-Dseed=N -Dseeds=M` runs more of the first test.
 It found [one bug](bugs/moved-child-takes-truncated-childs-value.md). Its first version failed by a mistake of its own: rows without a key had long values that differed only at their ends, and those have no order.
+
+## Leads that were no bugs
+
+| Lead | Why not |
+|---|---|
+| Debezium's withheld children, times of `serve`, or a verdict behind a link might lift a ban while a list is owed | By reading: a withheld child is owed like any other, `leadsToAVerdict` counts `serve` and both hops, and no group can be derived from a linked one |
+| A partition that is a foreign table might pass as logged | `sources check` names it (`PostgresChildrenTest.checkNamesAPartitionWhoseRowsAreInNoLog`) |

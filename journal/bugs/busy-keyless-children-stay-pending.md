@@ -19,10 +19,11 @@ Each change raised the item's debt before the last one was paid. `FamilySighting
 An item with a child below its table's floor is left to the fetcher, since that child may be a block which nobody deleted. A row from a savepoint completes its last change that showed.
 
 Holding only the item's changes, as `HotItems` does, was rejected: a parent's pardon could pass them. Counting equal rows up and down needs no reading, but a log that is read twice would count twice.
+The first version kept the earlier changes' removals, which parted their announcements from the list. Its test passed, but on a real node 95 of 130 searches still missed the item.
 
 ## The test
 
-`PostgresChildrenTest.childThatNeverRestsIsServedAsEachOfItsTransactionsLeftIt`. `listWithoutAKeyThatShowsALaterCommitAndMissesAnEarlierOneEndsNoDebt` guards the order of commits.
+`PostgresChildrenTest.childThatNeverRestsIsServedAsEachOfItsTransactionsLeftIt` and `burstOfChangesWithoutAKeyLeavesNoMomentInWhichItIsPending`. `listWithoutAKeyThatShowsALaterCommitAndMissesAnEarlierOneEndsNoDebt` guards the order of commits.
 
 ## The cost
 

@@ -17,7 +17,7 @@ The connector could not tell a pardon from any other row of a parent that does n
 
 If a batch has such rows while changes of items are under way, `LatePardons` reads those parents. The rows of those that are banned go last, after all earlier batches. The rest of the batch does not wait for those.
 
-It does not cover a ban that is itself still under way, a delete under `delete_pardons`, or an edit that waits among the `HotItems`.
+It does not cover a ban that is itself still under way, or a delete under `delete_pardons`. An edit that waits among the `HotItems` was [mended later](pardon-passes-waiting-edit.md).
 
 ## The test
 

@@ -347,8 +347,19 @@ final class Catalog {
       children.put(
           group,
           new Storage.Children(
-              hash(List.of(group, table.oid(), publishing, parts, mapping.idColumn(), columns.getFirst().type())),
-              hash(List.of(key.isMissing() ? mapping.columns() : key.columns(), key.isMissing(), key.logNamesItem()))));
+              hash(
+                  List.of(
+                      group,
+                      table.oid(),
+                      publishing,
+                      parts,
+                      mapping.idColumn(),
+                      columns.getFirst().type())),
+              hash(
+                  List.of(
+                      key.isMissing() ? mapping.columns() : key.columns(),
+                      key.isMissing(),
+                      key.logNamesItem()))));
     }
     boolean logNamesRows =
         problems.size() == earlierProblems && publication.problemOf(mapped).isEmpty();
@@ -448,7 +459,8 @@ final class Catalog {
    * @param parts gains what tells each from the one that it was before any of those
    * @return each one's columns, by its name
    */
-  private Map<String, Map<String, Attribute>> readPartitions(Relation table, List<String> parts) throws SQLException {
+  private Map<String, Map<String, Attribute>> readPartitions(Relation table, List<String> parts)
+      throws SQLException {
     Map<String, Map<String, Attribute>> columns = new LinkedHashMap<>();
     for (Partition partition :
         Database.query(

@@ -65,7 +65,8 @@ record ChildSweep(Session session, GroupSpec group, Version floor) {
     Context context = session.context;
     List<Change.Children> changes =
         items.stream()
-            .map(item -> new Change.Children(item, group.id(), justBelowFloor(), List.of(), extent, null))
+            .map(item ->
+                new Change.Children(item, group.id(), justBelowFloor(), List.of(), extent, null))
             .toList();
     var _ = context.deliver(Origin.bulk(session.activity.name()), changes, session.activity);
     if (!context.configuration().decidesWhatIsServed(group)) {

@@ -388,7 +388,8 @@ record Epoch(
   Epoch sweeping(int group) {
     TableSweep sweep = sweepOf(group);
     // Release 0.5.0 gives its yes for all tables, by the phase alone.
-    boolean pardons = (phase == Phase.SWEEP_APPROVED && sweep.ended() == null) || sweep.followsNewKeys();
+    boolean pardons =
+        (phase == Phase.SWEEP_APPROVED && sweep.ended() == null) || sweep.followsNewKeys();
     return sweep.running() != null
         ? this
         : with(group, sweep.running(TableSweep.Pass.below(floor(group), pardons)));

@@ -1,11 +1,7 @@
 package io.freshet.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
+
 import io.freshet.model.Change;
 import io.freshet.model.Child;
 import io.freshet.model.InvalidInputException;
@@ -13,7 +9,12 @@ import io.freshet.model.json.FieldsReader;
 import io.freshet.sources.postgres.TableReader.Line;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * An item's children as their table showed them. Commits of different rows may show in any order,

@@ -1,15 +1,16 @@
 package io.freshet.sources.postgres;
 
-import java.util.function.Predicate;
-import java.util.Set;
 import io.freshet.model.Change;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.stream.Sink;
+import io.freshet.sources.stream.Target;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class HotItems {
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_WEIGHT = 4 << 20;
+
+  /** Any further parent of a round counts as pardoned, since each read holds the stream up. */
+  private static final int MOST_PARENTS_READ = 4;
 
   /**
    * @param linkedGroup -1 unless the id is a parent's
@@ -77,6 +81,8 @@ final class HotItems {
 
   private long weight;
 
+  private int parentsRead;
+
   HotItems(Sink sink) {
     this.sink = sink;
   }
@@ -97,6 +103,7 @@ final class HotItems {
    * @return the change as it is to go on; null if it was taken
    */
   @Nullable LoggedRow follow(LoggedRow logged) throws InterruptedException {
+    releaseItemsIfPardon(logged);
     Key key = waits.isEmpty() ? null : Key.of(logged);
     Wait wait = key == null ? null : waits.get(key);
     if (key == null || wait == null || !wait.isOfItsRow(logged)) {
@@ -134,6 +141,23 @@ final class HotItems {
     return null;
   }
 
+  /** Otherwise an item would show what it said before the edit that earned its parent's pardon. */
+  private void releaseItemsIfPardon(LoggedRow logged) throws InterruptedException {
+    if (waits.isEmpty() || Key.of(logged).linkedGroup() < 0) {
+      return;
+    }
+    List<Key> items = waits.keySet().stream().filter(key -> key.linkedGroup() < 0).toList();
+    if (!items.isEmpty()
+        && logged.row().table().mapping().isJudged()
+        && !logged.row().hides()
+        && (++parentsRead > MOST_PARENTS_READ
+            || sink.mayBeBanned(new Target(logged.row().id(), logged.group())))) {
+      for (Key item : items) {
+        release(item);
+      }
+    }
+  }
+
   /**
    * Hands a change to the sink by the next {@link #flush}, unless it must wait.
    *
@@ -161,6 +185,7 @@ final class HotItems {
 
   /** Ends the waits that are over, now that every change before this position has been added. */
   void reached(long position) throws InterruptedException {
+    parentsRead = 0;
     while (!waits.isEmpty()) {
       Key key = waits.firstEntry().getKey();
       Wait wait = waits.firstEntry().getValue();

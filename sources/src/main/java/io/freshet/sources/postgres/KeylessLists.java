@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a change of a child table without a key its item's whole list, in place of a debt that a
- * busy item would never get paid. A reading is exactly what the last change that it showed has left,
- * unless it missed an earlier one. That is known once the log has passed the reading.
+ * busy item would never get paid. A reading is exactly what the last change that it showed has
+ * left, unless it missed an earlier one. That is known once the log has passed the reading.
  *
  * <p>Until then all later changes wait too, so nothing is reordered. No value rests on the wait: if
  * it grows too long or too large, the changes go on as they are, and the lists are owed.
@@ -164,29 +164,36 @@ final class KeylessLists {
     return new Look(asked, readings, visibility, delivered.firstMissedBy(visibility));
   }
 
-  /** An item's earlier debts stay as they are, and the sink joins them with its list. */
   private void settle(Look look) {
     Set<Target> missed = new HashSet<>();
-    Map<Target, Debt> lastShown = new HashMap<>();
+    Map<Target, List<Debt>> shown = new HashMap<>();
     for (int left = debts.size(); left > 0; left--) {
       Debt debt = debts.remove();
       if (!look.asked().contains(debt.target()) || !look.visibility().shows(debt.row())) {
         missed.add(debt.target());
         debts.add(debt);
       } else if (missed.contains(debt.target())) {
-        lastShown.remove(debt.target());
+        shown.remove(debt.target());
         debts.add(debt);
       } else {
-        lastShown.put(debt.target(), debt);
+        shown.computeIfAbsent(debt.target(), _ -> new ArrayList<>()).add(debt);
       }
     }
-    for (Debt debt : lastShown.values()) {
-      int group = debt.row().group();
-      Change list = requireNonNull(look.readings().get(group)).replacing(debt.announcement());
-      if (list != null && debt.row().commit() < look.firstMissed()) {
-        debt.among().rows().removeIf(row -> row.group() == group);
-        debt.among().rows().add(new LoggedRow(debt.row().row(), debt.row().xid(), false, list));
-      }
+    shown.values().forEach(ofOneList -> pay(ofOneList, look));
+  }
+
+  /**
+   * The earlier ones are still announced, in the same atomic write unless a change lies between.
+   */
+  private static void pay(List<Debt> shown, Look look) {
+    Debt last = shown.getLast();
+    int group = last.row().group();
+    Change list = requireNonNull(look.readings().get(group)).replacing(last.announcement());
+    if (list == null || last.row().commit() >= look.firstMissed()) {
+      return;
     }
+    shown.forEach(debt -> debt.among().rows().removeIf(row -> row.group() == group));
+    shown.subList(0, shown.size() - 1).forEach(debt -> debt.among().rows().add(debt.row()));
+    last.among().rows().add(new LoggedRow(last.row().row(), last.row().xid(), false, list));
   }
 }

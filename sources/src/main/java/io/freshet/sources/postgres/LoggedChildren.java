@@ -189,11 +189,7 @@ record LoggedChildren(Session session, ChildHomes homes) {
       changes.addFirst(new Change.Announce(item, group, ReusedIds.askingAfter(last)));
     }
     // A takedown waits for no reading.
-    boolean mayBeSought =
-        !mustBeRead
-            && !hides
-            && unfit.isEmpty()
-            && session.findsChildren(group);
+    boolean mayBeSought = !mustBeRead && !hides && unfit.isEmpty() && session.findsChildren(group);
     List<LoggedRow> rows = new ArrayList<>();
     changes.forEach(change ->
         rows.add(

@@ -112,7 +112,8 @@ final class Lookahead {
   }
 
   /** Under repeatable read a rewritten table looks empty, but no missing row counts here. */
-  private Look look(Connection connection, LoggedRow first, List<ItemId> ids) throws SQLException, InterruptedException {
+  private Look look(Connection connection, LoggedRow first, List<ItemId> ids)
+      throws SQLException, InterruptedException {
     long began = System.nanoTime();
     Visibility visibility = Visibility.of(connection);
     while (!visibility.shows(first) && System.nanoTime() - impatientUntil >= 0) {

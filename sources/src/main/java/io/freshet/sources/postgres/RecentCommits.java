@@ -36,7 +36,9 @@ final class RecentCommits {
     return copy;
   }
 
-  /** The position of the first commit that a query does not show, or the highest if it shows all. */
+  /**
+   * The position of the first commit that a query does not show, or the highest if it shows all.
+   */
   long firstMissedBy(Visibility visibility) {
     return firstAmong(Sets.filter(positionsByXid.keySet(), xid -> !visibility.shows(xid)));
   }

@@ -1,7 +1,5 @@
 package io.freshet.sources.postgres;
 
-import java.util.ArrayList;
-import io.freshet.sources.support.FirstReads;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -14,12 +12,14 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.SourceGaps;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

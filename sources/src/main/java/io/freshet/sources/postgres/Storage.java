@@ -1,12 +1,12 @@
 package io.freshet.sources.postgres;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.sources.sql.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,8 @@ record Storage(
         List.of(table.plainName()),
         parts.isEmpty() ? 0 : parts.getFirst().file(),
         parts.stream().filter(part -> mapped.contains(part.column())).map(Part::writer).toList(),
-        null, null);
+        null,
+        null);
   }
 
   /** The same, with the names that it had before. */

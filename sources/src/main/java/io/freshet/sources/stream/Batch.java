@@ -255,7 +255,8 @@ final class Batch {
   }
 
   private boolean commutes(Change change, Event event) {
-    return (change instanceof Change.Put || change instanceof Change.Announce)
+    boolean isWholeList = change instanceof Change.Children all && all.extent() == Extent.ALL;
+    return (change instanceof Change.Put || change instanceof Change.Announce || isWholeList)
         && event.doubtAboutVersion() == null
         && !isOfSnapshot(event)
         && !hasLogEntryOf(change, event);
@@ -398,11 +399,6 @@ final class Batch {
     }
     ItemId id = next.id();
     int group = next.group();
-    if ((first instanceof Change.Announce || first instanceof Change.Children)
-        && next instanceof Change.Children all
-        && all.extent() == Extent.ALL) {
-      return all;
-    }
     if (first instanceof Change.Children some && next instanceof Change.Children more) {
       return some.extent() == Extent.SOME && more.extent() == Extent.SOME
           ? new Change.Children(

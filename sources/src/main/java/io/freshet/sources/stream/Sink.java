@@ -168,6 +168,11 @@ public final class Sink implements AutoCloseable {
     sendIfFull();
   }
 
+  /** Whether staging holds a ban of this parent, or does not say so at once. */
+  public boolean mayBeBanned(Target parent) throws InterruptedException {
+    return !LatePardons.among(Set.of(parent), context).parents().isEmpty();
+  }
+
   private boolean canBan(GroupSpec group) {
     return group.link() != null && configuration.decidesWhatIsServed(group);
   }

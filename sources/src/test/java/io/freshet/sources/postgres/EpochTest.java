@@ -66,7 +66,13 @@ class EpochTest {
     return IntStream.range(0, 3)
         .mapToObj(group ->
             new Storage(
-                group, 1L, List.of(), 1, List.of(), group == 0 ? "same" : mappingOfAllButTheFirst, null))
+                group,
+                1L,
+                List.of(),
+                1,
+                List.of(),
+                group == 0 ? "same" : mappingOfAllButTheFirst,
+                null))
         .toList();
   }
 

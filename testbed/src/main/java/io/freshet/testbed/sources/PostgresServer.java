@@ -164,11 +164,19 @@ public final class PostgresServer implements AutoCloseable {
   public void copyToStandby() throws IOException {
     process.run(
         command(
-            "pg_basebackup", "-D", "standby", "-d", url(DATABASE), "--checkpoint=fast", "--no-sync"));
+            "pg_basebackup",
+            "-D",
+            "standby",
+            "-d",
+            url(DATABASE),
+            "--checkpoint=fast",
+            "--no-sync"));
     Files.createFile(process.folder.resolve("standby/standby.signal"));
   }
 
-  /** Kills the server, and promotes that standby at its address: on a new timeline, with no slot. */
+  /**
+   * Kills the server, and promotes that standby at its address: on a new timeline, with no slot.
+   */
   public void failOver() throws IOException {
     kill();
     process.run(new ProcessBuilder("mv", "data", "failed-" + UUID.randomUUID()));

@@ -23,7 +23,9 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Real nodes serve {@link RandomChildTables} as the join gives them, in its order, after faults. */
+/**
+ * Real nodes serve {@link RandomChildTables} as the join gives them, in its order, after faults.
+ */
 class ChildrenFaultsTest {
   private static final String DATABASE = PostgresServer.DATABASE;
 
@@ -38,11 +40,13 @@ class ChildrenFaultsTest {
     try (PostgresServer server = PostgresServer.start("fsync=off")) {
       postgres = server;
       postgres.execute(
-          DATABASE, "create table videos (id text primary key, name text);" + RandomChildTables.TABLES);
+          DATABASE,
+          "create table videos (id text primary key, name text);" + RandomChildTables.TABLES);
       RandomChildTables.ITEMS.forEach(
           id -> postgres.execute(DATABASE, "insert into videos values ('" + id + "', 'video')"));
       Path backup = folder.resolve("backup");
-      try (LocalCluster cluster = start("cluster", RandomChildTables.yaml(postgres.url(DATABASE)))) {
+      try (LocalCluster cluster =
+          start("cluster", RandomChildTables.yaml(postgres.url(DATABASE)))) {
         Caller node = new Caller(cluster.url(0));
         underLoad(() -> crash(cluster));
         expectTheJoin(node, "a kill");

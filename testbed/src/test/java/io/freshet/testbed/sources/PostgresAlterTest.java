@@ -128,13 +128,10 @@ class PostgresAlterTest extends PostgresFixture {
   }
 
   @Test
-  void blockWhoseKeyIsRewrittenStandsUnderTheOldOneAndTheSourceSaysSo() throws SQLException {
+  void blockWhoseKeyIsRewrittenIsLiftedByItsDelete() throws SQLException {
     sql("select publish('v1', 3)");
     sql("alter table blocks alter id type bigint using id + 1000");
     sql("select publish('v1', 4)");
-    rig.expectState("db", "paused", "1 takedowns");
-
-    rig.sources.resume("db").join();
     expectTheTables();
   }
 

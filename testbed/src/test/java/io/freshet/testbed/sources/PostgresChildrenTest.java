@@ -1,10 +1,9 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.model.Change.Children.Extent;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
+import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
@@ -14,6 +13,7 @@ import io.freshet.sources.Finding;
 import io.freshet.sources.Sources;
 import io.freshet.sources.audit.SourceAudits;
 import io.freshet.staging.Origin;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +31,8 @@ class PostgresChildrenTest extends PostgresFixture {
   private static final String KEYLESS =
       "(video_id text, tag text, note text, hits int); alter table tags replica identity full";
 
-  private static final String COMPUTED = "(id serial primary key, video_id text, tag text, hits int, note text generated always as (hits::text) stored)";
+  private static final String COMPUTED =
+      "(id serial primary key, video_id text, tag text, hits int, note text generated always as (hits::text) stored)";
 
   private static final String TITLE_AS_TAG = "a \\{'title':'(\\w+)'} \\{'tag':\\['\\1']}";
 
@@ -132,7 +133,10 @@ class PostgresChildrenTest extends PostgresFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {SERIAL, "(id serial, video_id text, tag text, note text, primary key (video_id, id))"})
+      strings = {
+        SERIAL,
+        "(id serial, video_id text, tag text, note text, primary key (video_id, id))"
+      })
   void movedChildTakesNoValueFromATruncatedOneWithItsKey(String table) {
     String yaml = yamlWithTags(table);
     tag("b", "blocked");
@@ -343,7 +347,8 @@ class PostgresChildrenTest extends PostgresFixture {
     startWithoutAudit(yaml);
     rig.stop();
     sql(RENUMBERING);
-    try (Connection writer = begin("lock tags in row exclusive mode; insert into other values (1)")) {
+    try (Connection writer =
+        begin("lock tags in row exclusive mode; insert into other values (1)")) {
       rig.start().expectState("db", "snapshot", "waiting for transaction");
       writer.createStatement().execute("truncate tags");
       writer.commit();
@@ -413,11 +418,7 @@ class PostgresChildrenTest extends PostgresFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        KEYLESS,
-        COMPUTED
-      })
+  @ValueSource(strings = {KEYLESS, COMPUTED})
   void busyChildIsNeverPending(String table) {
     String yaml = yamlWithTags(table);
     tag("a", "busy");
@@ -458,6 +459,24 @@ class PostgresChildrenTest extends PostgresFixture {
       });
     }
     assertThat(served).allMatch(shown -> shown.matches(TITLE_AS_TAG));
+  }
+
+  @Test
+  void burstOfChangesWithoutAKeyLeavesNoMomentInWhichItIsPending() {
+    String yaml = yamlWithTags(KEYLESS);
+    tag("a", "busy");
+    startWithoutAudit(yaml);
+    Set<String> shown = ConcurrentHashMap.newKeySet();
+    rig.afterEachChange = _ -> shown.add(rig.shown("a", "tags"));
+    // A stream that stalls for a second rightly gives a burst up.
+    Rig.eventually(() -> {
+      rig.stop();
+      shown.clear();
+      sql("begin; update tags set tag = md5(tag); commit;".repeat(20));
+      rig.start();
+      catchUp();
+      assertThat(shown).isNotEmpty().doesNotContain("pending");
+    });
   }
 
   @Test

@@ -552,6 +552,20 @@ class PostgresItemsTest extends PostgresFixture {
   }
 
   @Test
+  void pardonFollowsAnEditThatWaitsForTheLogToPassItsRow() {
+    sql("alter table videos drop body, add body text generated always as (upper(name)) stored");
+    startWithABannedCreator();
+    rig.stop();
+    sql("begin; savepoint s; update videos set name = 'mended'; commit");
+    sql("update creators set state = 'fine' where id = 'pardoned'");
+    sql("insert into videos select n, 'filler' from generate_series(1, 9000) n");
+    rig.start();
+
+    Rig.eventually(() -> assertThat(rig.appliedTo("pardoned")).isNotEmpty());
+    assertThat(rig.applied.getFirst().id()).hasToString("a");
+  }
+
+  @Test
   void parentsBanPrecedesItsItemsAndItsPardonFollowsThem() {
     startWithABannedCreator();
     sql(

@@ -1,9 +1,9 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.runtime.level.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.control.Metadata;
+import io.freshet.runtime.level.Release;
 import io.freshet.server.backup.take.Start;
 import io.freshet.staging.Staging;
 import java.io.IOException;
@@ -19,8 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * {@link RandomChildTables} end as the join gives them, in its order. The connector is killed once at
- * each of its first writes after a start. {@code ChildrenFaultsTest} does the like to real nodes.
+ * {@link RandomChildTables} end as the join gives them, in its order. The connector is killed once
+ * at each of its first writes after a start. {@code ChildrenFaultsTest} does the like to real
+ * nodes.
  */
 class PostgresRandomChildrenTest extends PostgresFixture {
   private static final int CRASHES_PER_FAULT = 4;
@@ -55,7 +56,8 @@ class PostgresRandomChildrenTest extends PostgresFixture {
     faults.addAll(List.of(Fault.values()));
     Collections.shuffle(faults, random);
     List<Integer> steps =
-        new ArrayList<>(IntStream.rangeClosed(1, CRASHES_PER_FAULT * faults.size()).boxed().toList());
+        new ArrayList<>(
+            IntStream.rangeClosed(1, CRASHES_PER_FAULT * faults.size()).boxed().toList());
     Collections.shuffle(steps, random);
 
     for (Fault fault : faults) {
@@ -128,7 +130,8 @@ class PostgresRandomChildrenTest extends PostgresFixture {
     rig.sources =
         rig.node.start(
             crash.before(Staging.class, rig.staging),
-            crash.before(Metadata.class, rig.node.metadata()), Release.THIS.newestLevel());
+            crash.before(Metadata.class, rig.node.metadata()),
+            Release.THIS.newestLevel());
     try (Connection connection = server.connect(database)) {
       while (!crash.hasHappened()) {
         children.transact(connection);

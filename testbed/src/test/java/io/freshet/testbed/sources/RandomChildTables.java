@@ -1,10 +1,10 @@
 package io.freshet.testbed.sources;
 
-import java.sql.Statement;
-import java.sql.SQLException;
-import java.sql.Connection;
 import static java.util.stream.Collectors.joining;
 
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -133,7 +133,9 @@ public final class RandomChildTables {
     }
   }
 
-  /** One to three statements, now and then in a savepoint, whose rows do not name the transaction. */
+  /**
+   * One to three statements, now and then in a savepoint, whose rows do not name the transaction.
+   */
   private String transaction() {
     String statements =
         IntStream.rangeClosed(0, random.nextInt(3))
