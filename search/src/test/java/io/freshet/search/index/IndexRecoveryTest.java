@@ -93,6 +93,11 @@ class IndexRecoveryTest {
         }
       }
       target.install();
+      // A later copy breaks off, which must leave these files.
+      try (IndexFiles.Source source = index.offerFiles()) {
+        target.begin(source.begin());
+        Stream.generate(source::next).limit(2).forEach(target::write);
+      }
     }
     try (ShardIndex copy = new SteppedNode(random, TINY_HEAP).open(folder)) {
       SearchView view = (SearchView) copy.openView();

@@ -95,6 +95,17 @@ class TwoCopiesTest {
   }
 
   @Test
+  void rowsAreServedWithinFiveSecondsOfAFreeze() {
+    beginTheLoad();
+    world.runFor(Duration.ofSeconds(8));
+    follower().pause();
+    int loadedBefore = loaded;
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(seen).isGreaterThan(loadedBefore);
+  }
+
+  @Test
   void cutWaitsForASecondCopyThatIsLate() {
     beginEditsBesideSlowCopies(Duration.ofMillis(1300));
     int loadedBefore = loaded;

@@ -66,7 +66,7 @@ public final class Nemesis {
   /** Beside a first load, kills one of the nodes that index it. */
   public void killBuilder() {
     blows.hold();
-    blows.crash(victims.withRole("search"));
+    blows.crash(victims.searchCopy());
     blows.hold();
   }
 

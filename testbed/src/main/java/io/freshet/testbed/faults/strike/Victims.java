@@ -58,6 +58,12 @@ final class Victims {
         .contains(nodes.address(node));
   }
 
+  int searchCopy() {
+    JsonNode shards = operator.awaitAnswer("/v1/status").path("shards");
+    String copies = shards.findValues("search").toString();
+    return any(nodes.all().stream().filter(node -> copies.contains(nodes.address(node))).toList());
+  }
+
   int shardLeader() {
     return leaderOf(random.nextInt(nodes.withRole("staging").size()));
   }
