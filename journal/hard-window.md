@@ -33,7 +33,4 @@ One run each, on four cores. The figures for 0.5.0 are the testers'.
 ## The cost
 
 Senders are throttled sooner. A large write to an idle shard takes one round for each doubling. The leader decodes each batch once more.
-
-## What it cannot know
-
-Bulk rows of one group and size count alike, and have no such bound, since a load needs a deep queue. If a job with no live write beside it turns at once from cheap rows to dear ones, they use the room of the first. That was not run.
+Bulk rows of a group with text or vectors may earn only twice what live ones do, so a load has a shallower queue. None of this was measured.

@@ -29,7 +29,6 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | Shards | Items that an earlier release let grow past their limit stay so |
 | | With a node cut off, one fan-out took 9.0 s |
 | | Parents' copies, and edits of groups that can hide, are never throttled for a search node's heap. A withdrawn row counts as a whole item for room |
-| | A bulk job that turns at once from cheap rows to dear ones of the same group may delay a takedown, if no live write came for 5 s |
 | | A flood of new TLS connections was not run since accepts are paced by time |
 | | On a node that is short of heap, 450 wide bans at once took 10.5 s to hide all their items |
 | | A ban's token also waits for earlier fan-outs of its home shard. Bans in bulk rows get no precedence |

@@ -37,6 +37,7 @@ class BurstsTest {
 
   private final StagingCluster cluster = new StagingCluster(1, YAML, 1 << 30);
   private final List<ItemId> ids;
+  private Origin origin = Origin.live("edits");
   private long version;
   private long indexed;
 
@@ -73,6 +74,13 @@ class BurstsTest {
   void cheapChangesOfAGroupWithTextEarnLittleRoomForItsDearOnes() {
     flood(CATALOG, 3000, 1, 5000, 20);
     assertThat(flood(CATALOG, 8000, 1, 200, 60)).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void norDoCheapBulkRows() {
+    origin = Origin.bulk("import");
+    flood(CATALOG, 30_000, 1, 30_000, 25);
+    assertThat(flood(CATALOG, 30_000, 1, 200, 40)).isLessThan(Duration.ofSeconds(4));
   }
 
   @Test
@@ -129,7 +137,7 @@ class BurstsTest {
     int longest = 0;
     for (int step = 0; step < steps; step++) {
       List<Change> lines = puts(group, offered, "x".repeat(bytes));
-      var _ = cluster.staging().write(cluster.configuration(), Origin.live("edits"), lines);
+      var _ = cluster.staging().write(cluster.configuration(), origin, lines);
       cluster.world.runFor(STEP);
       unservedHeads.add(cluster.machine(0).sequence());
       indexed = Math.min(unservedHeads.getLast(), indexed + served);
@@ -151,7 +159,7 @@ class BurstsTest {
   private List<Outcome> send(List<Change> lines) {
     return cluster
         .world
-        .await(cluster.staging().write(cluster.configuration(), Origin.live("edits"), lines))
+        .await(cluster.staging().write(cluster.configuration(), origin, lines))
         .stream()
         .map(WriteResult::outcome)
         .distinct()

@@ -47,7 +47,7 @@ final class IndexWindows {
             DEAR_PER_NODE / Math.max(1, shardsPerNode), LEAST_DEAR_PER_SHARD, MOST_DEAR_PER_SHARD);
     live = new IndexWindow(SPAN, trial, dear, nowNanos);
     fanOuts = new IndexWindow(SPAN, trial, dear, nowNanos);
-    bulk = new IndexWindow(SPAN_OF_BULK_ROWS, trial, Long.MAX_VALUE, nowNanos);
+    bulk = new IndexWindow(SPAN_OF_BULK_ROWS, trial, 2L * dear, nowNanos);
   }
 
   static int shardsPerNode(ClusterMap map, int shard) {
