@@ -20,6 +20,18 @@ So each share that requests fill keeps its cap, is sure of a quarter of it, and 
 | One item; one fetch | 2% | 2% |
 | Requests, replies, rankings and keyword tables | 53% | 21% |
 
+## Full nodes
+
+One node took live writes until it throttled for room, and was then killed and started again. Each figure is one run.
+
+| Each item has | Heap | Result |
+|---|---|---|
+| 100 numbers | 256 MB | It throttled at 394,000 items, and started again |
+| 100 rare keywords | 128 MB | The same, at 28,000 |
+| One number | 256 MB | The same, at 4.7 million |
+| One number, or a vector | 128 MB | It [died in a merge](bugs/merge-exhausts-small-heap.md). With that fixed, it throttled at 2.1 million, and started again |
+| 50 keywords or 100 words that no other has | 128 and 256 MB | It [died](bugs/distinct-terms-exhaust-small-heap.md) long before its limit |
+
 ## What the sum leaves out
 
 A request that is alone in its share always fits. An item takes many times its size while it is indexed. Pending entries and fetches count for each shard, though a leader has one entry in flight.

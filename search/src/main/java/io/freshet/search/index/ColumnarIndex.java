@@ -122,7 +122,14 @@ final class ColumnarIndex implements ShardIndex {
     retired = new Retired(columns, node.lanes.files());
     Workspace space =
         new Workspace(
-            folder, columns, node.lanes, node.disk, retired, node.logBuffers, node::cachedLogBytes);
+            folder,
+            columns,
+            node.lanes,
+            node.disk,
+            retired,
+            node.logBuffers,
+            node::cachedLogBytes,
+            node::heapPerIndex);
     columnFiles = new ColumnFiles(space);
     try {
       if (description != null) {

@@ -82,9 +82,13 @@ final class NodeResources {
     return heapBytes * 3 / 4 / Math.max(1, openIndexes.get());
   }
 
+  long heapPerIndex() {
+    return heapBytes / Math.max(1, openIndexes.get());
+  }
+
   /** How much the open overlays of one index may hold. They give way as its items take heap. */
   long overlayBudget(long itemBytes) {
-    double heap = (double) heapBytes / Math.max(1, openIndexes.get());
+    double heap = (double) heapPerIndex();
     double left = (HeapShare.INDEX.of((long) heap) - itemBytes) / OVERLAY_OVERHEAD;
     return (long) Math.clamp(left, LEAST_OVERLAY_SHARE * heap, MOST_OVERLAY_SHARE * heap);
   }

@@ -113,6 +113,7 @@ class ColumnFilesTest {
             new DiskRoom(() -> Long.MAX_VALUE, () -> 0),
             retired,
             new Buffers(() -> 4096),
-            () -> 0));
+            () -> 0,
+            () -> Long.MAX_VALUE));
   }
 }

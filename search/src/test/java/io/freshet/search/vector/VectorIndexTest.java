@@ -98,7 +98,8 @@ class VectorIndexTest {
                 new DiskRoom(() -> Long.MAX_VALUE, () -> 0),
                 retired,
                 new Buffers(() -> leastLogBytes),
-                () -> 0));
+                () -> 0,
+                () -> Long.MAX_VALUE));
     index.open(null);
     IntStream.range(0, ITEMS).forEach(_ -> columns.addItem());
   }

@@ -51,15 +51,26 @@ final class MergeChoice {
 
   private static final int MOST_DOCS_LEFT_IN_A_SPENT_SEGMENT = 20_000;
 
+  /**
+   * A merge takes about 30 bytes of heap for each doc: its new place, and the old one that views
+   * may still read. Several may run at once.
+   */
+  private static final int HEAP_BYTES_PER_DOC = 384;
+
+  private static final int DOCS_ON_ANY_HEAP = 100_000;
+
   private final long mostBytes;
+  private final int mostDocs;
   private final int full;
   private final int spare;
 
   /**
    * @param all the index's segments, also those that are being merged
    * @param fillsOverlays whether documents have lately come fast enough for that
+   * @param heapBytes the shard's part of the heap
    */
-  MergeChoice(List<Segment> all, boolean fillsOverlays) {
+  MergeChoice(List<Segment> all, boolean fillsOverlays, long heapBytes) {
+    mostDocs = Math.clamp(heapBytes / HEAP_BYTES_PER_DOC, DOCS_ON_ANY_HEAP, MOST_DOCS);
     mostBytes = Math.max(MOST_BYTES, bytesOf(all) / MOST_LARGEST_SEGMENTS);
     full = all.size() - notFull(all).size();
     spare = fillsOverlays && areHardlyReplaced(all) ? MORE_SEGMENTS_IN_A_LOAD : 0;
@@ -81,7 +92,7 @@ final class MergeChoice {
 
   private List<Segment> notFull(List<Segment> segments) {
     return segments.stream()
-        .filter(s -> s.currentBytes() <= mostBytes / 2 && s.currentCount() <= MOST_DOCS / 2)
+        .filter(s -> s.currentBytes() <= mostBytes / 2 && s.currentCount() <= mostDocs / 2)
         .toList();
   }
 
@@ -114,7 +125,7 @@ final class MergeChoice {
     // Making a full segment at once spares rewriting large ones for each few small ones.
     boolean fillOne =
         bytesOf(open) >= SHARE_THAT_FILLS * mostBytes
-            || open.stream().mapToLong(Segment::currentCount).sum() >= SHARE_THAT_FILLS * MOST_DOCS;
+            || open.stream().mapToLong(Segment::currentCount).sum() >= SHARE_THAT_FILLS * mostDocs;
     return fillOne ? open : smallest(open);
   }
 
@@ -139,7 +150,7 @@ final class MergeChoice {
   /** Leaves out the largest until one segment can hold the rest, and the disk can. */
   List<Segment> fitting(List<Segment> chosen, long spareDiskBytes) {
     List<Segment> rest = new ArrayList<>(chosen);
-    while (rest.stream().mapToLong(Segment::currentCount).sum() > MOST_DOCS
+    while (rest.stream().mapToLong(Segment::currentCount).sum() > mostDocs
         || (rest.size() > 1 && bytesOf(rest) > mostBytes)
         || (!rest.isEmpty() && diskFor(rest) > spareDiskBytes)) {
       rest.remove(Collections.max(rest, Comparator.comparingInt(Segment::currentCount)));

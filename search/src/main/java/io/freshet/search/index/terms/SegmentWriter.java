@@ -24,7 +24,8 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
 import org.apache.lucene.util.IntsRefBuilder;
-import org.apache.lucene.util.LongsRef;
+import org.apache.lucene.util.packed.PackedInts;
+import org.apache.lucene.util.packed.PackedLongValues;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,8 @@ final class SegmentWriter {
   private final int[] batch = new int[BATCH];
   private final int[] newDocsOfBatch = new int[BATCH];
 
-  private final LongsRef samples = new LongsRef();
+  private final PackedLongValues.Builder samples =
+      PackedLongValues.monotonicBuilder(PackedInts.COMPACT);
   private final DocOrder order;
   private final int maxDoc;
   private int termCount;
@@ -133,8 +135,8 @@ final class SegmentWriter {
     try (IndexInput terms = folder.openInput(scratch, IOContext.READONCE)) {
       out.copyBytes(terms, terms.length());
       samplesAt = out.getFilePointer();
-      for (int i = 0; i < samples.length; i++) {
-        out.writeLong(samples.longs[i]);
+      for (PackedLongValues.Iterator each = samples.build().iterator(); each.hasNext(); ) {
+        out.writeLong(each.next());
       }
       tableAt = out.getFilePointer();
       table.write(terms, out);
@@ -194,8 +196,7 @@ final class SegmentWriter {
       Tier.write(entries, count, maxDoc, ceiling, out);
     }
     if (termCount++ % DiskSegment.TERMS_PER_SAMPLE == 0) {
-      samples.longs = ArrayUtil.grow(samples.longs, samples.length + 1);
-      samples.longs[samples.length++] = terms.getFilePointer() / Long.BYTES;
+      samples.add(terms.getFilePointer() / Long.BYTES);
     }
     long[] key = Keys.of(term);
     key[0] |= (long) count << Integer.SIZE;

@@ -364,7 +364,8 @@ public final class TermIndex implements Closeable {
       }
     }
     installEnded(merges);
-    MergeChoice choice = new MergeChoice(segments, timing.fillsOverlays());
+    MergeChoice choice =
+        new MergeChoice(segments, timing.fillsOverlays(), space.heapBytes().getAsLong());
     int open = segments.size() - choice.fullSegments();
     if (open > MAX_SEGMENTS && !merges.isEmpty()) {
       install(merges.removeLast());

@@ -1,13 +1,17 @@
 package io.freshet.search.index.terms;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
  * The shape of a segment's hash table. A slot is a term's hash followed by its place plus one, or
- * 0. Probing wraps round within a chunk, so that writing holds only one chunk on the heap.
+ * 0. Probing wraps round within a chunk, so that writing holds only one chunk in memory.
  *
  * @param seed unknown to those who write the text, so that they cannot make terms collide
  */
@@ -46,9 +50,16 @@ record TermTable(int chunks, int chunkSlots, long seed) {
    * @param terms nothing but the terms, as {@link DiskSegment} describes them
    */
   void write(IndexInput terms, IndexOutput out) throws IOException {
+    // A small heap may have no room for a chunk in one piece.
+    try (Arena arena = Arena.ofConfined()) {
+      write(terms, out, arena.allocate(JAVA_LONG, chunkSlots));
+    }
+  }
+
+  private void write(IndexInput terms, IndexOutput out, MemorySegment slots) throws IOException {
     long[] key = new long[1];
     for (long first = 0; first < (long) chunks * chunkSlots; first += chunkSlots) {
-      long[] slots = new long[chunkSlots];
+      slots.fill((byte) 0);
       terms.seek(0);
       while (terms.getFilePointer() < terms.length()) {
         long place = terms.getFilePointer() / Long.BYTES;
@@ -59,14 +70,14 @@ record TermTable(int chunks, int chunkSlots, long seed) {
         int hash = hash(key);
         long slot = slotOf(hash);
         if (slot >= first && slot < first + chunkSlots) {
-          while (slots[(int) (slot - first)] != 0) {
+          while (slots.getAtIndex(JAVA_LONG, slot - first) != 0) {
             slot = after(slot);
           }
-          slots[(int) (slot - first)] = (long) hash << Integer.SIZE | (place + 1);
+          slots.setAtIndex(JAVA_LONG, slot - first, (long) hash << Integer.SIZE | (place + 1));
         }
       }
-      for (long slot : slots) {
-        out.writeLong(slot);
+      for (int slot = 0; slot < chunkSlots; slot++) {
+        out.writeLong(slots.getAtIndex(JAVA_LONG, slot));
       }
     }
   }

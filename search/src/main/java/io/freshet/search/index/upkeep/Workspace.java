@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
  *
  * @param logBuffers their size is that at which a record log starts its next file
  * @param cachedLogBytes a record log that is larger leaves the page cache to what ranking reads
+ * @param heapBytes the node's heap, divided by its open indexes
  */
 public record Workspace(
     Path folder,
@@ -18,6 +19,7 @@ public record Workspace(
     Retired retired,
     Buffers logBuffers,
     LongSupplier cachedLogBytes,
+    LongSupplier heapBytes,
     FileChecks checks) {
   public Workspace(
       Path folder,
@@ -26,7 +28,8 @@ public record Workspace(
       DiskRoom disk,
       Retired retired,
       Buffers logBuffers,
-      LongSupplier cachedLogBytes) {
+      LongSupplier cachedLogBytes,
+      LongSupplier heapBytes) {
     this(
         folder,
         columns,
@@ -35,6 +38,7 @@ public record Workspace(
         retired,
         logBuffers,
         cachedLogBytes,
+        heapBytes,
         new FileChecks(lanes.urgent()));
   }
 }
