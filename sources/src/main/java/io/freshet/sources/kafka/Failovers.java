@@ -97,6 +97,15 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
         : "Give the source `connect`. Or, if Debezium went on from its offsets, " + resume;
   }
 
+  /** After a failover Debezium reads its last signals again, which is no call for a reload. */
+  static boolean callsFor(Snapshot snapshot, Gap doubt) {
+    return isBeyondProof(neededBy(doubt)) && doubt.openedAtMillis() < snapshot.first().sentAt();
+  }
+
+  private static Gtids neededBy(Gap doubt) {
+    return Gtids.parse(doubt.cause().substring(doubt.cause().indexOf(':') + 1));
+  }
+
   private static boolean isBeyondProof(Gtids needed) {
     return needed.newest().stream()
         .anyMatch(old -> old.mayBeRenumberedBy(needed.newest().getFirst()));
@@ -107,11 +116,16 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
    */
   void review(ConnectCheck connect, Secrets secrets) throws InterruptedException, IOException {
     for (Gap doubt : context.gaps().of(source.name, Doubt.FAILOVER)) {
-      Gtids needed = Gtids.parse(doubt.cause().substring(doubt.cause().indexOf(':') + 1));
+      Gtids needed = neededBy(doubt);
       List<String> sets = connect.gtidSetsSince(secrets, source.topics, needed.millis());
       if (!sets.isEmpty()) {
         if (sets.stream()
             .noneMatch(set -> needed.newest().stream().skip(1).allMatch(gtid -> gtid.isIn(set)))) {
+          // An offset of the same second may be from before the old server's last transactions.
+          if (sets.stream().noneMatch(needed.newest().getFirst()::isIn)
+              && connect.gtidSetsSince(secrets, source.topics, needed.millis() + 1000).stream().noneMatch(sets::contains)) {
+            continue;
+          }
           reportLoss(needed.millis());
         } else if (isBeyondProof(needed)) {
           continue;

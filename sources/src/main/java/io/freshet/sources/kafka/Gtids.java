@@ -108,6 +108,26 @@ record Gtids(List<Gtid> newest, long position, long millis) {
         || (knowsServerOf(gtid) && change.sourcePosition() >= position);
   }
 
+  /** Whether a later transaction has come before the change, which may have another server's place. */
+  boolean havePassed(Gtid gtid, Change.Place change) {
+    return change.sourceMillis() <= millis
+        && newest.stream().anyMatch(each -> each.server().equals(gtid.server()) && each.number() > gtid.number());
+  }
+
+  /**
+   * The change's time. A new server's log may be lower, and then only a later time tells its changes
+   * from copies. So those of the old log's last second are dated a millisecond into that.
+   */
+  long timeOf(Gtid gtid, Change.Place change) {
+    boolean hasMoved =
+        millis % 1000 == 1
+            ? !havePassed(gtid, change)
+            : (change.sourcePosition() < position && newest.stream().noneMatch(gtid::isAtOrBefore));
+    return hasMoved && change.hasRoundedTime()
+        ? Math.max(change.sourceMillis(), millis / 1000 * 1000 + 1)
+        : change.sourceMillis();
+  }
+
   /** A connector that starts with a snapshot need not go on from any earlier transaction. */
   Gtids afterSnapshot(long takenAt) {
     return equals(NONE) ? this : new Gtids(List.of(), 0, Math.max(millis, takenAt));

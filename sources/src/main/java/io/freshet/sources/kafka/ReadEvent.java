@@ -96,6 +96,11 @@ record ReadEvent(
     return with(log.images().withBefore(delete.log.images().before()));
   }
 
+  ReadEvent madeAt(long millis) {
+    Change.Place dated = inStream.madeAt(millis, inStream.sourcePosition());
+    return new ReadEvent(event, dated, traits, unsure, log, life, transaction, sentAt);
+  }
+
   ReadEvent with(LogEvent.Images images) {
     return new ReadEvent(
         event,

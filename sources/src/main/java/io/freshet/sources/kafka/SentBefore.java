@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * Marks the changes in MySQL's log that their partition has come past, and that are therefore
- * copies. A row alone cannot tell a copy if one entry has brought it back to an earlier state. The
+ * copies. A row alone cannot tell a copy if one entry has brought it back to an earlier state, or if another server has given the copy a higher position. The
  * consumer's thread uses it.
  */
 final class SentBefore {
@@ -17,12 +17,17 @@ final class SentBefore {
 
   private final Map<Map.Entry<Long, Integer>, Highest> byStreamAndTable = new HashMap<>();
 
-  Reading marked(Reading reading) {
+  /**
+   * @param gtids what its partition has brought before it
+   */
+  Reading marked(Reading reading, Gtids gtids) {
     ReadEvent event = (ReadEvent) reading.event();
     LogEvent log = event.log();
     if (log == null || log.images() == null) {
       return reading;
     }
+    Gtids.Gtid gtid = event.gtid();
+    event = gtid == null ? event : event.madeAt(gtids.timeOf(gtid, event.inStream()));
     Change.Place place = event.inStream();
     Map.Entry<Long, Integer> key = Map.entry(place.stream(), place.table());
     Highest last = byStreamAndTable.get(key);
@@ -33,11 +38,10 @@ final class SentBefore {
                 || (event.is(Trait.OF_MARIADB)
                     && last.place.isCopyOf(place)
                     && log.images().row() <= last.row));
+    isPassed |= gtid != null && gtids.havePassed(gtid, place);
     if (!isPassed) {
       byStreamAndTable.put(key, new Highest(place, log.images().row()));
     }
-    return isPassed && !event.event().followsAHole()
-        ? reading.with(event.with(log.images().asCopy()))
-        : reading;
+    return reading.with(isPassed && !event.event().followsAHole() ? event.with(log.images().asCopy()) : event);
   }
 }

@@ -347,7 +347,7 @@ final class TopicReader {
     if (followsADelete && (at.hasJustDeleted(event.key()) || source.reader.keepsItsId(event))) {
       return;
     }
-    Reading reading = sentBefore.marked(living);
+    Reading reading = sentBefore.marked(living, at.gtids());
     ReadEvent change = (ReadEvent) reading.event();
     Gtids.Gtid gtid = change.gtid();
     if (gtid != null) {

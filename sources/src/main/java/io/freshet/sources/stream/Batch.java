@@ -378,7 +378,9 @@ final class Batch {
             && (first.stream() != next.stream()
                 || first.sourceMillis() > next.sourceMillis()
                 || first.sourcePosition() > next.sourcePosition());
+    LogEvent log = later.log();
     return mayBeOutOfOrder
+        || (log != null && log.images() != null && log.images().isCopy())
         || isOfSnapshot(earlier)
         || isOfSnapshot(later)
         || !Objects.equals(earlier.life(), later.life());

@@ -184,6 +184,9 @@ public final class LogOrder {
     if (inEntry != SharedEntry.NO) {
       return isNextInEntry();
     }
+    if (event.images() != null && event.images().isCopy() && millis <= last.millis()) {
+      return false;
+    }
     if (event.position() > last.position() && millis >= last.millis()) {
       return !wasWaitedFor();
     }

@@ -1,5 +1,6 @@
 package io.freshet.staging.rules;
 
+import io.freshet.model.LogEvent;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -90,8 +91,8 @@ record QuotedLives(Step step) {
     // Each life may start its versions again, but only once.
     boolean hasWritten = isSince06() && quoted.equals(written);
     boolean isFirst = isLater || (cell.latest() == null && life != null && !isOver && !hasWritten);
-    Cell found =
-        isFirst ? withoutBar(cell, change, notingBar(cell, change, ended.setAside(quoted))) : cell;
+    Marks kept = isFirst && !replacesItsOwnRow(change, cell) ? ended.setAside(quoted) : cell.marks();
+    Cell found = isFirst ? withoutBar(cell, change, notingBar(cell, change, kept)) : cell;
     Decision decision = quoting(quoted, found, change);
     Row row = decision.row();
     if (row == null) {
@@ -105,6 +106,21 @@ record QuotedLives(Step step) {
             ? decision.version()
             : stored.latest();
     return step.changed(outcome, requireNonNull(version), after.settled(stored));
+  }
+
+  /**
+   * A table has one row for the id, so the next life's ends a takedown there. No version says so if
+   * positions stand for them, since a snapshot's or a new server's may be lower.
+   */
+  private boolean replacesItsOwnRow(Change change, Cell cell) {
+    Change.Place stored = cell.marks().valueAt();
+    return isSince06()
+        && change instanceof Change.Placed placed
+        && placed.log() != null
+        && placed.log().numbering() != LogEvent.Numbering.COLUMN
+        && (change.stated() instanceof Change.Put || change.stated() instanceof Change.Create)
+        && stored != null
+        && stored.table() == placed.place().table();
   }
 
   /** Decides a change on the row that its first effect has left. */

@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.model.Life;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -222,12 +223,52 @@ class DebeziumSnapshotsTest extends KafkaFixture {
     send(0, "a", event.formatted("new", file, new UUID(0, 2) + ":1", 9001));
     rig.expect("a", "catalog", "{'title':'new'}");
     assertThat(rig.gaps()).noneMatch(gap -> gap.closes(rig.node.configuration()));
-    connect.commit("{'ts_sec':9,'gtids':'" + primary + ":1-" + replicated + "'}");
+    connect.commit("{'ts_sec':9,'gtids':'" + primary + ":1-5'}");
+    connect.expectMoreQuestions();
+    connect.commit("{'ts_sec':9,'gtids':'%s:1-%d,%s:1'}".formatted(primary, replicated, new UUID(0, 2)));
 
     Rig.eventually(() ->
         assertThat(rig.gaps())
             .map(Gap::kind)
             .isEqualTo(replicated == 7 ? List.of() : List.of(Doubt.LOSS)));
+  }
+
+  /** The replica resends what Connect had not committed, and goes on within the same second. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9})
+  void anotherServersCopiesTakeNothingBackAndItsNextChangesCount(int file) throws Exception {
+    String event =
+        "{'op':'u','after':{'id':'%s','title':'t%d'},'source':{'file':'log.%d','pos':%2$d,'gtid':'0-1-%2$d','ts_ms':5000}}";
+    start(owner);
+    send(0, "b", event.formatted("b", 1, 5));
+    send(0, "a", event.formatted("a", 2, 5));
+    send(0, "a", event.formatted("a", 3, 5));
+    send(0, "a", event.formatted("a", 2, file));
+    settle();
+    assertThat(rig.shown("a", "catalog")).contains("t3");
+
+    send(0, "a", event.formatted("a", 3, file));
+    send(0, "a", event.formatted("a", 4, file));
+    send(0, "b", event.formatted("b", 5, file));
+    settle();
+
+    assertThat(rig.shown("a", "catalog") + rig.shown("b", "catalog")).contains("t4", "t5");
+    assertThat(rig.gaps()).map(Gap::kind).doesNotContain(Doubt.LOSS);
+  }
+
+  @Test
+  void nextLifesRowLiftsItsTablesTakedownAtALowerPosition() {
+    String event =
+        "{'op':'%s','after':{'id':'a','born':%d,'state':'%s'},'source':{'lsn':%d,'ts_ms':%d,'snapshot':'%s'}}";
+    start("group: verdict, format: debezium, paths: {life: after.born}");
+    send(0, "a", event.formatted("c", 5, "taken_down", 900, 1001, "false"));
+    send(0, "a", event.formatted("r", 6, "fine", 100, 9001, "incremental"));
+    settle();
+
+    Change item = new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(1), Fields.EMPTY);
+    rig.write(item.in(new Life(Version.of(6))));
+
+    assertThat(rig.isServed("a")).isTrue();
   }
 
   @Test

@@ -310,6 +310,8 @@ final class DebeziumTrial {
       cluster.restart(0);
       cluster.awaitServing();
     });
+    awaitEqual();
+    topics.stopCompacting();
   }
 
   private void failOver() throws Exception {

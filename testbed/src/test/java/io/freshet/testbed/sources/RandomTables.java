@@ -163,7 +163,9 @@ final class RandomTables implements AutoCloseable {
       delete(session, ITEMS, id);
       // The item may be hidden meanwhile, but its row was never gone.
       histories.add(ITEMS, id, old);
-      write(session, ITEMS, id, born);
+      State row = new State(born, ++stamp, false);
+      histories.add(ITEMS, id, Optional.of(row));
+      session.execute(insert(ITEMS, id, row));
     }
   }
 

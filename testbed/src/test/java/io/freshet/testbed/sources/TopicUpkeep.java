@@ -42,18 +42,17 @@ record TopicUpkeep(KafkaBroker broker, List<String> topics) {
 
   /** From now on, compaction takes events that are so old. It spares tombstones for a day. */
   void compactAfter(long millis) throws Exception {
+    configure(Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0", "segment.ms", "" + millis, "min.compaction.lag.ms", "" + millis));
+  }
+
+  /** A compacted topic refuses a truncation, which has no key, and the connector then fails. */
+  void stopCompacting() throws Exception {
+    configure(Map.of("cleanup.policy", "delete"));
+  }
+
+  private void configure(Map<String, String> values) throws Exception {
     Collection<AlterConfigOp> settings =
-        Map.of(
-                "cleanup.policy",
-                "compact",
-                "min.cleanable.dirty.ratio",
-                "0",
-                "segment.ms",
-                "" + millis,
-                "min.compaction.lag.ms",
-                "" + millis)
-            .entrySet()
-            .stream()
+        values.entrySet().stream()
             .map(each -> new ConfigEntry(each.getKey(), each.getValue()))
             .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
             .toList();
