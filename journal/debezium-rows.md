@@ -14,7 +14,7 @@ Each event has one of three ends. It takes effect if the events prove what it me
 ## Where the rule was narrowed
 
 "A delete and an insert that name the same life are one update" cannot hold without a bound. No event marks the end of a transaction, and a delete must some time drop its item's values.
-So a delete waits for two quiet seconds. Where both keys hold the id, the headers decide and no time matters.
+So a delete waits for two quiet seconds, and in a table that may be partitioned for a later change too. Where both keys hold the id, the headers decide and no time matters.
 
 The code that infers reused ids and searches topics for deleted rows stays, since sources that are in force must go on reading. An id outside the key is not refused, because no snapshot shows a table's replica identity.
 
@@ -36,5 +36,9 @@ It also found that a hold kept an old life's verdict for the next item. A releas
 After a crash, a row's earlier events released its hold before its delete was read again. Such a hold now stays until the reader has caught up.
 And it found that a move with a snapshot was taken for a failover that had lost transactions. A snapshot's row now clears its partition's GTIDs.
 
-That test changed in two ways. Its sources now always name lives, since the others are refused, so it has no excuse left for an old item's row.
-And it lets a row be withheld: at each step of staging only while the cell has such a hold, and in searches only if the row has changed since the index last equalled the database, with a snapshot since. The item's other groups are still judged.
+## Leads that needed no change
+
+These were settled by reading.
+
+- A renamed source forgets its epoch and floors. But it reads its topic anew, and so meets the same moves and truncations. If those have expired, its first read needs a reload.
+- An owner without lives no longer passes `upgrade finish`. It can still be restored, or get other groups later, so `OldItemsRows` and `OtherWritersValues` stay. A gap in their place would close clusters that have lost nothing.

@@ -73,8 +73,7 @@ These were read in the code, unless a run is named.
 | Versions | After a group moves from PostgreSQL to a topic, events may lose in silence if their versions have three or four parts, and it holds children or the configuration has changed again. So may those of a new `paths.version` with lower values |
 | Commands | A revision that is asked of a 0.5.0 node is missing, so the command goes without one. A question that comes again in the same words has the same revision. A pause just before `resume` reads its question is not noticed |
 | Kafka | A mirror that stamps records anew may let an old snapshot end a gap. A takedown source whose `brokers` change has no first read |
-| Debezium | A source's log epoch and floors go by its name, so a rename forgets them. Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
-| Upgrades | An owner without lives passes `upgrade finish` with no word, and Debezium's next start-over then closes searches until an operator acts (seen once) |
+| Debezium | Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
 | Erasure | A 0.5.0 node that rewrites the order drops its wait for a pass, so a mixed cluster may confirm early. Before the finish, one row that needs the new rules stops a pass. That path was never run |
 | Backups | A failed backup's parts are removed only after a run succeeds. `restore --keys` silently skips a key whose name the new cluster has |
 | TLS | A renewed certificate can outlast its authority, whose expiry nothing reports |
@@ -88,7 +87,7 @@ These fixes are known to be partial, and what remains has no test:
 Two checkers were changed with the fixes, and models that wrote no fix read them:
 
 - The simulator's allows the link that a deleted item leaves. After one tightening it was judged as strict. Nothing requires such a link to exist, and its schema has no `serve`. `LoneSources` no longer runs at level 3.
-- `DebeziumTrial` was judged **looser**, twice. From a snapshot until the next equality, any table's change excuses an item's absence. Steps trust the product's own flag of doubt, and no trial runs without lives, though upgraded sources do.
+- `DebeziumTrial` was judged **looser**, twice. It has since been [rewritten](real-debezium.md#the-stricter-trial).
 
 ## A check that is looser than in 0.3.0
 
@@ -98,8 +97,6 @@ It followed an intended change of behaviour, and a model that did not write it f
 
 ## Checks that are looser than the promises
 
-- `DebeziumRandomTest` allows an old item's row on a new one unless lives are named.
-- `DebeziumTrial` has no run without `connect`, and asks for the mark of reused ids only by its end.
 - `BacklogTest` no longer asks that a write commits while the members' reads hang.
 - `EarlierGateway` stands in for 0.3.0 with today's binary rows.
 - `BansTest` waits 3 s for handovers in one case, since a new leader forgets that its shard was late.

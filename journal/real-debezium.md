@@ -52,3 +52,16 @@ It found these, all in the new code for 0.5.0:
 
 An incremental snapshot's row has Connect's time. If Debezium was over a second behind, the row looked later than its item's delete, and [showed on the next item](bugs/snapshot-shows-old-items-row.md).
 Its position would tell, but positions of two groups may be of different databases, and a wrong guess would lose the row for good. A `life` settles it.
+
+## The stricter trial
+
+Since 0.6.0 a row may be withheld. The first checker for that was twice judged looser, so it was rewritten.
+
+| Rule | Why |
+|---|---|
+| The trial reads the topics itself (`ChangesBehindRows`). A row may be withheld only if its own change follows its own snapshot row, and is dated before that | The product's flag of doubt had been the excuse, and any table's change had excused the whole item |
+| Such a row may be pending. Only an owner's delete or a verdict's change may hide the item, and only until the reader has seen a later state | The manual promises no more |
+| One run has neither lives nor `connect`. Each step and each search that shows an old item's row must have the mark at that moment | Upgraded sources run so |
+| A search may fail once the first connector has crashed into a second snapshot | That skips changes, as a move does. Seed 1 never does it, and seed 2 failed there |
+
+It now has a child table too. `-Dall.faults=true` adds a start-over, a failover to a real replica, added partitions, retention, and compaction of an unread backlog. `-Dgiven` chooses the sources' settings.

@@ -23,4 +23,4 @@ A child's key ignored its columns' names.
 
 ## The cost
 
-With the default replica identity, such a migration needs a snapshot.
+With the default replica identity, such a migration needs a snapshot. Its sweep leaves a deleted block standing until `sources resume`, as every sweep does, since the delete showed nothing that names that block.

@@ -98,8 +98,9 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
   }
 
   /** After a failover Debezium reads its last signals again, which is no call for a reload. */
-  static boolean callsFor(Snapshot snapshot, Gap doubt) {
-    return isBeyondProof(neededBy(doubt)) && doubt.openedAtMillis() < snapshot.first().sentAt();
+  static boolean callsFor(Snapshot snapshot, Gap doubt, KafkaSource source) {
+    return (source.connectCheck == null || isBeyondProof(neededBy(doubt)))
+        && doubt.openedAtMillis() < snapshot.first().sentAt();
   }
 
   private static Gtids neededBy(Gap doubt) {
@@ -123,7 +124,8 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
             .noneMatch(set -> needed.newest().stream().skip(1).allMatch(gtid -> gtid.isIn(set)))) {
           // An offset of the same second may be from before the old server's last transactions.
           if (sets.stream().noneMatch(needed.newest().getFirst()::isIn)
-              && connect.gtidSetsSince(secrets, source.topics, needed.millis() + 1000).stream().noneMatch(sets::contains)) {
+              && connect.gtidSetsSince(secrets, source.topics, needed.millis() + 1000).stream()
+                  .noneMatch(sets::contains)) {
             continue;
           }
           reportLoss(needed.millis());

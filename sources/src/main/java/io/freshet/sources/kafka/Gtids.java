@@ -108,15 +108,18 @@ record Gtids(List<Gtid> newest, long position, long millis) {
         || (knowsServerOf(gtid) && change.sourcePosition() >= position);
   }
 
-  /** Whether a later transaction has come before the change, which may have another server's place. */
+  /**
+   * Whether a later transaction has come before the change, which may have another server's place.
+   */
   boolean havePassed(Gtid gtid, Change.Place change) {
     return change.sourceMillis() <= millis
-        && newest.stream().anyMatch(each -> each.server().equals(gtid.server()) && each.number() > gtid.number());
+        && newest.stream()
+            .anyMatch(each -> each.server().equals(gtid.server()) && each.number() > gtid.number());
   }
 
   /**
-   * The change's time. A new server's log may be lower, and then only a later time tells its changes
-   * from copies. So those of the old log's last second are dated a millisecond into that.
+   * The change's time. A new server's log may be lower, and then only a later time tells its
+   * changes from copies. So those of the old log's last second are dated a millisecond into that.
    */
   long timeOf(Gtid gtid, Change.Place change) {
     boolean hasMoved =

@@ -148,7 +148,8 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
             .filter(gap ->
                 (gap.kind().isEndedBy(Proof.RELOAD) || gap.kind().isEndedBy(Proof.CLEAN_SCAN))
                     && gap.kind() != Doubt.STARTED_OVER)
-            .filter(gap -> gap.kind() != Doubt.FAILOVER || Failovers.callsFor(snapshot, gap))
+            .filter(
+                gap -> gap.kind() != Doubt.FAILOVER || Failovers.callsFor(snapshot, gap, source))
             .toList();
     // It may be filtered, and then asks about most of the table for no reason.
     if (snapshot.isOnDemand() && open.isEmpty() && !approved) {

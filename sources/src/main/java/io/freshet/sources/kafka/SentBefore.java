@@ -9,8 +9,8 @@ import java.util.Map;
 
 /**
  * Marks the changes in MySQL's log that their partition has come past, and that are therefore
- * copies. A row alone cannot tell a copy if one entry has brought it back to an earlier state, or if another server has given the copy a higher position. The
- * consumer's thread uses it.
+ * copies. A row alone cannot tell a copy if one entry has brought it back to an earlier state, or
+ * if another server has given the copy a higher position. The consumer's thread uses it.
  */
 final class SentBefore {
   private record Highest(Change.Place place, long row) {}
@@ -42,6 +42,7 @@ final class SentBefore {
     if (!isPassed) {
       byStreamAndTable.put(key, new Highest(place, log.images().row()));
     }
-    return reading.with(isPassed && !event.event().followsAHole() ? event.with(log.images().asCopy()) : event);
+    return reading.with(
+        isPassed && !event.event().followsAHole() ? event.with(log.images().asCopy()) : event);
   }
 }

@@ -1,6 +1,5 @@
 package io.freshet.staging.rules;
 
-import io.freshet.model.LogEvent;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +7,7 @@ import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ChildList;
 import io.freshet.model.Life;
+import io.freshet.model.LogEvent;
 import io.freshet.model.Marks;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
@@ -91,7 +91,8 @@ record QuotedLives(Step step) {
     // Each life may start its versions again, but only once.
     boolean hasWritten = isSince06() && quoted.equals(written);
     boolean isFirst = isLater || (cell.latest() == null && life != null && !isOver && !hasWritten);
-    Marks kept = isFirst && !replacesItsOwnRow(change, cell) ? ended.setAside(quoted) : cell.marks();
+    Marks kept =
+        isFirst && !replacesItsOwnRow(change, cell) ? ended.setAside(quoted) : cell.marks();
     Cell found = isFirst ? withoutBar(cell, change, notingBar(cell, change, kept)) : cell;
     Decision decision = quoting(quoted, found, change);
     Row row = decision.row();

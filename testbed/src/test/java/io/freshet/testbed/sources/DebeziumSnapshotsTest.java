@@ -1,6 +1,5 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.model.Life;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.freshet.model.Doubt;
 import io.freshet.model.Fields;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.sources.Sources;
@@ -225,7 +225,8 @@ class DebeziumSnapshotsTest extends KafkaFixture {
     assertThat(rig.gaps()).noneMatch(gap -> gap.closes(rig.node.configuration()));
     connect.commit("{'ts_sec':9,'gtids':'" + primary + ":1-5'}");
     connect.expectMoreQuestions();
-    connect.commit("{'ts_sec':9,'gtids':'%s:1-%d,%s:1'}".formatted(primary, replicated, new UUID(0, 2)));
+    connect.commit(
+        "{'ts_sec':9,'gtids':'%s:1-%d,%s:1'}".formatted(primary, replicated, new UUID(0, 2)));
 
     Rig.eventually(() ->
         assertThat(rig.gaps())

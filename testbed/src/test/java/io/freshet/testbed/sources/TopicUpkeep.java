@@ -42,7 +42,16 @@ record TopicUpkeep(KafkaBroker broker, List<String> topics) {
 
   /** From now on, compaction takes events that are so old. It spares tombstones for a day. */
   void compactAfter(long millis) throws Exception {
-    configure(Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0", "segment.ms", "" + millis, "min.compaction.lag.ms", "" + millis));
+    configure(
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "min.cleanable.dirty.ratio",
+            "0",
+            "segment.ms",
+            "" + millis,
+            "min.compaction.lag.ms",
+            "" + millis));
   }
 
   /** A compacted topic refuses a truncation, which has no key, and the connector then fails. */
