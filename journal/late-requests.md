@@ -48,3 +48,13 @@ The revision travels in a header, which 0.5.0 ignores, and a client goes without
 | A peer's change of the map | Names the version that it follows |
 | A peer's write of metadata | Applies at most once, by its node's session and number |
 | A hub's or a detour's write | Is one of the first three rows |
+
+## The fault run
+
+`freshet faults --fault freeze-with-requests` freezes each gateway in turn while it holds atomic writes, a configuration and a new key. One of them is the hub of writes.
+These are all its runs, each with seed 1 and 300 changes a second, on shared cores.
+
+| Nodes | Result |
+|---|---|
+| 0.5.0, with TLS | 86 breaches: 60 pardons that had waited in a gateway, 20 more, which is one round of those sent by way of the hub, three configurations and three keys |
+| This release, without TLS and with it | Both passed |

@@ -61,7 +61,7 @@ paths:
               required: [searches]
               properties:
                 searches: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Query"}}
-                wait_for: {type: string}
+                wait_for: {type: [string, array], items: {type: string}}
                 timeout_ms: {type: integer}
                 max_lag_ms: {$ref: "#/components/schemas/MaxLag"}
       responses:
@@ -1043,7 +1043,7 @@ paths:
   /health/ready:
     get:
       operationId: checkReadiness
-      summary: 200 once the node has joined and can read the cut.
+      summary: 200 once the node has joined, has warmed up and can read the cut.
       security: []
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -1220,7 +1220,7 @@ components:
           oneOf:
             - {$ref: "#/components/schemas/Version"}
             - {type: string, description: An ISO 8601 time.}
-        restore: {$ref: "#/components/schemas/Version", description: In a backup's lines only.}
+        restore: {$ref: "#/components/schemas/Version", description: Only in an administrator's bulk rows.}
         writer: {type: string}
         seq: {type: integer, minimum: 0}
     Answer:
@@ -1299,7 +1299,7 @@ components:
         without: {type: string}
         prefix: {type: boolean}
         typos: {type: boolean}
-        filter: {type: object}
+        filter: {type: [object, array], items: {type: object}}
         boost: {type: object}
         boost_when: {type: array, items: {type: object, required: [filter, factor]}}
         pin: {type: array, items: {type: string}}
@@ -1326,7 +1326,7 @@ components:
         facets: {type: [array, object]}
         highlight: {$ref: "#/components/schemas/Names"}
         fields: {$ref: "#/components/schemas/Names"}
-        wait_for: {type: string}
+        wait_for: {type: [string, array], items: {type: string}}
         timeout_ms: {type: integer}
         max_lag_ms: {$ref: "#/components/schemas/MaxLag"}
         partial: {type: boolean}
