@@ -15,7 +15,9 @@ A pardon was an ordinary edit, so it got an equal part of rounds that were paced
 
 ## The fix
 
-A live pardon is listed apart, is opened ahead of its turn, and has rounds of its own. They are live writes, and unlike a ban's wait for the index's room, since each item is indexed anew.
+A live pardon is listed apart, is opened ahead of its turn, and has rounds of its own. They are live writes, and unlike a ban's they wait while the shard is shut.
+
+The index's hard window counts such a round as one change, so only the limits of 2 s and 10,000 changes bound a pardon. Counting each item, in the fan-outs' window or in the live one, failed the test beside 3,000 busy parents.
 
 ## The test
 

@@ -8,9 +8,10 @@ import io.freshet.staging.wire.Atomicity;
  * @param source a name under which live writes get a fair share when a shard is busy
  * @param bulk whether the changes are bulk rows: they are paced, and lose a tie to the stream
  * @param atomicity what binds the changes of one item in one write
- * @param ranksAsStream whether they win ties as the stream does, even if they are bulk
+ * @param fetched whether Freshet asked for them. Bulk ones then win ties as the stream does, and
+ *     live ones complete acknowledged writes, so that some may pass a throttled shard
  */
-public record Origin(String source, boolean bulk, Atomicity atomicity, boolean ranksAsStream) {
+public record Origin(String source, boolean bulk, Atomicity atomicity, boolean fetched) {
   public Origin(String source, boolean bulk) {
     this(source, bulk, Atomicity.EACH_ALONE, false);
   }
@@ -23,7 +24,7 @@ public record Origin(String source, boolean bulk, Atomicity atomicity, boolean r
   }
 
   public Origin with(Atomicity other) {
-    return new Origin(source, bulk, other, ranksAsStream);
+    return new Origin(source, bulk, other, fetched);
   }
 
   public static Origin live(String source) {
@@ -32,6 +33,11 @@ public record Origin(String source, boolean bulk, Atomicity atomicity, boolean r
 
   public static Origin bulk(String job) {
     return new Origin(job, true);
+  }
+
+  /** The values that live debts stand for. */
+  public static Origin fetchedLive(String group) {
+    return new Origin(group, false, Atomicity.EACH_ALONE, true);
   }
 
   /** What a lookup has said in the course of bulk work. It needs the level of release 0.6.0. */

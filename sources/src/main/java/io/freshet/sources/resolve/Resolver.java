@@ -376,7 +376,7 @@ public final class Resolver implements Running {
     Origin origin =
         scope.lane() == Lane.BULK
             ? payer.bulkOrigin(activity.name())
-            : Origin.live(activity.name());
+            : Origin.fetchedLive(activity.name());
     return Task.await(context.writer().write(context.configuration(), origin, changes)).stream()
         .<Supplier<WriteResult>>map(result -> () -> result)
         .toList();

@@ -29,6 +29,7 @@ final class JoinedWrites {
     }
     WriteRequest first = parts.getFirst().request();
     return first.getSource().equals(request.getSource())
+        && first.getPaysDebts() == request.getPaysDebts()
         && first.getUrgent() + request.getUrgent() == 0
         && !joinsAtomicWrites(first.getBatch(), request.getBatch())
         && first.getConfiguration() == request.getConfiguration()

@@ -308,12 +308,13 @@ final class ShardWrite {
             .setConfiguration(whole.configuration().version())
             .setSource(whole.origin().source())
             .setUrgent(part.urgent)
+            .setPaysDebts(whole.origin().fetched() && !whole.origin().bulk())
             .setCompares(part.compares)
             .setAwaitedShards(awaitedShards)
             .setBatch(
                 part.batch
                     .setBulk(whole.origin().bulk())
-                    .setRanksAsStream(whole.origin().ranksAsStream())
+                    .setRanksAsStream(whole.origin().fetched() && whole.origin().bulk())
                     .setAtomicity(whole.origin().atomicity())
                     .setCount(part.count)
                     .setSplits(splits)

@@ -74,6 +74,8 @@ final class Admission {
 
   private enum Kind {
     ORDINARY,
+    /** They complete writes that were acknowledged, so a few go ahead of those that are not. */
+    PAYMENTS,
     FEW_URGENT,
     MANY_URGENT,
     BANS
@@ -86,13 +88,14 @@ final class Admission {
         return new Queue(request.getSource(), Kind.BANS);
       }
       boolean few = batch.getCount() <= FEW_CHANGES && batch.getChanges().size() <= FEW_BYTES;
+      Kind plain = request.getPaysDebts() ? Kind.PAYMENTS : Kind.ORDINARY;
       return new Queue(
           request.getSource(),
-          !isAllUrgent(request) ? Kind.ORDINARY : few ? Kind.FEW_URGENT : Kind.MANY_URGENT);
+          !isAllUrgent(request) ? plain : few ? Kind.FEW_URGENT : Kind.MANY_URGENT);
     }
 
     boolean isUrgent() {
-      return kind != Kind.ORDINARY;
+      return kind != Kind.ORDINARY && kind != Kind.PAYMENTS;
     }
   }
 
@@ -213,6 +216,7 @@ final class Admission {
     Queue queue = Queue.of(request);
     return switch (queue.kind()) {
       case ORDINARY -> false;
+      case PAYMENTS -> shares.hasRoomForPayments(queue) && gates.early().test(request);
       case FEW_URGENT, MANY_URGENT -> shares.hasUrgentRoom(queue);
       case BANS -> shares.hasRoomForBans() && gates.early().test(request);
     };
@@ -283,6 +287,7 @@ final class Admission {
       live.put(queue, lane);
     }
     switch (queue.kind()) {
+      case PAYMENTS -> shares.tookPayments(queue, write.batch());
       case ORDINARY -> shares.tookOrdinary(queue, write.batch());
       case FEW_URGENT, MANY_URGENT -> shares.tookUrgent(queue, write.batch());
       case BANS -> shares.tookBans(queue, write.batch());

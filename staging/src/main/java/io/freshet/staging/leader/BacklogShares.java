@@ -27,6 +27,10 @@ final class BacklogShares<Q> {
    */
   private static final long LEAST_PASSING_BYTES = 256 * CHANGE_BYTES;
 
+  /** A backlog of debts, as after a service's outage, must not shut out new writes. */
+  private static final long PAYMENT_BYTES = 1024 * CHANGE_BYTES;
+
+  private final Charges<Q> payments = new Charges<>();
   private final Charges<Q> urgent = new Charges<>();
   private final Charges<Q> bans = new Charges<>();
   private final Charges<Q> ordinary = new Charges<>();
@@ -37,6 +41,10 @@ final class BacklogShares<Q> {
   /** A queue with nothing in the backlog always has room. */
   boolean hasUrgentRoom(Q queue) {
     return urgent.of(queue) <= URGENT_BYTES / urgent.sendersWith(queue);
+  }
+
+  boolean hasRoomForPayments(Q queue) {
+    return payments.of(queue) <= PAYMENT_BYTES / payments.sendersWith(queue);
   }
 
   boolean hasRoomForBans() {
@@ -61,6 +69,11 @@ final class BacklogShares<Q> {
     urgent.add(queue, bytesOf(batch));
   }
 
+  void tookPayments(Q queue, Batch batch) {
+    payments.add(queue, bytesOf(batch));
+    tookOrdinary(queue, batch);
+  }
+
   void tookBans(Q queue, Batch batch) {
     bans.add(queue, bytesOf(batch));
   }
@@ -77,6 +90,7 @@ final class BacklogShares<Q> {
   /** Call it while no entry is in flight. */
   void backlogIs(long cut, long head) {
     urgent.backlogIs(cut, head);
+    payments.backlogIs(cut, head);
     bans.backlogIs(cut, head);
     ordinary.backlogIs(cut, head);
     passed.backlogIs(cut, head);

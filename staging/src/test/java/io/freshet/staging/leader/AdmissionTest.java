@@ -49,6 +49,22 @@ class AdmissionTest {
   }
 
   @Test
+  void owedValuesPassAShutShardUpToTheirShare() {
+    Batch values =
+        Batch.newBuilder().setCount(10).setChanges(ByteString.copyFrom(new byte[600_000])).build();
+    WriteRequest payment =
+        WriteRequest.newBuilder().setSource("captions").setPaysDebts(true).setBatch(values).build();
+    offer("texts", false, 5000, 0);
+    admission.offer(payment, IndexWork.NONE, 0);
+    assertThat(take(false, 0)).containsExactly("captions");
+    admission.backlogIs(0, 10);
+
+    admission.offer(payment, IndexWork.NONE, 0);
+    assertThat(take(false, 0)).isEmpty();
+    assertThat(take(true, 0)).containsExactly("texts", "captions");
+  }
+
+  @Test
   void aTakedownPassesTheSourceThatHasFilledTheBacklog() {
     offer("views", false, 5000, 0);
     take(true, 0);

@@ -92,7 +92,7 @@ public class MemoryStaging implements Staging {
                 configuration.get(),
                 row(change.id()),
                 _ -> Fields.EMPTY,
-                origin.bulk() && !origin.ranksAsStream(),
+                origin.bulk() && !origin.fetched(),
                 sequence + 1)
             .asBulkWork(origin.bulk())
             .decide(change);
