@@ -51,3 +51,17 @@ It found [one bug](bugs/moved-child-takes-truncated-childs-value.md). Its first 
 |---|---|
 | Debezium's withheld children, times of `serve`, or a verdict behind a link might lift a ban while a list is owed | By reading: a withheld child is owed like any other, `leadsToAVerdict` counts `serve` and both hops, and no group can be derived from a linked one |
 | A partition that is a foreign table might pass as logged | `sources check` names it (`PostgresChildrenTest.checkNamesAPartitionWhoseRowsAreInNoLog`) |
+| [ICU's ids](bugs/icu-citext-audit-withdraws-live-items.md) and [hot rows](bugs/hot-toast-row-stays-pending.md) read as still open | Their tests pass. What each file says remains was not changed |
+
+## Lists that release 0.5.0 left wrong
+
+Each of these was made once on a real node of 0.5.0, with the background audit off, and the node was then upgraded. The upgrade alone mended none.
+
+| What was wrong | What mended it |
+|---|---|
+| Tables' lists with uuid keys, decimal keys or no key were out of order | `freshet audit --sources` |
+| A moved child had a truncated one's value, and a sweep had emptied a list that was too long | The same |
+| Blocks were on their former items | The same, and then `sources resume`. The first such block starts a snapshot, which cuts the audit short |
+| A list that HTTP wrote was out of order | Sending its line again |
+
+The crash that leaves a block behind did not come about in 20 kills on crowded cores, so the blocks were moved while the table was hidden from its publication. Debezium's lists were not tried.
